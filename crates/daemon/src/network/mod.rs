@@ -1,6 +1,7 @@
 //! The UDP transport between daemons. See `journal/udp-transport.md`.
 
 mod receiver;
+mod send_socket;
 mod sender;
 mod shaper;
 mod socket;
@@ -10,7 +11,7 @@ mod tests;
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -18,6 +19,7 @@ use ordercast_core::Time;
 use socket2::Socket;
 
 use self::receiver::Receiver;
+use self::send_socket::SendSocket;
 pub use self::sender::Sender;
 use self::shaper::{LossRules, Shaper};
 use self::socket::{SocketOptions, get_drop_count};
@@ -29,7 +31,7 @@ use crate::envelope::{Opener, Sealer};
 const RECOMMENDED_BUFFER_BYTES: usize = 4 << 20;
 
 pub struct Sockets {
-    pub unicast: Rc<Socket>,
+    pub unicast: Arc<Socket>,
     /// Open only on a ring member, so that a leaf's link carries no entries.
     pub multicast: Option<Socket>,
 }
@@ -67,7 +69,7 @@ impl Network {
             uses_offload: file.tuning.segmentation_offload,
         };
         let unicast = socket::bind_unicast_socket(requested_address, options)
-            .map(Rc::new)
+            .map(Arc::new)
             .with_context(|| format!("cannot bind the UDP address {requested_address}"))?;
         let address = unicast.local_addr()?.as_socket().expect("a UDP socket has an IP address");
         check_mtu(config)?;
@@ -86,7 +88,9 @@ impl Network {
             );
         }
         let uses_gso = options.uses_offload && socket::is_gso_supported(&unicast);
-        let mut sender = Sender::new(Rc::clone(&unicast), Sealer::new(config.keys[0], address), uses_gso);
+        let multicast_ttl = file.multicast_address.map(|_| file.tuning.multicast_ttl);
+        let send_socket = SendSocket::new(Arc::clone(&unicast), options, multicast_ttl);
+        let mut sender = Sender::new(send_socket, Sealer::new(config.keys[0], address), uses_gso);
         let shaper = file.shaper.as_ref().map(|section| {
             tracing::warn!(shaper = ?section, "the test shaper is on and impairs traffic between daemons");
             let seed = (config.node.name.bytes())

@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::rc::Rc;
 
 use nix::errno::Errno;
-use socket2::Socket;
 
+use super::send_socket::SendSocket;
 use super::shaper::LossRules;
 use super::syscalls::{Message, SendTable};
 use crate::admin::NetworkCounters;
@@ -40,7 +39,7 @@ pub struct Sender {
     /// The shaper's outbound rules.
     pub loss_rules: Option<LossRules>,
     pub counters: NetworkCounters,
-    socket: Rc<Socket>,
+    socket: SendSocket,
     uses_gso: bool,
     /// Sealed datagrams. Each is stored once, whatever its number of destinations.
     buffer: Vec<u8>,
@@ -53,7 +52,7 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(socket: Rc<Socket>, sealer: Sealer, uses_gso: bool) -> Self {
+    pub fn new(socket: SendSocket, sealer: Sealer, uses_gso: bool) -> Self {
         Self {
             sealer,
             loss_rules: None,
@@ -125,7 +124,7 @@ impl Sender {
         self.close_batch();
         let mut index = 0;
         while index < self.messages.len() {
-            // After a partial send, the next call starts with the failed message and so returns its error.
+            // After a partial send, the next call starts with the failed message, and sends it or returns its error.
             match self.table.send_messages(self.socket.as_fd(), &self.buffer, &self.messages[index..]) {
                 Ok(sent_count) => {
                     self.messages[index..index + sent_count]
@@ -143,19 +142,26 @@ impl Sender {
         self.buffer.clear();
     }
 
+    fn send_message(&mut self, message: &Message) -> nix::Result<()> {
+        self.table.send_messages(self.socket.as_fd(), &self.buffer, std::slice::from_ref(message))?;
+        count_sent(&mut self.counters, message);
+        Ok(())
+    }
+
     #[cold]
-    fn handle_send_error(&mut self, message: &Message, error: Errno) {
+    fn handle_send_error(&mut self, message: &Message, mut error: Errno) {
+        if error == Errno::EAGAIN && self.socket.replace_socket().is_ok() {
+            match self.send_message(message) {
+                Ok(()) => return,
+                Err(next_error) => error = next_error,
+            }
+        }
         // These errors mean either that the route cannot segment, or that a segment exceeds its MTU.
         if message.get_segment_count() > 1 && matches!(error, Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE) {
             for segment in message.split_segments() {
-                match self.table.send_messages(self.socket.as_fd(), &self.buffer, std::slice::from_ref(&segment)) {
-                    Ok(_) => count_sent(&mut self.counters, &segment),
-                    Err(error) => {
-                        self.handle_send_error(&segment, error);
-                        continue;
-                    }
-                }
-                if self.uses_gso && segment.range.len() == message.segment_bytes {
+                if let Err(error) = self.send_message(&segment) {
+                    self.handle_send_error(&segment, error);
+                } else if self.uses_gso && segment.range.len() == message.segment_bytes {
                     tracing::info!(peer = %message.peer, %error, "a route has no UDP GSO, so datagrams are sent separately");
                     self.uses_gso = false;
                 }

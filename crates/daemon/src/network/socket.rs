@@ -14,7 +14,7 @@ pub struct SocketOptions {
     pub uses_offload: bool,
 }
 
-fn create_socket(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
+pub fn create_socket(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     let set_option = |level, name, value| set_integer_option(socket.as_fd(), level, name, value);
     // The forced options exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
@@ -36,7 +36,7 @@ fn create_socket(address: SocketAddr, options: SocketOptions) -> io::Result<Sock
     Ok(socket)
 }
 
-/// Returns the socket that receives unicast and sends everything.
+/// Returns the socket that receives unicast, and sends until its buffer is full.
 pub fn bind_unicast_socket(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = create_socket(address, options)?;
     socket.bind(&address.into())?;
