@@ -19,6 +19,7 @@ mod peer;
 mod plan;
 mod process;
 mod random;
+mod readiness;
 mod report;
 mod run;
 mod schedule;

@@ -17,9 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::Errno;
 
 use self::backend::Backend;
 use self::feed::Feed;
@@ -27,6 +25,7 @@ use self::population::{Population, TICK_NS};
 use self::protocol::{Backlog, Command, Setup};
 use crate::channel::{read_message, write_message};
 use crate::plan::Plan;
+use crate::readiness::wait_for_events;
 use crate::schedule::Operation;
 
 /// Most operations, and most ready descriptors, of one iteration. Under overload, sending and reading alternate.
@@ -82,12 +81,7 @@ impl<B: Backend> EventLoop<B> {
                 std::thread::sleep(Duration::from_nanos(earliest_wake_ns - now_ns));
                 timeout_ns = deadline_ns.saturating_sub(clock.read_ns());
             }
-            events.clear();
-            let timeout = Duration::from_nanos(timeout_ns).try_into()?;
-            match epoll::wait(&self.population.epoll, spare_capacity(&mut events), Some(&timeout)) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
-            }
+            wait_for_events(&self.population.epoll, &mut events, Duration::from_nanos(timeout_ns))?;
             let now_ns = clock.read_ns();
             wake_ns = if has_backlog { wake_ns } else { now_ns };
             let due_operations = self.get_due_operations(now_ns);

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nix::time::{ClockId, clock_gettime};
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::Errno;
 
 use super::{Client, Delivery, Message, PROBE_INDEX, hash_payload};
 use crate::args::GeneratorArgs;
@@ -18,6 +16,7 @@ use crate::interrupt::check_interruption;
 use crate::payload::{Header, PayloadPool};
 use crate::plan::Plan;
 use crate::random::{Stream, create_rng};
+use crate::readiness::wait_for_events;
 
 /// Most sends of one client, and most ready descriptors, of one iteration.
 const BATCH_SIZE: usize = 128;
@@ -129,12 +128,8 @@ impl<C: Client> Generator<C> {
             for client in &mut self.clients {
                 wake_ns = wake_ns.min(client.send_due_messages(load, &mut self.payloads, outcome)?);
             }
-            let timeout = Duration::from_nanos(wake_ns.saturating_sub(clock.read_ns()).min(MAX_WAIT_NS)).try_into()?;
-            events.clear();
-            match epoll::wait(&epoll, spare_capacity(&mut events), Some(&timeout)) {
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
-            }
+            let timeout = Duration::from_nanos(wake_ns.saturating_sub(clock.read_ns()).min(MAX_WAIT_NS));
+            wait_for_events(&epoll, &mut events, timeout)?;
             for token in events.iter().map(|event| event.data.u64()) {
                 let SimulatedClient { connection, deliveries, .. } = &mut self.clients[(token >> 32) as usize];
                 connection.read_deliveries(token as u32 as usize, &mut batch)?;
