@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench;
+mod clocks;
 mod commands;
 mod configuration;
 mod field_failures;
