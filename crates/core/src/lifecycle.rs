@@ -216,7 +216,7 @@ impl Lifecycle {
         has_ended |= participant.is_some_and(|participant| participant.is_removed);
         if self.clients.pending_request_count == 0 {
             let requested_at = *stop.requested_at.get_or_insert_with(|| {
-                self.clients.origin.push_record(RecordType::Stop, &[]);
+                self.clients.submit_stop();
                 context.wake_now();
                 context.now
             });

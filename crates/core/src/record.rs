@@ -4,6 +4,7 @@
 //! A [`ControlRecord`] has no number: it is idempotent, and a ring member repeats it while its cause persists.
 
 use ordercast_wire::Reader;
+use ordercast_wire::event::ViewCause;
 use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::{IntoBytes, TryFromBytes};
@@ -30,7 +31,7 @@ pub(crate) enum RecordType {
     Join,
     /// The `Member`, then the group name.
     Leave,
-    /// The `Member`, then the `ViewCause`.
+    /// A `ViewCause`, then the ids of connections whose requests all have a position.
     Disconnect,
     /// The origin asks for its own removal.
     Stop,
@@ -59,6 +60,16 @@ pub(crate) fn write_origin_record(output: &mut Vec<u8>, record_type: RecordType,
 pub(crate) fn split_origin_record(record: &[u8]) -> Result<(u64, u64, &[u8]), Malformed> {
     let mut reader = Reader(record);
     Ok((reader.read_u64()?, reader.read_u64()?, reader.0))
+}
+
+/// Returns the body of a [`RecordType::Disconnect`] record.
+pub(crate) fn encode_disconnects(cause: ViewCause, connection_ids: &[u64]) -> Vec<u8> {
+    std::iter::once(cause as u8).chain(connection_ids.iter().flat_map(|id| id.to_le_bytes())).collect()
+}
+
+pub(crate) fn decode_disconnects(body: &[u8]) -> Result<(ViewCause, Vec<u64>), Malformed> {
+    let mut reader = Reader(body);
+    Ok((reader.read_u8()?.try_into()?, std::iter::from_fn(|| reader.read_u64().ok()).collect()))
 }
 
 /// Names a daemon under one upstream. A record about an earlier attachment has no effect.

@@ -6,9 +6,11 @@ use hashbrown::HashMap;
 use ordercast_wire::event::{Member, NoticeReason, ViewCause};
 use ordercast_wire::limits::{DIRECT_ADDRESS_PREFIX, MAX_GROUP_NAME_BYTES};
 use ordercast_wire::request::Request;
+use smallvec::SmallVec;
 
+use super::change_windows::{ChangeWindows, WindowKey};
 use super::origin::Origin;
-use crate::record::RecordType;
+use crate::record::{RecordType, encode_disconnects};
 use crate::{ClientKey, Config, Output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,11 +34,16 @@ pub enum JoinError {
 
 /// What a disconnect counts against the send buffer.
 const DISCONNECT_COST_BYTES: usize = 256;
+/// A disconnect record ends at this many connections, or memberships. The sequencer applies it in one step.
+const MAX_DISCONNECT_COUNT: usize = 1024;
+const MAX_DISCONNECT_MEMBERSHIP_COUNT: usize = 4096;
 
-struct PendingRequest {
-    origin_seq: u64,
-    cost_bytes: usize,
+#[derive(Clone, Copy)]
+struct RequestHeader {
     record_type: RecordType,
+    cost_bytes: u32,
+    /// The window of a join or leave, unless it does not count against it.
+    window_key: Option<WindowKey>,
 }
 
 /// Exists until the connection's disconnect has a position.
@@ -44,21 +51,44 @@ pub(super) struct Connection {
     /// `None` after the disconnect.
     pub client: Option<ClientKey>,
     pub receives_own_messages: bool,
-    name: String,
-    /// The encoded [`Member`], with which each of its records starts.
-    member: Vec<u8>,
-    pending: VecDeque<PendingRequest>,
+    /// The encoded [`Member`], with which each of its requests' records starts.
+    member: SmallVec<[u8; 48]>,
+    /// The unordered requests that are records, each with its `origin_seq`.
+    submitted: VecDeque<(u64, RequestHeader)>,
+    /// The later ones, each with the rest of its body. The first waits for its window.
+    held: VecDeque<(RequestHeader, Box<[u8]>)>,
+    name: Box<str>,
+    /// Joins minus leaves, as an estimate of its groups.
+    membership_count: usize,
     has_submitted: bool,
+    disconnect_cause: Option<ViewCause>,
+}
+
+impl Connection {
+    #[inline]
+    fn submit_record(&mut self, origin: &mut Origin, header: RequestHeader, [first, second]: [&[u8]; 2]) {
+        self.submitted.push_back((origin.push_record(header.record_type, &[&self.member, first, second]), header));
+    }
+
+    fn has_unordered_requests(&self) -> bool {
+        !self.submitted.is_empty() || !self.held.is_empty()
+    }
 }
 
 pub(crate) struct Clients {
     pub origin: Origin,
     connections: HashMap<u64, Connection>,
-    ids_by_client: HashMap<ClientKey, u64>,
-    ids_by_name: HashMap<String, u64>,
+    /// Indexed by [`ClientKey`].
+    ids_by_client: Vec<Option<u64>>,
+    ids_by_name: HashMap<Box<str>, u64>,
     /// Connection ids count up from this random value.
     first_id: u64,
     id_count: u64,
+    change_windows: ChangeWindows,
+    /// The ended connections without an unordered request. They share the next disconnect record.
+    waiting_disconnects: VecDeque<(u64, ViewCause)>,
+    /// The connections in unordered disconnect records.
+    submitted_disconnect_count: usize,
     /// The cost of all unordered requests.
     pub pending_bytes: usize,
     /// Unordered sends, joins and leaves.
@@ -71,10 +101,13 @@ impl Clients {
         Self {
             origin: Origin::new(first_origin_seq),
             connections: HashMap::new(),
-            ids_by_client: HashMap::new(),
+            ids_by_client: Vec::new(),
             ids_by_name: HashMap::new(),
             first_id,
             id_count: 0,
+            change_windows: ChangeWindows::default(),
+            waiting_disconnects: VecDeque::new(),
+            submitted_disconnect_count: 0,
             pending_bytes: 0,
             pending_request_count: 0,
             pending_join_count: 0,
@@ -112,13 +145,17 @@ impl Clients {
         let connection = Connection {
             client: Some(client),
             receives_own_messages,
+            member: member.as_slice().into(),
+            submitted: VecDeque::new(),
+            held: VecDeque::new(),
             name: name.into(),
-            member,
-            pending: VecDeque::new(),
+            membership_count: 0,
             has_submitted: false,
+            disconnect_cause: None,
         };
         self.connections.insert(connection_id, connection);
-        self.ids_by_client.insert(client, connection_id);
+        self.ids_by_client.resize(self.ids_by_client.len().max(client + 1), None);
+        self.ids_by_client[client] = Some(connection_id);
         self.ids_by_name.insert(name.into(), connection_id);
         Ok(connection_id)
     }
@@ -130,12 +167,10 @@ impl Clients {
         request: Request,
         membership_count: usize,
     ) -> Result<(), JoinError> {
-        let Some(&connection_id) = self.ids_by_client.get(&client) else { return Ok(()) };
-        let cost_bytes = request.get_cost_bytes();
-        match request {
-            Request::Send(content) => {
-                self.push_request(connection_id, RecordType::Message, [content.encoded, &[]], cost_bytes)
-            }
+        let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return Ok(()) };
+        let connection = self.connections.get_mut(&connection_id).expect("ids_by_client lists existing connections");
+        let (record_type, group, content) = match request {
+            Request::Send(content) => (RecordType::Message, None, content.encoded),
             Request::Join(group) => {
                 if group.is_empty() || group.len() > MAX_GROUP_NAME_BYTES || group.starts_with(DIRECT_ADDRESS_PREFIX) {
                     return Err(JoinError::InvalidGroupName);
@@ -144,54 +179,95 @@ impl Clients {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
                 self.pending_join_count += 1;
-                self.push_request(
-                    connection_id,
-                    RecordType::Join,
-                    [&[group.len() as u8], group.as_bytes()],
-                    cost_bytes,
-                );
+                connection.membership_count += 1;
+                (RecordType::Join, Some(group), group.as_bytes())
             }
             Request::Leave(group) => {
                 // Nobody is a member of the empty name, so a leave of an overlong one has no effect either.
                 let group = if group.len() > MAX_GROUP_NAME_BYTES { "" } else { group };
-                self.push_request(
-                    connection_id,
-                    RecordType::Leave,
-                    [&[group.len() as u8], group.as_bytes()],
-                    cost_bytes,
-                );
+                connection.membership_count = connection.membership_count.saturating_sub(1);
+                (RecordType::Leave, Some(group), group.as_bytes())
             }
+        };
+        let name_length = group.map(|group| group.len() as u8);
+        let window_key = group.map(|group| self.change_windows.compute_key(group));
+        let mut header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, window_key };
+        if connection.held.is_empty() && self.change_windows.admit_request(&mut header.window_key, connection_id) {
+            connection.submit_record(&mut self.origin, header, [name_length.as_slice(), content]);
+        } else {
+            connection.held.push_back((header, [name_length.as_slice(), content].concat().into()));
         }
+        connection.has_submitted = true;
+        self.pending_bytes += request.get_cost_bytes();
         self.pending_request_count += 1;
         Ok(())
     }
 
+    /// Submits the connection's held requests, up to the next one whose window is full.
+    fn submit_held_requests(&mut self, connection_id: u64) {
+        let connection = self.connections.get_mut(&connection_id).expect("a connection outlives its requests");
+        while let Some((header, _)) = connection.held.front_mut()
+            && self.change_windows.admit_request(&mut header.window_key, connection_id)
+            && let Some((header, body)) = connection.held.pop_front()
+        {
+            connection.submit_record(&mut self.origin, header, [&body, &[]]);
+        }
+        if connection.held.is_empty() {
+            connection.held.shrink_to_fit();
+        }
+    }
+
     /// Returns the id of the connection.
     pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) -> Option<u64> {
-        let connection_id = self.ids_by_client.remove(&client)?;
+        let connection_id = self.ids_by_client.get_mut(client)?.take()?;
         let connection = self.connections.get_mut(&connection_id)?;
-        connection.client = None;
-        if connection.has_submitted {
-            self.push_request(connection_id, RecordType::Disconnect, [&[cause as u8], &[]], DISCONNECT_COST_BYTES);
-        } else {
+        if !connection.has_submitted {
             self.remove_connection(connection_id);
+            return Some(connection_id);
+        }
+        (connection.client, connection.disconnect_cause) = (None, Some(cause));
+        self.pending_bytes += DISCONNECT_COST_BYTES;
+        if !connection.has_unordered_requests() {
+            self.waiting_disconnects.push_back((connection_id, cause));
+            self.submit_disconnects_if_due();
         }
         Some(connection_id)
     }
 
-    fn push_request(
-        &mut self,
-        connection_id: u64,
-        record_type: RecordType,
-        [first, second]: [&[u8]; 2],
-        cost_bytes: usize,
-    ) {
-        let connection =
-            self.connections.get_mut(&connection_id).expect("ids_by_client lists only existing connections");
-        let origin_seq = self.origin.push_record(record_type, &[&connection.member, first, second]);
-        connection.pending.push_back(PendingRequest { origin_seq, cost_bytes, record_type });
-        connection.has_submitted = true;
-        self.pending_bytes += cost_bytes;
+    /// One record is unordered at a time, so the disconnects of a round trip cause one view in each group.
+    fn submit_disconnects_if_due(&mut self) {
+        if self.submitted_disconnect_count == 0 {
+            self.submit_disconnects();
+        }
+    }
+
+    /// Submits one record with the first of `waiting_disconnects`, if any.
+    fn submit_disconnects(&mut self) {
+        let Some(&(_, cause)) = self.waiting_disconnects.front() else { return };
+        let (mut ids, mut membership_count) = (Vec::new(), 0);
+        while let Some(&(id, _)) = self.waiting_disconnects.front().filter(|(_, next_cause)| *next_cause == cause)
+            && ids.len() < MAX_DISCONNECT_COUNT
+            && membership_count < MAX_DISCONNECT_MEMBERSHIP_COUNT
+        {
+            self.waiting_disconnects.pop_front();
+            membership_count += self.connections[&id].membership_count;
+            ids.push(id);
+        }
+        let origin_seq = self.origin.push_record(RecordType::Disconnect, &[&encode_disconnects(cause, &ids)]);
+        let (record_type, cost_bytes) = (RecordType::Disconnect, DISCONNECT_COST_BYTES as u32);
+        for id in &ids {
+            let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
+            connection.submitted.push_back((origin_seq, RequestHeader { record_type, cost_bytes, window_key: None }));
+        }
+        self.submitted_disconnect_count += ids.len();
+    }
+
+    /// Asks for this daemon's removal, after the waiting disconnects.
+    pub fn submit_stop(&mut self) {
+        while !self.waiting_disconnects.is_empty() {
+            self.submit_disconnects();
+        }
+        self.origin.push_record(RecordType::Stop, &[]);
     }
 
     fn remove_connection(&mut self, connection_id: u64) {
@@ -203,16 +279,24 @@ impl Clients {
     /// Notes that the connection's oldest unordered request has a position.
     pub(super) fn confirm_request(&mut self, output: &mut dyn Output, connection_id: u64) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
-        let Some(request) = connection.pending.pop_front() else { return };
-        self.origin.release_records(request.origin_seq);
-        self.pending_bytes -= request.cost_bytes;
+        let Some((origin_seq, request)) = connection.submitted.pop_front() else { return };
+        self.origin.release_records(origin_seq);
+        self.pending_bytes -= request.cost_bytes as usize;
         if request.record_type == RecordType::Disconnect {
-            return self.remove_connection(connection_id);
+            self.remove_connection(connection_id);
+            self.submitted_disconnect_count -= 1;
+            return self.submit_disconnects_if_due();
         }
         self.pending_request_count -= 1;
         self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
         if let Some(client) = connection.client {
-            output.confirm_request(client, request.cost_bytes);
+            output.confirm_request(client, request.cost_bytes as usize);
+        } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
+            self.waiting_disconnects.push_back((connection_id, cause));
+            self.submit_disconnects_if_due();
+        }
+        if let Some(waiting_id) = request.window_key.and_then(|key| self.change_windows.release_change(key)) {
+            self.submit_held_requests(waiting_id);
         }
     }
 
@@ -226,12 +310,8 @@ impl Clients {
 
     /// Gives every client a notice, and discards the unordered requests.
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
-        let mut clients: Vec<_> = self.ids_by_client.drain().map(|(client, _)| client).collect();
-        clients.sort_unstable();
-        clients.into_iter().for_each(|client| output.end_client(client, reason));
-        self.connections.clear();
-        self.ids_by_name.clear();
-        self.origin.discard_records();
-        (self.pending_bytes, self.pending_request_count, self.pending_join_count) = (0, 0, 0);
+        let clients = self.ids_by_client.iter().enumerate().filter(|(_, id)| id.is_some());
+        clients.for_each(|(client, _)| output.end_client(client, reason));
+        *self = Self { id_count: self.id_count, ..Self::new(self.first_id, self.origin.next_seq) };
     }
 }

@@ -130,9 +130,14 @@ impl Groups {
         for recipient in group.recipients.iter().filter(|recipient| recipient.is_open) {
             output.deliver_frame(recipient.client as ClientKey, frame);
         }
-        for (connection_id, _) in
-            locate_members(view.changed.0).filter(|(connection_id, _)| clients.is_local(*connection_id))
-        {
+        let local_ids: SmallVec<[_; 1]> =
+            locate_members(view.changed.0).map(|(id, _)| id).filter(|&id| clients.is_local(id)).collect();
+        if view.cause.is_removal() && !local_ids.is_empty() {
+            // Both lists are in join order.
+            let mut removed_ids = local_ids.iter().peekable();
+            group.recipients.retain(|recipient| removed_ids.next_if_eq(&&recipient.connection_id).is_none());
+        }
+        for connection_id in local_ids {
             if view.cause == ViewCause::Join {
                 let recipient = Recipient::new(clients, connection_id).ok_or(Malformed)?;
                 if recipient.is_open {
@@ -144,7 +149,6 @@ impl Groups {
                 self.names_by_connection.entry(connection_id).or_default().insert(view.group.as_bytes().into());
                 self.membership_count += 1;
             } else if view.cause.is_removal() {
-                group.recipients.retain(|recipient| recipient.connection_id != connection_id);
                 let names = self.names_by_connection.get_mut(&connection_id).ok_or(Malformed)?;
                 self.membership_count -= usize::from(names.remove(view.group.as_bytes()));
                 if names.is_empty() {

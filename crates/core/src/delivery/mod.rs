@@ -1,5 +1,6 @@
 //! Every daemon's end of its stream: it turns items into client events, and requests into records.
 
+mod change_windows;
 mod clients;
 mod groups;
 mod origin;

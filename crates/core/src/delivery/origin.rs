@@ -15,7 +15,7 @@ pub(crate) struct Origin {
     records: ByteQueue,
     /// The `origin_seq` of the first of `records`.
     pub first_seq: u64,
-    next_seq: u64,
+    pub next_seq: u64,
     /// The bytes of `records` that the current upstream has been given since the last reason to submit again.
     submitted_bytes: usize,
     /// The `origin_seq` after the last client request. No item confirms a host list, so its age means nothing.
@@ -77,10 +77,6 @@ impl Origin {
         let delay = self.creation_times.front().map_or(Duration::ZERO, |&(_, created_at)| context.now - created_at);
         self.is_congested = delay > 3 * context.get_suspicion_timeout();
         delay
-    }
-
-    pub fn discard_records(&mut self) {
-        *self = Self::new(self.next_seq);
     }
 
     /// Starts again from the first record, because the ring or the upstream may have lost some.

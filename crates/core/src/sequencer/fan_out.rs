@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Sequencer, Slot};
 use crate::datagram::Malformed;
-use crate::record::{RecordType, split_origin_record};
+use crate::record::{RecordType, decode_disconnects, split_origin_record};
 use crate::routing::{GroupName, Route, split_member};
 
 /// From this many members on one daemon, a group's events take longer to deliver than to order.
@@ -91,8 +91,9 @@ impl Sequencer {
                 }
             }
             RecordType::Disconnect => {
-                let names = self.iterate_groups(self.find_slot(incarnation).ok_or(Malformed)?, split_member(body)?.0);
-                names.fold(FanOut::default(), |fan_out, name| FanOut {
+                let slot = self.find_slot(incarnation).ok_or(Malformed)?;
+                let names = self.collect_group_names(slot, &decode_disconnects(body)?.1);
+                names.into_iter().fold(FanOut::default(), |fan_out, name| FanOut {
                     delivery_count: fan_out.delivery_count + self.count_members(name),
                     dense_count: fan_out.dense_count + count_dense(name),
                     is_fragment: false,

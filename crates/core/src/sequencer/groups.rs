@@ -2,14 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use compact_str::CompactString;
+use hashbrown::HashSet;
 use ordercast_wire::event::{Member, Members, View, ViewCause};
 use ordercast_wire::reader::write_name;
 use serde::{Deserialize, Serialize};
 
 use super::{DaemonSet, Sequencer, Slot};
-use crate::item::{Item, MEMBER_LIST_ITEM};
+use crate::datagram::Malformed;
+use crate::item::{Item, MEMBER_LIST_ITEM, ORDERED_ITEM};
 use crate::member_list::{MemberList, locate_members};
+use crate::record::decode_disconnects;
 use crate::routing::{GroupName, Route, parse_direct_name};
 
 #[derive(Serialize, Deserialize)]
@@ -61,11 +65,10 @@ impl Sequencer {
         self.groups.get(name).map_or(0, |group| group.membership.member_slots.len())
     }
 
-    /// Iterates over the names of the connection's groups.
-    pub(super) fn iterate_groups(&self, slot: Slot, connection_id: u64) -> impl Iterator<Item = &[u8]> {
-        let names =
-            self.get_daemon(slot).connections.get(&connection_id).into_iter().flat_map(|connection| &connection.groups);
-        names.map(|name| name.as_bytes())
+    /// Returns the names of the connections' groups.
+    pub(super) fn collect_group_names(&self, slot: Slot, connection_ids: &[u64]) -> HashSet<&[u8]> {
+        let connections = connection_ids.iter().filter_map(|id| self.get_daemon(slot).connections.get(id));
+        connections.flat_map(|connection| &connection.groups).map(|name| name.as_bytes()).collect()
     }
 
     pub(super) fn join_group(&mut self, slot: Slot, connection_id: u64, member: &[u8], name: &str) {
@@ -103,26 +106,32 @@ impl Sequencer {
             .get_mut(&connection_id)
             .is_some_and(|connection| connection.groups.remove(name))
         {
-            self.change_members(name, &DaemonSet::from_slot(slot), Some(connection_id), ViewCause::Leave);
+            self.change_members(name, &DaemonSet::from_slot(slot), |id| id == connection_id, ViewCause::Leave);
         }
     }
 
-    pub(super) fn remove_connection(&mut self, slot: Slot, connection_id: u64, cause: ViewCause) {
-        for name in self.get_daemon_mut(slot).connections.remove(&connection_id).unwrap_or_default().groups {
-            self.change_members(&name, &DaemonSet::from_slot(slot), Some(connection_id), cause);
+    /// Applies a disconnect record: one view for each group, and then a confirmation for each connection.
+    pub(super) fn remove_connections(&mut self, slot: Slot, body: &[u8]) -> Result<(), Malformed> {
+        let ((cause, mut ids), origin) = (decode_disconnects(body)?, DaemonSet::from_slot(slot));
+        ids.sort_unstable();
+        let connections = ids.iter().filter_map(|id| self.get_daemon_mut(slot).connections.remove(id));
+        for name in connections.flat_map(|connection| connection.groups).collect::<BTreeSet<_>>() {
+            self.change_members(&name, &origin, |id| ids.binary_search(&id).is_ok(), cause);
         }
+        ids.iter().for_each(|&id| self.emit_item(ORDERED_ITEM, &[id], Bytes::new(), origin.clone()));
+        Ok(())
     }
 
     /// Emits one view for each group that has members on the daemons in `slots`.
     pub(super) fn change_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
         let connections = slots.iterate_slots().flat_map(|slot| self.get_daemon(slot).connections.values());
         for name in connections.flat_map(|connection| &connection.groups).cloned().collect::<BTreeSet<_>>() {
-            self.change_members(&name, slots, None, cause);
+            self.change_members(&name, slots, |_| true, cause);
         }
     }
 
-    /// Applies `cause` to one connection on the daemons in `slots`, or else to all of them.
-    fn change_members(&mut self, name: &str, slots: &DaemonSet, connection_id: Option<u64>, cause: ViewCause) {
+    /// Applies `cause` to the members on the daemons in `slots` whose connection id `is_selected`.
+    fn change_members(&mut self, name: &str, slots: &DaemonSet, is_selected: impl Fn(u64) -> bool, cause: ViewCause) {
         let Some(group) = self.groups.get_mut(name.as_bytes()) else { return };
         self.export.preserve_group(name.as_bytes(), group);
         let mut changed = Vec::new();
@@ -131,7 +140,7 @@ impl Sequencer {
         let mut members = locate_members(&member_list.0);
         member_slots.retain(|&member_slot| {
             let Some((member_id, range)) = members.next().filter(|_| slots.contains(member_slot)) else { return true };
-            if connection_id.is_some_and(|connection_id| connection_id != member_id) {
+            if !is_selected(member_id) {
                 has_other_member = true;
                 return true;
             }

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
-use ordercast_wire::event::{MESSAGE_FRAME, ViewCause};
+use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::{peek_frame, split_frame};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -166,6 +166,7 @@ impl Sequencer {
         };
         match record_type {
             RecordType::Stop => self.begin_stop(origin),
+            RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),
             _ => self.apply_client_record(origin, record_type, body)?,
         }
@@ -233,7 +234,7 @@ impl Sequencer {
             }
             RecordType::Join => self.join_group(origin, connection_id, encoded_member, reader.read_name("group name")?),
             RecordType::Leave => self.leave_group(origin, connection_id, reader.read_name("group name")?),
-            _ => self.remove_connection(origin, connection_id, ViewCause::try_from(reader.read_u8()?)?),
+            _ => return Err(Malformed),
         }
         self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
         Ok(())

@@ -29,7 +29,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::config::ClusterKey;
 
 /// The version of the envelope and of the datagrams inside it.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 pub const OVERHEAD_BYTES: usize = size_of::<Header>() + TAG_BYTES;
 const TAG_BYTES: usize = 16;
 

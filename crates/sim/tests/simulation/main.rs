@@ -5,6 +5,7 @@
 mod copy_backlog;
 mod daemon_faults;
 mod log_safety;
+mod mass_changes;
 mod membership_failures;
 mod network_failures;
 mod seeds;

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ordercast_wire::event::Member;
 
@@ -15,9 +15,12 @@ fn join_group(sequencer: &mut Sequencer, connection_id: u64, index: u64) {
 }
 
 /// Returns each group's encoding, and the groups of connections 1 and 2.
-fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, [Vec<GroupName>; 2]) {
+fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, [BTreeSet<GroupName>; 2]) {
     let groups = sequencer.groups.iter().map(|(name, group)| (name.clone(), postcard::to_stdvec(group).unwrap()));
-    (groups.collect(), [1, 2].map(|id| sequencer.iterate_groups(0, id).map(GroupName::from_slice).collect()))
+    (
+        groups.collect(),
+        [1, 2].map(|id| sequencer.collect_group_names(0, &[id]).into_iter().map(GroupName::from_slice).collect()),
+    )
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! Many clients of one daemon join, leave or disconnect at once.
+
+use ordercast_sim::{Cluster, HostIndex, Simulation};
+use ordercast_wire::request::Service;
+
+use crate::support::{SECOND, build_ring_parameters};
+
+const MEMBER_COUNT: usize = 600;
+const GROUP: &str = "large";
+
+/// Returns a cluster that orders requests, one of its leaves, and `MEMBER_COUNT` clients of that leaf.
+fn connect_members() -> (Simulation, HostIndex, Vec<usize>) {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaf = (0..5).find(|host| !ring.contains(host)).unwrap();
+    let connect_member = |index| simulation.cluster.connect_client(leaf, &format!("member{index}")).unwrap();
+    let members = (0..MEMBER_COUNT).map(connect_member).collect();
+    (simulation, leaf, members)
+}
+
+fn count_waiting(cluster: &Cluster, connections: &[usize]) -> usize {
+    connections.iter().filter(|&&connection| cluster.get_unconfirmed_count(connection) > 0).count()
+}
+
+#[test]
+fn requests_of_another_client_overtake_a_mass_join_and_a_mass_leave() {
+    let (mut simulation, leaf, members) = connect_members();
+    let bystander = simulation.cluster.connect_client(leaf, "bystander").unwrap();
+    for change_membership in [Cluster::join_group, Cluster::leave_group] {
+        for &member in &members {
+            // The history check requires each message at its position among its sender's changes.
+            assert!(simulation.cluster.send_message(member, Service::Agreed, &["other"], 100));
+            change_membership(&mut simulation.cluster, member, GROUP);
+            assert!(simulation.cluster.send_message(member, Service::Agreed, &[GROUP], 100));
+        }
+        change_membership(&mut simulation.cluster, bystander, "small");
+        assert!(simulation.cluster.send_message(bystander, Service::Agreed, &["small"], 100));
+        simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &[bystander]) == 0);
+        let waiting_count = count_waiting(&simulation.cluster, &members);
+        assert!(waiting_count > MEMBER_COUNT / 2, "only {waiting_count} changes were ordered after the bystander's");
+        simulation.wait_until("all changes are ordered", 10 * SECOND, |cluster| count_waiting(cluster, &members) == 0);
+    }
+    simulation.finish_run();
+}
+
+#[test]
+fn disconnects_follow_the_held_requests_of_their_connections() {
+    let (mut simulation, leaf, members) = connect_members();
+    let observer = simulation.cluster.connect_client((leaf + 1) % 5, "observer").unwrap();
+    simulation.cluster.join_group(observer, GROUP);
+    simulation.run_for(SECOND);
+    for (member, service) in members.into_iter().zip([Service::Agreed, Service::Safe].into_iter().cycle()) {
+        simulation.cluster.join_group(member, GROUP);
+        assert!(simulation.cluster.send_message(member, service, &[GROUP], 100));
+        simulation.cluster.close_connection(member);
+    }
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_node(leaf).unwrap().get_counters().send_buffer_bytes, 0);
+    simulation.finish_run();
+}
+
+#[test]
+fn mass_disconnect_causes_two_views() {
+    let (mut simulation, leaf, members) = connect_members();
+    let observer = simulation.cluster.connect_client(leaf, "observer").unwrap();
+    members.iter().chain([&observer]).for_each(|&member| simulation.cluster.join_group(member, GROUP));
+    simulation.run_for(SECOND);
+    let initial_position = simulation.cluster.get_status(leaf).position;
+    // The reverse of the join order, in which a view lists its members.
+    members.iter().rev().for_each(|&member| simulation.cluster.close_connection(member));
+    simulation.run_for(SECOND);
+    // Each connection has one confirmation. The first has its own view, and the others share one.
+    assert_eq!(simulation.cluster.get_status(leaf).position - initial_position, MEMBER_COUNT as u64 + 2);
+    simulation.finish_run();
+}
