@@ -39,9 +39,9 @@ fn find_host(context: &Context, name: &str) -> Option<usize> {
     context.config.hosts.binary_search_by(|host| host.name.as_str().cmp(name)).ok()
 }
 
-fn send_probe(context: &mut Context, hosts: &HostList, destinations: &[SocketAddr], is_pledge: bool) {
+pub(crate) fn send_probe(context: &mut Context, hosts_digest: u64, destinations: &[SocketAddr], is_pledge: bool) {
     let (name, settings) = (context.config.name.clone(), context.config.settings.clone());
-    context.broadcast_control(destinations, &Control::Probe { name, settings, hosts_digest: hosts.digest, is_pledge });
+    context.broadcast_control(destinations, &Control::Probe { name, settings, hosts_digest, is_pledge });
 }
 
 /// Reports the first field in which `settings` differ from the local ones, and returns whether there is one.
@@ -117,7 +117,7 @@ impl Discovery {
 
     pub fn handle_redirect(&mut self, context: &mut Context, hosts: &HostList, member: SocketAddr) {
         self.redirected_at = Some(context.now);
-        send_probe(context, hosts, &[member], false);
+        send_probe(context, hosts.digest, &[member], false);
     }
 
     /// Sends the probes that are due. Returns whether this daemon is to found a generation.
@@ -150,9 +150,9 @@ impl Discovery {
             .filter(|&index| Some(index) != own_index)
             .map(|index| config.hosts[index].address)
             .collect();
-        send_probe(context, hosts, &others, false);
+        send_probe(context, hosts.digest, &others, false);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
-            send_probe(context, hosts, &[config.hosts[candidate].address], true);
+            send_probe(context, hosts.digest, &[config.hosts[candidate].address], true);
         }
         false
     }

@@ -8,9 +8,13 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::{Clients, Delivery};
+use crate::discovery::send_probe;
 use crate::host_list::HostList;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
+
+/// Hosts that are asked for another contact, in each interval in which the present one is silent.
+const CONTACT_CANDIDATE_COUNT: usize = 3;
 
 pub(crate) struct Participant {
     pub generation: u64,
@@ -20,7 +24,7 @@ pub(crate) struct Participant {
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
-    /// The ring member whose offer this incarnation answers.
+    /// The ring member that this incarnation asks for admission: first the one whose offer it answers.
     contact: SocketAddr,
     started_at: Time,
     /// When the last item arrived, or the last reply to a join.
@@ -138,6 +142,7 @@ impl Participant {
     }
 
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
+        let is_contact_silent = self.is_contact_silent(context);
         match (message, self.replica.get_member_mut()) {
             (Control::Ring { generation, epoch, sender_index, message }, _) => {
                 self.replica.handle_ring_message(context, source, (generation, epoch), sender_index.into(), message);
@@ -149,6 +154,11 @@ impl Participant {
                     context.send_control(source, &referral);
                 }
             }
+            // The request keeps its identity, so another member can take it over without evicting an admission.
+            (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
+                self.contact = source
+            }
+            (Control::Redirect(member), _) if is_contact_silent => self.probe_daemon(context, member),
             (Control::JoinReply { incarnation, is_refused }, _) if incarnation == self.identity.incarnation => {
                 // On a large ring an admission takes several rotations, and a new attempt would evict this one.
                 (self.is_refused, self.progress_at) = (self.is_refused || is_refused, context.now);
@@ -167,6 +177,14 @@ impl Participant {
             }
             _ => {}
         }
+    }
+
+    fn is_contact_silent(&self, context: &Context) -> bool {
+        !self.is_admitted() && context.now - self.progress_at >= context.get_suspicion_timeout()
+    }
+
+    fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
+        send_probe(context, self.identity.hosts_digest, &[address], false);
     }
 
     /// The answer to a searching daemon, if this one is in contact with a working ring.
@@ -252,6 +270,10 @@ impl Participant {
                 self.is_removed |= self.is_refused;
                 if !self.is_removed {
                     context.send_control(self.contact, &Control::Join { generation, identity: self.identity.clone() });
+                }
+                if self.is_contact_silent(context) {
+                    let hosts = context.random.choose_multiple(&context.config.hosts, CONTACT_CANDIDATE_COUNT);
+                    hosts.into_iter().for_each(|host| self.probe_daemon(context, host.address));
                 }
             }
             return;

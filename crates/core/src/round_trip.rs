@@ -1,13 +1,17 @@
-//! Round-trip estimation with a smoothed mean and deviation, as in RFC 6298.
+//! Round-trip estimation with a smoothed mean and deviation, as in RFC 6298, and the timeouts that derive from it.
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// Covers timer and scheduler latency when the deviation is small.
 const MIN_MARGIN: Duration = Duration::from_micros(250);
+/// The least increase of a [`RequestMargin`] after a spurious request.
+const MIN_MARGIN_STEP: Duration = Duration::from_micros(50);
 const MIN_REORDER_DELAY: Duration = Duration::from_micros(150);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RoundTrip {
     mean_ns: u64,
     deviation_ns: u64,
@@ -49,5 +53,29 @@ impl RoundTrip {
     pub fn get_timeout(&self, attempt_count: u32, max: Duration) -> Duration {
         let timeout_ns = self.mean_ns + (4 * self.deviation_ns).max(MIN_MARGIN.as_nanos() as u64);
         Duration::from_nanos(timeout_ns << (attempt_count / 2).min(10)).min(max)
+    }
+}
+
+/// Added to the delay before each request for missing data. A busy link delays datagrams without losing them, and a
+/// request for those adds to its queue. The margin grows while more than about a quarter of the requests are spurious,
+/// and otherwise shrinks. See `journal/several-hosts.md`.
+#[derive(Default)]
+pub(crate) struct RequestMargin(Duration);
+
+impl RequestMargin {
+    pub fn get_delay(&self) -> Duration {
+        self.0
+    }
+
+    pub fn limit_delay(&mut self, max: Duration) {
+        self.0 = self.0.min(max);
+    }
+
+    pub fn record_request(&mut self) {
+        self.0 -= self.0 / 16;
+    }
+
+    pub fn record_spurious_request(&mut self) {
+        self.0 = self.0.saturating_add(MIN_MARGIN_STEP.max(self.0 / 4));
     }
 }

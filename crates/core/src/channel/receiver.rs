@@ -9,7 +9,7 @@ use crate::Time;
 use crate::byte_queue::ByteQueue;
 use crate::context::Context;
 use crate::datagram::{Malformed, MissingRange};
-use crate::round_trip::RoundTrip;
+use crate::round_trip::{RequestMargin, RoundTrip};
 
 /// No sender has more bytes in flight.
 const MAX_AHEAD_BYTES: u64 = 2 << 20;
@@ -19,6 +19,9 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_RANGE_COUNT: usize = 256;
 /// As many as fit the smallest datagram.
 const MAX_REQUESTED_RANGE_COUNT: usize = 28;
+
+/// Acknowledgements wait as long as a gap can be reordering, so this is well below the sender's longest timeout.
+const MAX_REQUEST_MARGIN: Duration = Duration::from_millis(10);
 
 /// Offsets satisfy `consumed_offset <= received_offset <= sent_offset`.
 pub(crate) struct Receiver {
@@ -40,6 +43,9 @@ pub(crate) struct Receiver {
     pub retry_count: u32,
     /// Until this time, the bytes after the last range count as still in transit.
     tail_expires_at: Time,
+    request_margin: RequestMargin,
+    /// Requests that no duplicate has yet shown to be spurious, since the last gap opened.
+    request_count: u32,
 }
 
 impl Default for Receiver {
@@ -55,6 +61,8 @@ impl Default for Receiver {
             retry_at: Time::NEVER,
             retry_count: 0,
             tail_expires_at: Time(0),
+            request_margin: RequestMargin::default(),
+            request_count: 0,
         }
     }
 }
@@ -105,6 +113,11 @@ impl Receiver {
             return Err(Malformed);
         }
         let range = offset.max(self.received_offset)..offset + data.len() as u64;
+        if self.request_count > 0 && !data.is_empty() && offset < self.requested_offset && self.has_received(&range) {
+            self.request_count -= 1;
+            self.request_margin.record_spurious_request();
+        }
+        let reorder_delay = reorder_delay + self.request_margin.get_delay().min(MAX_REQUEST_MARGIN);
         if sent_offset > self.sent_offset || range.end > self.get_highest_offset() {
             self.tail_expires_at = now + reorder_delay;
         }
@@ -123,6 +136,10 @@ impl Receiver {
             self.request_at = self.request_at.min(now + reorder_delay);
         }
         Ok(())
+    }
+
+    fn has_received(&self, range: &Range<u64>) -> bool {
+        range.is_empty() || self.ranges.iter().any(|other| other.start <= range.start && range.end <= other.end)
     }
 
     fn get_highest_offset(&self) -> u64 {
@@ -162,10 +179,17 @@ impl Receiver {
             .filter(|range| range.start < range.end)
             .take(MAX_REQUESTED_RANGE_COUNT)
             .collect();
+        if !missing_ranges.is_empty() {
+            self.request_count = if self.retry_at == Time::NEVER { 1 } else { self.request_count.saturating_add(1) };
+            self.request_margin.limit_delay(context.get_max_retry_interval() / 2);
+            self.request_margin.record_request();
+        }
         self.requested_offset = end;
         self.request_at = if end < self.sent_offset { self.tail_expires_at } else { Time::NEVER };
         if self.received_offset < end && (is_retry || self.retry_at == Time::NEVER) {
-            self.retry_at = now + round_trip.get_timeout(self.retry_count, context.get_max_retry_interval());
+            let max_interval = context.get_max_retry_interval();
+            let timeout = round_trip.get_timeout(self.retry_count, max_interval) + self.request_margin.get_delay();
+            self.retry_at = now + timeout.min(max_interval);
             self.retry_count += 1;
         }
         missing_ranges

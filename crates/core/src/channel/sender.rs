@@ -26,6 +26,8 @@ pub(crate) struct Sender {
     pub acked_offset: u64,
     pub sent_offset: u64,
     congestion_window_bytes: u64,
+    /// `sent_offset` when the congestion window was last halved. The loss of earlier bytes does not halve it again.
+    recovery_offset: u64,
     pub round_trip: RoundTrip,
     /// The end offset and send time of the batch whose acknowledgement gives the next round-trip sample.
     timed_batch: Option<(u64, Time)>,
@@ -35,6 +37,8 @@ pub(crate) struct Sender {
     timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
+    /// When `acked_offset` last advanced, or data was sent while none was in flight.
+    advanced_at: Time,
 }
 
 impl Sender {
@@ -46,12 +50,14 @@ impl Sender {
             acked_offset: 0,
             sent_offset: 0,
             congestion_window_bytes: INITIAL_CONGESTION_WINDOW_BYTES,
+            recovery_offset: 0,
             round_trip: RoundTrip::default(),
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
+            advanced_at: Time(0),
         }
     }
 
@@ -83,6 +89,11 @@ impl Sender {
         if free_bytes < MIN_WINDOW_OPENING_BYTES { 0 } else { unsent_bytes.min(free_bytes) }
     }
 
+    /// Since when the peer has neither acknowledged data in flight nor requested it again.
+    pub fn get_unanswered_since(&self) -> Option<Time> {
+        (self.acked_offset < self.sent_offset).then(|| self.advanced_at.max(self.loss_reported_at.unwrap_or_default()))
+    }
+
     pub(super) fn get_bytes(&self, range: Range<u64>) -> &[u8] {
         &self.queue.as_slice()[(range.start - self.acked_offset) as usize..(range.end - self.acked_offset) as usize]
     }
@@ -91,6 +102,9 @@ impl Sender {
         let range = self.sent_offset..self.sent_offset + self.get_sendable_bytes();
         if range.is_empty() {
             return None;
+        }
+        if self.acked_offset == self.sent_offset {
+            self.advanced_at = context.now;
         }
         self.sent_offset = range.end;
         self.timed_batch.get_or_insert((range.end, context.now));
@@ -118,7 +132,7 @@ impl Sender {
                     (self.congestion_window_bytes + acked_bytes / 2).min(MAX_CONGESTION_WINDOW_BYTES);
             }
             self.queue.consume(acked_bytes as usize);
-            self.acked_offset = received_offset;
+            (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(end_offset, _)| *end_offset <= received_offset) {
             self.round_trip.record_sample(context.now - sent_at);
@@ -162,7 +176,9 @@ impl Sender {
             .filter(|range| !range.is_empty())
             .collect();
         // Scattered loss is not congestion. A full queue drops a large part of the window.
-        if selected.iter().map(|range| range.end - range.start).sum::<u64>() > self.congestion_window_bytes / 4 {
+        let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
+        if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
+            self.recovery_offset = self.sent_offset;
             self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
         }
         let mut budget_bytes = self.congestion_window_bytes;

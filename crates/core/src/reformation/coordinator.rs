@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::probe::{self, LossProbe};
-use super::{Ballot, Promise, ReformationMessage};
+use super::{Ballot, Broadcast, Promise, ReformationMessage};
 use crate::Time;
 use crate::context::Context;
 use crate::ring::{Peer, Ring, RingConfig};
@@ -36,6 +36,8 @@ pub(super) struct Coordinator {
     /// For each member, whether it has answered in this phase.
     has_replied: Vec<bool>,
     request_at: Time,
+    /// The request that is still being sent.
+    pub broadcast: Option<Broadcast>,
 }
 
 /// The range over which the members' timeouts are spread, so that usually only one of them coordinates.
@@ -74,6 +76,7 @@ impl Coordinator {
             phase: Phase::PreVote,
             has_replied: Vec::new(),
             request_at: context.now,
+            broadcast: None,
         };
         match coordinator.plan {
             Some(_) => coordinator.begin_prepare(context, ring),
@@ -119,14 +122,11 @@ impl Coordinator {
         let Some(replies) = promises.iter().map(Option::as_ref).collect::<Option<Vec<_>>>() else { return Vec::new() };
         let member_count = replies.len();
         let remaining = omit_sole_holders(promises, context.config.settings.commit_copies);
-        // Outbound loss at one member raises the measured loss of its successor most, and any loss delays its repair.
-        let loss_plan = self
-            .plan
-            .as_ref()
-            .filter(|plan| matches!(plan.reason, ReformationReason::PacketLoss | ReformationReason::SlowMember));
+        // A member also seems slow if its predecessor loses what it sends.
+        let slow_plan = self.plan.as_ref().filter(|plan| plan.reason == ReformationReason::SlowMember);
         let is_link_suspect = |index: usize| {
             replies[index].is_successor_silent
-                || loss_plan
+                || slow_plan
                     .is_some_and(|plan| !plan.members.contains(&ring.config.members[(index + 1) % member_count]))
         };
         let is_suspect = |&index: &usize| {
@@ -214,7 +214,10 @@ impl Coordinator {
         // Few pre-votes are repeated, so a member that loses most datagrams rarely becomes the coordinator.
         let interval =
             if self.is_pre_voting() { get_phase_timeout(context, ring) / 4 } else { get_retry_interval(context, ring) };
-        if !context.check_interval(&mut self.request_at, interval) {
+        if self.broadcast.take_if(|broadcast| broadcast.poll_output(context)).is_some() {
+            self.request_at = context.now + interval;
+        }
+        if self.broadcast.is_some() || !context.check_interval(&mut self.request_at, interval) {
             return None;
         }
         let request = match &self.phase {

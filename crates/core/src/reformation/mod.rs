@@ -1,5 +1,6 @@
 //! Reformation: one instance of single-decree Paxos on the next [`RingConfig`], among the members of the current one.
 
+mod broadcast;
 mod coordinator;
 mod probe;
 
@@ -9,6 +10,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
 use crate::ring::{Circulation, Ring, RingConfig};
+pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
 
@@ -217,8 +219,13 @@ impl Reformation {
         let others = member_indexes.iter().filter(|&&index| index != self.index);
         let destinations: Vec<_> = others.map(|&index| ring.config.members[index].address).collect();
         let message = ring.wrap_message(RingMessage::Reformation(request.clone()));
-        // Each copy is a datagram of its own, because a receiver's replay window drops repetitions of one.
-        (0..coordinator.get_copy_count()).for_each(|_| context.broadcast_control(&destinations, &message));
+        if let ReformationMessage::Accept { proposal, .. } = &request {
+            coordinator.broadcast = Some(Broadcast::new(context.now, proposal, message, destinations));
+            context.wake_now();
+        } else {
+            // Each copy is a datagram of its own, because a receiver's replay window drops repetitions of one.
+            (0..coordinator.get_copy_count()).for_each(|_| context.broadcast_control(&destinations, &message));
+        }
         if member_indexes.contains(&self.index) {
             self.send_message(context, ring, circulation, self.index, request);
         }

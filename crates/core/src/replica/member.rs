@@ -11,7 +11,7 @@ use super::planner::Planner;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Malformed, RingMessage};
-use crate::reformation::Reformation;
+use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Ring, RingConfig, get_max_entry_bytes};
 use crate::sequencer::Change;
 use crate::stream::{DaemonStream, Streams};
@@ -139,13 +139,6 @@ impl Member {
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
-            let added = decision.members.iter().filter(|peer| !self.ring.config.members.contains(peer));
-            let recipients =
-                self.ring.config.members.iter().chain(added).filter(|peer| peer.incarnation != self.incarnation);
-            context.broadcast_control(
-                &recipients.map(|peer| peer.address).collect::<Vec<_>>(),
-                &Control::Decided(decision.clone()),
-            );
             return Some(decision);
         }
         self.apply_entries(context);
@@ -175,6 +168,14 @@ impl Member {
             context.deferral = InputDeferral { requests_until: until, datagrams_until: until, is_token_distant: true };
         }
         None
+    }
+
+    /// Addresses `decision` to the next ring in token order, and then to the members that it excludes.
+    pub(super) fn announce_decision(&self, now: Time, decision: &RingConfig) -> Broadcast {
+        let excluded = self.ring.config.members.iter().filter(|peer| !decision.members.contains(peer));
+        let recipients = decision.members.iter().chain(excluded).filter(|peer| peer.incarnation != self.incarnation);
+        let destinations = recipients.map(|peer| peer.address).collect();
+        Broadcast::new(now, decision, Control::Decided(decision.clone()), destinations)
     }
 
     /// How long the oldest unapplied entry has been deliverable.
@@ -238,7 +239,18 @@ impl Member {
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
         let progress_seq = if self.deliverable_times.is_empty() { self.ring.log.aru } else { self.machine.applied_seq };
-        self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
+        let learners = self.update_learners();
+        let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
+        self.ring.send_entries(context, &learners, entry_seqs);
+    }
+
+    /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
+    fn update_learners(&mut self) -> Vec<SocketAddr> {
+        let Some(slots) = self.circulation.get_learners_mut() else { return Vec::new() };
+        if self.ring.index == Some(0) {
+            *slots = self.planner.list_learner_slots();
+        }
+        slots.iter().filter_map(|&slot| Some(self.machine.sequencer.find_daemon(slot)?.identity.address)).collect()
     }
 
     fn apply_entries(&mut self, context: &mut Context) {

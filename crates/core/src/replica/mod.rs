@@ -15,6 +15,7 @@ use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, Rin
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::record::ControlRecord;
+use crate::reformation::Broadcast;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
 use crate::status::ReformationReason;
@@ -88,12 +89,20 @@ pub(crate) struct Replica {
     stage: Stage,
     /// A transfer with a lower number is stale. Loading it would return this daemon to an epoch in which it has voted.
     min_transfer_number: u64,
+    /// The last decision that this daemon has made as a coordinator, until every member has been sent it.
+    announcement: Option<Broadcast>,
     garbage: Garbage,
 }
 
 impl Replica {
     pub fn new(incarnation: u64) -> Self {
-        Self { incarnation, stage: Stage::None, min_transfer_number: 0, garbage: Garbage::default() }
+        Self {
+            incarnation,
+            stage: Stage::None,
+            min_transfer_number: 0,
+            announcement: None,
+            garbage: Garbage::default(),
+        }
     }
 
     /// Starts a generation whose ring is this daemon alone.
@@ -135,7 +144,7 @@ impl Replica {
     fn get_ring_mut(&mut self) -> Option<&mut Ring> {
         match &mut self.stage {
             Stage::None => None,
-            Stage::Learner(learner) => learner.replica.as_mut().map(|(ring, _)| ring),
+            Stage::Learner(learner) => learner.ring.as_mut(),
             Stage::Member(member) => Some(&mut member.ring),
             Stage::Retired { ring, .. } => Some(ring),
         }
@@ -193,10 +202,11 @@ impl Replica {
                 member.begin_epoch(context);
                 Stage::Member(member)
             }
-            Stage::Learner(learner) if is_member => {
-                let (ring, machine) = learner.replica.expect("the learner has a ring");
-                Stage::Member(Box::new(Member::new(context, ring, machine)))
-            }
+            Stage::Learner(mut learner) if is_member => match learner.take_replica() {
+                Some((ring, machine)) => Stage::Member(Box::new(Member::new(context, ring, machine))),
+                // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
+                None => self.end_stage(context.now, Stage::Learner(learner)),
+            },
             stage => self.end_stage(context.now, stage),
         };
         context.wake_now();
@@ -210,8 +220,7 @@ impl Replica {
                 Stage::Retired { ring: Box::new(member.ring), since: now }
             }
             Stage::Learner(learner) => {
-                let (sequencer, store) = learner.into_state();
-                self.garbage.add_state(sequencer, store);
+                learner.discard_state(&mut self.garbage);
                 Stage::None
             }
             stage => stage,
@@ -266,6 +275,7 @@ impl Replica {
             }
             Stage::Member(member) => {
                 if let Some(decision) = member.poll_output(context) {
+                    self.announcement = Some(member.announce_decision(context.now, &decision));
                     self.handle_decision(context, decision);
                 }
                 false
@@ -275,6 +285,7 @@ impl Replica {
         if has_ended {
             self.replace_stage(context.now, Stage::None);
         }
+        self.announcement.take_if(|announcement| announcement.poll_output(context));
         self.garbage.free_values(context);
     }
 }

@@ -47,6 +47,42 @@ fn get_normal_lag(context: &Context, stream: &DaemonStream) -> Duration {
     context.get_suspicion_timeout() / 2 + 2 * stream.channel.sender.round_trip.get_min()
 }
 
+/// The silence after which an upstream sends heartbeats.
+fn get_heartbeat_delay(context: &Context) -> Duration {
+    context.get_suspicion_timeout() / 2
+}
+
+/// How long a leaf has failed to answer. One that sends, but reacts to no data, is silent too.
+fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
+    let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
+    // Half of the wait for the heartbeat is excused, so that an idle leaf has three quarters of the limit to answer.
+    let idle_silence = stream.get_silence(context.now).saturating_sub(get_heartbeat_delay(context) / 2);
+    idle_silence.max(context.now - unanswered_since.max(stream.timers_started_at))
+}
+
+/// The silence after which the active leaf of `stream` is suspended.
+fn compute_silence_limit(
+    context: &Context,
+    sequencer: &Sequencer,
+    stream: &DaemonStream,
+    circulation: &Circulation,
+) -> Duration {
+    let mut limit = circulation.get_silence_limit(context);
+    // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
+    if circulation.is_link_lossy() {
+        limit *= LOSSY_LINK_FACTOR;
+    }
+    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was only
+    // moved to balance the ring has given no cause for suspicion.
+    if stream.channel.heard_at.is_none()
+        && sequencer.ring.reason == ReformationReason::Promotion
+        && sequencer.get_daemon(stream.attachment.slot).failure_count == 0
+    {
+        limit = limit * 5 / 2;
+    }
+    limit + 2 * stream.channel.sender.round_trip.get_min()
+}
+
 impl Monitor {
     pub fn new(now: Time) -> Self {
         Self {
@@ -128,7 +164,7 @@ impl Monitor {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.is_delivery_behind
                 || stream.channel.heard_at.is_none()
-                || stream.get_silence(now) >= suspicion_timeout / 4
+                || stream.get_silence(now) >= get_heartbeat_delay(context)
             {
                 stream.channel.send_heartbeat(context);
             }
@@ -236,27 +272,19 @@ impl Monitor {
             context.get_max_retry_interval() * stream.channel.receiver.retry_count > 8 * silence_limit;
         if !sequencer.suspended_daemons.contains(slot) {
             stream.healthy_since = None;
-            // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
-            let silence_limit = silence_limit * if circulation.is_link_lossy() { LOSSY_LINK_FACTOR } else { 1 };
+            let silence_limit = compute_silence_limit(context, sequencer, stream, circulation);
             let sender = &stream.channel.sender;
             let is_stuck =
                 lag.min(now - stream.progress_at) > 3 * silence_limit && sender.acked_offset < sender.sent_offset;
             let are_most_lagging =
                 circulation.summary.is_some_and(|summary| summary.load.lagging_count > summary.load.daemon_count / 2);
-            // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that
-            // was only moved to balance the ring has given no cause for suspicion.
-            let is_first_contact = stream.channel.heard_at.is_none()
-                && sequencer.ring.reason == ReformationReason::Promotion
-                && sequencer.get_daemon(slot).failure_count == 0;
-            let max_silence =
-                silence_limit * if is_first_contact { 5 } else { 2 } / 2 + 2 * sender.round_trip.get_min();
             // Only this daemon lags and loses datagrams, so its own link is the cause and backpressure would not help it.
             let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
                 && lossy_stream_count <= 1
                 && circulation.summary.is_some_and(|summary| summary.load.lagging_count <= 1);
             let reason = match () {
                 _ if stream.is_local => None,
-                _ if stream.get_silence(now) > max_silence => Some(SuspensionReason::Silent),
+                _ if measure_silence(context, stream) > silence_limit => Some(SuspensionReason::Silent),
                 _ if are_records_lost || (is_stuck && sender.consumed_offset == sender.acked_offset) => {
                     Some(SuspensionReason::LargeDatagramsLost)
                 }

@@ -20,8 +20,6 @@ const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
 const TYPICAL_GROUP_BYTES: usize = 200;
 /// A transfer is abandoned once the log that is kept for it has this size.
 const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
-/// A member that needs repair for a larger share of fragments, and for clearly more than the others, leaves the ring.
-const MAX_LOSS_PERMILLE: u16 = 50;
 /// A loss above this indicates that multicast does not reach the member.
 const MULTICAST_FAILURE_PERMILLE: u16 = 500;
 /// After this long without a failure, a daemon's backoff starts again from the shortest.
@@ -34,13 +32,6 @@ struct ProgressTarget {
     due_at: Time,
     /// Before this hop the summary can predate the target, and would blame the member that reported first.
     due_hop: u64,
-}
-
-/// What the previous health check saw.
-struct Observation {
-    next_check_at: Time,
-    progress_target: ProgressTarget,
-    lossy_index: Option<u16>,
 }
 
 /// The times that a daemon was suspended or demoted, or failed as a learner.
@@ -70,10 +61,22 @@ pub(super) struct Planner {
     transfer_count: u64,
     snapshot_bytes: usize,
     demotions: HashMap<Slot, Demotions>,
-    observation: Option<Observation>,
+    progress_target: Option<ProgressTarget>,
+    /// Loss reports before this hop can predate the fallback from multicast.
+    loss_valid_hop: u64,
+    /// When a learner was first ready in this epoch.
+    ready_at: Option<Time>,
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
+}
+
+/// The index of a member to exclude, and the reason.
+type MemberFault = (usize, ReformationReason);
+
+/// The hop from which the leader's summary has only reports that are later than this call.
+fn get_fresh_summary_hop(ring: &Ring) -> u64 {
+    ring.known_hop + 3 * ring.get_member_count() as u64
 }
 
 fn get_peer(daemon: &Daemon) -> Peer {
@@ -121,6 +124,10 @@ impl Planner {
         self.transfers.iter().map(|transfer| transfer.consumed_seq).min().unwrap_or(u64::MAX)
     }
 
+    pub fn list_learner_slots(&self) -> Vec<Slot> {
+        self.transfers.iter().map(|transfer| transfer.slot).collect()
+    }
+
     pub fn handle_transfer_ack(
         &mut self,
         context: &mut Context,
@@ -162,9 +169,10 @@ impl Planner {
         };
         let mut members: Vec<_> = ring.config.members.iter().copied().filter(is_staying).collect();
         let mut reason = (members.len() < ring.get_member_count()).then_some(ReformationReason::GracefulStop);
-        if let Some((index, fault)) = self.check_health(context, ring, circulation).filter(|_| members.len() > 1) {
+        let fault = self.check_loss(context, ring, circulation).or(self.check_progress(context, ring, circulation));
+        if let Some((index, fault_reason)) = fault.filter(|_| members.len() > 1) {
             members.retain(|peer| Some(peer) != ring.config.members.get(index));
-            reason = Some(fault);
+            reason = Some(fault_reason);
         }
         self.drop_failed_transfers(context, ring, sequencer);
         // After a failure, a snapshot would compete with the backlog that the stall has left.
@@ -175,12 +183,10 @@ impl Planner {
             self.begin_transfers(context, ring, machine, learners);
         }
         let sequencer = &machine.sequencer;
-        let ready: Vec<_> = self.transfers.iter().filter(|transfer| transfer.is_ready(ring)).collect();
-        let has_waited = |transfer: &&Transfer| context.now - transfer.started_at > 5 * context.get_suspicion_timeout();
-        if !ready.is_empty()
-            && (reason.is_some() || ready.len() == self.transfers.len() || ready.iter().any(has_waited))
-        {
-            members.extend(ready.iter().map(|transfer| transfer.learner));
+        let max_lag = circulation.get_token_timeout(context) / 2;
+        let ready = self.take_ready_learners(context, max_lag, reason.is_some());
+        if !ready.is_empty() {
+            members.extend(ready);
             reason.get_or_insert(ReformationReason::Promotion);
         }
         let reason = reason.filter(|_| !members.is_empty())?;
@@ -193,56 +199,54 @@ impl Planner {
         Some(Plan { members, reason })
     }
 
-    /// Returns a member that has been slow or lossy since the previous check.
-    fn check_health(
-        &mut self,
-        context: &mut Context,
-        ring: &Ring,
-        circulation: &mut Circulation,
-    ) -> Option<(usize, ReformationReason)> {
-        let summary = circulation.summary?;
-        if self.observation.as_ref().is_some_and(|observation| context.now < observation.next_check_at) {
-            return None;
-        }
-        let (max_loss, lossy_index) = summary.max_loss_permille;
-        let other_loss =
-            summary.total_loss_permille.saturating_sub(max_loss.into()) / (ring.get_member_count() as u32 - 1).max(1);
-        // A member that loses what it sends raises the loss of all others, by up to twice this mean.
-        let mut is_lossy = max_loss > MAX_LOSS_PERMILLE && 2 * u32::from(max_loss) > 5 * other_loss;
-        if max_loss > MULTICAST_FAILURE_PERMILLE
+    /// Returns the learners to promote now. `is_reforming` is whether a reformation is due anyway.
+    fn take_ready_learners(&mut self, context: &Context, max_lag: Duration, is_reforming: bool) -> Vec<Peer> {
+        let now = context.now;
+        let ready: Vec<_> = self.transfers.iter().filter(|transfer| transfer.is_ready(now, max_lag)).collect();
+        let Some(started_at) = ready.iter().map(|transfer| transfer.started_at).min() else { return Vec::new() };
+        // A reformation ends the other transfers, so they get as much time again as the first one took.
+        let ready_at = *self.ready_at.get_or_insert(now);
+        let has_waited = now - ready_at > (ready_at - started_at).max(3 * context.get_suspicion_timeout());
+        let is_due = is_reforming || ready.len() == self.transfers.len() || has_waited;
+        ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
+    }
+
+    /// Finds a member that loses datagrams, unless a failure of multicast explains the loss.
+    fn check_loss(&mut self, context: &mut Context, ring: &Ring, circulation: &mut Circulation) -> Option<MemberFault> {
+        let loss = circulation.summary.filter(|_| ring.known_hop >= self.loss_valid_hop)?.loss;
+        if loss.max_permille > MULTICAST_FAILURE_PERMILLE
             && context.config.tuning.multicast_address.is_some()
             && !circulation.is_multicast_disabled
         {
             circulation.is_multicast_disabled = true;
             context.output.report_event(Event::MulticastFallback);
-            (self.observation, is_lossy) = (None, false);
+            (self.loss_valid_hop, self.progress_target) = (get_fresh_summary_hop(ring), None);
+            return None;
         }
-        let now = context.now;
-        // The token timeout grows with the load, which excuses a slow member but not a lossy one.
-        let new_target = ProgressTarget {
+        Some((loss.find_lossy_index(ring.get_member_count())?, ReformationReason::PacketLoss))
+    }
+
+    /// Finds a member that has not reached, after two token timeouts, an entry that another one had.
+    fn check_progress(&mut self, context: &Context, ring: &Ring, circulation: &Circulation) -> Option<MemberFault> {
+        let summary = circulation.summary?;
+        let (min_seq, slow_index) = summary.min_progress;
+        self.progress_target.take_if(|target| min_seq >= target.seq);
+        // The token timeout grows with the load, which excuses a slow member.
+        let target = self.progress_target.get_or_insert(ProgressTarget {
             seq: summary.max_progress_seq,
-            due_at: now + 2 * circulation.get_token_timeout(context),
-            due_hop: ring.known_hop + 3 * ring.get_member_count() as u64,
-        };
-        let previous_target = self.observation.as_ref().map(|previous| previous.progress_target);
-        let progress_target =
-            previous_target.filter(|target| summary.min_progress.0 < target.seq).unwrap_or(new_target);
-        let interval = 2 * (context.get_suspicion_timeout() + 3 * circulation.get_rotation_time());
-        let next_check_at = (now + interval).min(progress_target.due_at);
-        let observation = Observation { next_check_at, progress_target, lossy_index: is_lossy.then_some(lossy_index) };
-        let previous = self.observation.replace(observation)?;
-        if is_lossy && previous.lossy_index == Some(lossy_index) {
-            return Some((lossy_index.into(), ReformationReason::PacketLoss));
-        }
-        (now >= progress_target.due_at && ring.known_hop >= progress_target.due_hop)
-            .then_some((summary.min_progress.1.into(), ReformationReason::SlowMember))
+            due_at: context.now + 2 * circulation.get_token_timeout(context),
+            due_hop: get_fresh_summary_hop(ring),
+        });
+        (context.now >= target.due_at && ring.known_hop >= target.due_hop)
+            .then_some((slow_index.into(), ReformationReason::SlowMember))
     }
 
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer) {
         let now = context.now;
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
-            let has_expired = now - transfer.started_at > 3 * context.config.settings.removal_timeout;
+            let has_expired = now - transfer.started_at > 3 * context.config.settings.removal_timeout
+                || transfer.get_lag(now) > 30 * context.get_suspicion_timeout();
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
             let is_unreachable = transfer.channel.sender.get_unconsumed_bytes() > 0
@@ -265,7 +269,8 @@ impl Planner {
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;
-            self.transfers.push(Transfer::new(context.now, learner, number, snapshot.clone()));
+            let Some(slot) = machine.sequencer.find_slot(learner.incarnation) else { continue };
+            self.transfers.push(Transfer::new(context.now, learner, slot, number, snapshot.clone()));
             if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
                 >= MAX_CONCURRENT_SNAPSHOT_BYTES
             {

@@ -1,22 +1,28 @@
-//! Brings a learner up to date over one channel: the retained items, the sequencer, its groups, then each entry as it
-//! is applied.
+//! Brings a learner up to date.
+//!
+//! One channel from the leader carries the sequencer, its groups and then the retained items. The entries after that
+//! snapshot come from the members that create them, so that the leader's link does not have to carry the whole log a
+//! second time. See `journal/member-replacement.md`.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ordercast_wire::frame::{peek_frame, split_frame, write_frame};
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
+use super::garbage::Garbage;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, append_encoded};
 use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
-use crate::sequencer::Sequencer;
+use crate::round_trip::RoundTrip;
+use crate::sequencer::{Sequencer, Slot};
 use crate::stream::ItemStore;
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
@@ -24,30 +30,31 @@ const STATE_CHUNK_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 256 << 10;
 /// What each byte of groups counts against that, because each group takes several allocations.
 const GROUP_COST_FACTOR: usize = 8;
-/// A learner that is less far behind can be promoted. It gets the rest by repair.
-const MAX_READY_BACKLOG_BYTES: usize = 512 << 10;
 
+/// In the order of the channel.
 #[derive(Clone, Serialize, Deserialize)]
 enum Part {
-    Item {
-        item: Item,
-        is_archived: bool,
+    Start {
+        config: RingConfig,
+        applied_seq: u64,
+        round_trip: RoundTrip,
     },
     /// Part of the encoded sequencer.
     StateChunk(Bytes),
-    /// Follows the last `StateChunk`.
     StateEnd {
         group_count: usize,
     },
     /// A chunk of the sequencer's export.
     Groups(Bytes),
-    /// Ends the snapshot.
-    SnapshotEnd {
-        config: RingConfig,
+    /// The learner now applies entries.
+    GroupsEnd {
         applied_seq: u64,
         entry_offset: usize,
     },
-    Entry(Bytes),
+    Item(Item),
+    ItemsEnd,
+    /// Anywhere after `GroupsEnd`: a committed `seq`. The learner consumes this part once it has applied that entry.
+    Checkpoint(u64),
 }
 
 /// Transfers are numbered by the leader's epoch, then by a counter.
@@ -71,53 +78,61 @@ impl Snapshot {
         let mut state = Vec::new();
         append_encoded(&mut state, sequencer);
         let state = Bytes::from(state);
+        let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
+        let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
-        let end =
-            Part::SnapshotEnd { config: ring.config.clone(), applied_seq: *applied_seq, entry_offset: *entry_offset };
-        let byte_count = state.len() + store.archived_bytes + store.recent_bytes;
+        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { applied_seq, entry_offset }];
         Self {
-            parts: chunks.chain([Part::StateEnd { group_count }, end]).collect(),
-            applied_seq: *applied_seq,
+            parts: [start].into_iter().chain(chunks).chain(ends).collect(),
+            applied_seq,
             position: sequencer.position,
-            byte_count,
+            byte_count: state.len() + store.archived_bytes,
         }
     }
+}
+
+/// A [`Part::Checkpoint`] that the learner has not consumed.
+struct Checkpoint {
+    end_offset: u64,
+    seq: u64,
+    written_at: Time,
+    follows_snapshot: bool,
 }
 
 /// The leader's end.
 pub(super) struct Transfer {
     pub learner: Peer,
+    pub slot: Slot,
     pub channel: Channel,
     pub started_at: Time,
+    /// What remains of the snapshot before the items.
+    parts: VecDeque<Part>,
+    /// Whether more groups will be added. Until then the last of `parts`, which ends them, is not sent.
+    awaits_groups: bool,
     /// The positions of the snapshot's items that are not yet written: after `start`, up to `end`. The store may free
     /// or archive some meanwhile, but the learner applies the same acknowledgements before it serves any daemon.
-    item_positions: Range<u64>,
-    /// What remains of the snapshot after the items.
-    parts: VecDeque<Part>,
-    /// Whether more groups will be added. Until then the last of `parts`, which ends the snapshot, is not sent.
-    awaits_groups: bool,
-    /// The channel offset at which the snapshot ends, as far as it has been written.
-    snapshot_end_offset: u64,
-    /// The last entry in the channel.
-    written_seq: u64,
-    /// `(offset, seq)`: the learner has the entries up to `seq` once it has consumed `offset`.
-    checkpoints: VecDeque<(u64, u64)>,
+    item_positions: Option<Range<u64>>,
+    checkpoint: Option<Checkpoint>,
+    next_checkpoint_at: Time,
+    /// How long the learner took for the last checkpoint after the whole snapshot.
+    checkpoint_delay: Option<Duration>,
     /// The leader's log keeps the entries after this one.
     pub consumed_seq: u64,
 }
 
 impl Transfer {
-    pub fn new(now: Time, learner: Peer, number: u64, snapshot: Snapshot) -> Self {
+    pub fn new(now: Time, learner: Peer, slot: Slot, number: u64, snapshot: Snapshot) -> Self {
         Self {
             learner,
+            slot,
             channel: Channel::new(Kind::TransferDown, learner.address, learner.incarnation, number),
             started_at: now,
-            item_positions: 0..snapshot.position,
             parts: snapshot.parts,
             awaits_groups: true,
-            snapshot_end_offset: 0,
-            written_seq: snapshot.applied_seq,
-            checkpoints: VecDeque::new(),
+            item_positions: Some(0..snapshot.position),
+            checkpoint: None,
+            next_checkpoint_at: now,
+            checkpoint_delay: None,
             consumed_seq: snapshot.applied_seq,
         }
     }
@@ -129,63 +144,93 @@ impl Transfer {
         }
     }
 
-    pub fn is_ready(&self, ring: &Ring) -> bool {
-        let sender = &self.channel.sender;
-        let is_current =
-            self.written_seq == ring.get_deliverable_seq() && sender.get_unconsumed_bytes() <= MAX_READY_BACKLOG_BYTES;
-        self.parts.is_empty() && sender.consumed_offset >= self.snapshot_end_offset && is_current
+    /// The age of the checkpoint that the learner has yet to reach.
+    pub fn get_lag(&self, now: Time) -> Duration {
+        self.checkpoint.as_ref().map_or(Duration::ZERO, |checkpoint| now - checkpoint.written_at)
+    }
+
+    /// Whether the learner has the snapshot, and applies committed entries within `max_lag`.
+    pub fn is_ready(&self, now: Time, max_lag: Duration) -> bool {
+        self.checkpoint_delay.is_some_and(|delay| delay.max(self.get_lag(now)) <= max_lag)
     }
 
     pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, store: &ItemStore) {
-        let sender = &mut self.channel.sender;
-        let mut items =
-            store.iterate_after(self.item_positions.start).take_while(|item| item.position <= self.item_positions.end);
-        while sender.get_end_offset() - sender.sent_offset < MAX_STEP_BYTES as u64 {
-            let Some(output) = sender.reserve_frame() else { break };
-            let write_part =
-                |output: &mut Vec<u8>, part: Part| write_frame(output, 0, |output| append_encoded(output, &part));
-            if let Some(item) = items.next() {
-                write_part(output, Part::Item { item: item.clone(), is_archived: store.is_archived(item) });
-                self.item_positions.start = item.position;
-            } else if self.awaits_groups && self.parts.len() == 1 {
-                break;
-            } else if let Some(part) = self.parts.pop_front() {
-                write_part(output, part);
-                self.snapshot_end_offset = sender.get_end_offset();
-            } else if let Some(entry) =
-                ring.log.get_entry(self.written_seq + 1).filter(|_| self.written_seq < ring.get_deliverable_seq())
-            {
-                write_part(output, Part::Entry(entry.clone()));
-                self.written_seq += 1;
-                self.checkpoints.push_back((sender.get_end_offset(), self.written_seq));
-            } else {
-                break;
-            }
-        }
-        while let Some(&(_, seq)) = self.checkpoints.front().filter(|(offset, _)| *offset <= sender.consumed_offset) {
-            self.consumed_seq = seq;
-            self.checkpoints.pop_front();
-        }
+        self.write_snapshot(store);
+        self.poll_checkpoint(context, ring);
         self.channel.send_data(context);
         self.channel.poll_timers(context);
     }
+
+    fn write_snapshot(&mut self, store: &ItemStore) {
+        let Some(positions) = &mut self.item_positions else { return };
+        let (sender, end_position) = (&mut self.channel.sender, positions.end);
+        let mut items = store.iterate_after(positions.start).take_while(|item| item.position <= end_position);
+        while sender.get_end_offset() - sender.sent_offset < MAX_STEP_BYTES as u64
+            && !(self.awaits_groups && self.parts.len() == 1)
+            && let Some(output) = sender.reserve_frame()
+        {
+            if let Some(part) = self.parts.pop_front() {
+                write_part(output, &part);
+            } else if let Some(item) = items.next() {
+                write_part(output, &Part::Item(item.clone()));
+                positions.start = item.position;
+            } else {
+                write_part(output, &Part::ItemsEnd);
+                (self.item_positions, self.next_checkpoint_at) = (None, Time(0));
+                return;
+            }
+        }
+    }
+
+    fn poll_checkpoint(&mut self, context: &mut Context, ring: &Ring) {
+        let (now, sender) = (context.now, &mut self.channel.sender);
+        if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.end_offset <= sender.consumed_offset)
+        {
+            self.consumed_seq = checkpoint.seq;
+            self.checkpoint_delay = checkpoint.follows_snapshot.then(|| now - checkpoint.written_at);
+        }
+        if self.parts.is_empty()
+            && self.checkpoint.is_none()
+            && context.check_deadline(self.next_checkpoint_at)
+            && let Some(output) = sender.reserve_frame()
+        {
+            let (seq, follows_snapshot) = (ring.commit_seq, self.item_positions.is_none());
+            write_part(output, &Part::Checkpoint(seq));
+            self.checkpoint =
+                Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, follows_snapshot });
+            self.next_checkpoint_at = now + context.get_suspicion_timeout() / 10;
+        }
+    }
+}
+
+fn write_part(output: &mut Vec<u8>, part: &Part) {
+    write_frame(output, 0, |output| append_encoded(output, part));
 }
 
 /// The learner's end.
 pub(super) struct Learner {
     pub channel: Channel,
-    store: ItemStore,
+    /// Present from the first part.
+    pub ring: Option<Ring>,
     state: Vec<u8>,
     /// Present while its groups arrive.
     sequencer: Option<Sequencer>,
-    /// Present once the snapshot is complete.
-    pub replica: Option<(Ring, Machine)>,
+    /// Present after the groups.
+    machine: Option<Machine>,
+    /// The snapshot's items, until all have arrived.
+    older_items: Option<ItemStore>,
 }
 
 impl Learner {
     pub fn new(leader: SocketAddr, incarnation: u64, number: u64) -> Self {
-        let channel = Channel::new(Kind::TransferUp, leader, incarnation, number);
-        Self { channel, store: ItemStore::default(), state: Vec::new(), sequencer: None, replica: None }
+        Self {
+            channel: Channel::new(Kind::TransferUp, leader, incarnation, number),
+            ring: None,
+            state: Vec::new(),
+            sequencer: None,
+            machine: None,
+            older_items: Some(ItemStore::default()),
+        }
     }
 
     pub fn poll_output(&mut self, context: &mut Context) -> Result<(), Malformed> {
@@ -197,41 +242,69 @@ impl Learner {
             }
             let (frame_bytes, part) = (frame.len(), postcard::from_bytes(split_frame(frame)?.1)?);
             let cost_factor = if matches!(part, Part::Groups(_)) { GROUP_COST_FACTOR } else { 1 };
-            self.load_part(context, part)?;
+            if !self.load_part(context, part)? {
+                break;
+            }
             self.channel.consume(context.now, frame_bytes);
             step_bytes += frame_bytes * cost_factor;
         }
+        self.follow_log(context);
         self.channel.poll_timers(context);
         Ok(())
     }
 
-    pub fn into_state(self) -> (Option<Sequencer>, ItemStore) {
-        self.replica.map_or((self.sequencer, self.store), |(_, machine)| (Some(machine.sequencer), machine.store))
+    fn follow_log(&mut self, context: &mut Context) {
+        let Some(ring) = &mut self.ring else { return };
+        ring.poll_repair(context, context.get_max_retry_interval());
+        if let Some(machine) = self.machine.as_mut().filter(|machine| machine.applied_seq < ring.get_deliverable_seq())
+        {
+            machine.apply_entries(context, ring, MAX_STEP_BYTES, |_| {});
+            machine.sequencer.effects.changes.clear();
+            ring.trim_log(machine.applied_seq);
+            if !self.channel.receiver.get_readable().is_empty() {
+                context.wake_now();
+            }
+        }
     }
 
-    fn load_part(&mut self, context: &mut Context, part: Part) -> Result<(), Malformed> {
+    /// Returns the state of a member, if the whole snapshot has arrived.
+    pub fn take_replica(&mut self) -> Option<(Ring, Machine)> {
+        self.older_items.is_none().then(|| self.ring.take().zip(self.machine.take()))?
+    }
+
+    pub fn discard_state(self, garbage: &mut Garbage) {
+        garbage.add_state(self.sequencer, self.older_items.unwrap_or_default());
+        if let Some(machine) = self.machine {
+            garbage.add_state(Some(machine.sequencer), machine.store);
+        }
+    }
+
+    /// Returns whether the part is done, or else must be loaded again later.
+    fn load_part(&mut self, context: &mut Context, part: Part) -> Result<bool, Malformed> {
         match part {
-            Part::Item { item, is_archived: true } => self.store.push_archived_item(item),
-            Part::Item { item, is_archived: false } => self.store.push_item(item),
+            Part::Start { config, applied_seq, round_trip } => {
+                self.ring = Some(Ring::create_learner(context.now, config, applied_seq, round_trip));
+            }
             Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
             Part::StateEnd { group_count } => {
                 let sequencer = self.sequencer.insert(postcard::from_bytes(&std::mem::take(&mut self.state))?);
                 sequencer.reserve_groups(group_count)?;
             }
             Part::Groups(chunk) => self.sequencer.as_mut().ok_or(Malformed)?.import_groups(&chunk)?,
-            Part::SnapshotEnd { config, applied_seq, entry_offset } => {
+            Part::GroupsEnd { applied_seq, entry_offset } => {
                 let sequencer = self.sequencer.take().ok_or(Malformed)?;
-                let machine = Machine { sequencer, store: std::mem::take(&mut self.store), applied_seq, entry_offset };
-                self.replica = Some((Ring::new(context.now, config, applied_seq), machine));
+                self.machine = Some(Machine { sequencer, store: ItemStore::default(), applied_seq, entry_offset });
             }
-            Part::Entry(entry) => {
-                let (ring, machine) = self.replica.as_mut().ok_or(Malformed)?;
-                ring.append_committed(context.now, entry);
-                machine.apply_entries(context, ring, usize::MAX, |_| {});
-                machine.sequencer.effects.changes.clear();
-                ring.trim_log(machine.applied_seq);
+            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_archived_item(item),
+            Part::ItemsEnd => {
+                let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
+                store.prepend_archive(self.older_items.take().ok_or(Malformed)?);
+            }
+            Part::Checkpoint(seq) => {
+                self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);
+                return Ok(self.machine.as_ref().ok_or(Malformed)?.applied_seq >= seq);
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

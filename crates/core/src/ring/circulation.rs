@@ -1,13 +1,15 @@
 //! One member's part in circulating the token: visits, retransmission and the idle hold.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::window::{MAX_VISIT_BYTES, Window};
-use super::{FragmentSet, Load, Ring, Summary, Token};
+use super::{Load, Ring, Summary, Token, get_fragment_bytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
+use crate::sequencer::Slot;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
@@ -50,6 +52,9 @@ pub(crate) struct Circulation {
     /// One bit for each of the last 8 tokens that this member passed in this epoch, set if the token or a repair
     /// needed [`MIN_LOSSY_ATTEMPT_COUNT`] attempts.
     retry_history: u8,
+    /// Consecutive tokens that were retransmitted. Their acknowledgements give no round-trip sample, so each lengthens
+    /// the next token's timeout instead, as in Karn's algorithm.
+    backoff_count: u32,
     /// When to ask the leader for the token, if it may be holding it.
     request_at: Option<Time>,
     is_requested: bool,
@@ -78,6 +83,7 @@ impl Circulation {
                 .filter(|previous| !previous.others.is_empty())
                 .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
             retry_history: 0,
+            backoff_count: 0,
             request_at: None,
             is_requested: false,
             summary: None,
@@ -139,13 +145,17 @@ impl Circulation {
     /// Retransmits the token until some member is known to have received it.
     pub fn poll_retransmission(&mut self, context: &mut Context, ring: &mut Ring) {
         if let Some(sent) = self.sent.take_if(|sent| ring.known_hop >= sent.hop) {
-            ring.round_trip.record_sample(context.now - sent.sent_at);
+            self.backoff_count = if sent.retry_count == 0 { 0 } else { self.backoff_count.saturating_add(1) };
+            if sent.retry_count == 0 {
+                ring.round_trip.record_sample(context.now - sent.sent_at);
+            }
             let has_retried =
                 sent.retry_count >= MIN_LOSSY_ATTEMPT_COUNT || ring.has_requested_repair(MIN_LOSSY_ATTEMPT_COUNT);
             self.retry_history = self.retry_history << 1 | u8::from(has_retried);
         }
         let Some(sent) = &mut self.sent else { return };
-        let timeout = ring.round_trip.get_timeout(sent.retry_count + 1, context.get_max_retry_interval());
+        let timeout =
+            ring.round_trip.get_timeout(self.backoff_count.max(sent.retry_count + 1), context.get_max_retry_interval());
         if context.check_interval(&mut sent.retry_at, timeout) {
             sent.retry_count += 1;
             context.counters.token_retransmission_count += 1;
@@ -156,8 +166,11 @@ impl Circulation {
     /// If the token is many hops away in a large ring, returns how long this member may leave its inputs unread.
     pub fn get_idle_time(&self, context: &Context, ring: &Ring) -> Option<Duration> {
         // The token's position is only known while entries flow. Members just behind it are asked for repairs.
-        let hops_since_visit = ring.known_hop.saturating_sub(self.received_hop);
-        let hop_count = (self.get_member_count() as u64).saturating_sub(hops_since_visit);
+        let member_count = self.get_member_count() as u64;
+        // The member at `index` receives hop `index + 1` in the first rotation.
+        let next_hop = if self.received_hop == 0 { self.index as u64 + 1 } else { self.received_hop + member_count };
+        let hop_count = next_hop.saturating_sub(ring.known_hop);
+        let hops_since_visit = member_count.saturating_sub(hop_count);
         let idle_time = (ring.round_trip.get_min() / 2 * hop_count as u32).min(context.get_suspicion_timeout() / 5);
         (hop_count >= MIN_HOPS_TO_TOKEN && hops_since_visit >= MIN_HOPS_SINCE_VISIT)
             .then(|| idle_time.saturating_sub(context.now - ring.progress_at))
@@ -165,6 +178,11 @@ impl Circulation {
 
     pub fn has_token(&self) -> bool {
         self.received.is_some()
+    }
+
+    /// Returns the learners in the token that this member holds.
+    pub fn get_learners_mut(&mut self) -> Option<&mut Vec<Slot>> {
+        self.received.as_mut().map(|received| &mut received.token.learners)
     }
 
     /// Whether the leader may be holding the token.
@@ -220,7 +238,7 @@ impl Circulation {
     }
 
     /// Numbers `entries`, applies the commit rule, and sends the entries and the token.
-    /// `is_busy` keeps the token moving although there are no entries.
+    /// `is_busy` keeps the token moving although there are no entries. Returns the numbers of the entries.
     pub fn pass_token(
         &mut self,
         context: &mut Context,
@@ -229,26 +247,29 @@ impl Circulation {
         progress_seq: u64,
         load: Load,
         is_busy: bool,
-    ) {
+    ) -> Range<u64> {
         let now = context.now;
         let ReceivedToken { mut token, received_at, is_held } =
             self.received.take().expect("begin_visit has found a token");
         let first_seq = token.seq + 1;
         let visit_bytes = entries.iter().map(Vec::len).sum();
+        let fragment_count = entries.iter().map(|entry| entry.len().div_ceil(get_fragment_bytes(context)) as u64).sum();
         for entry in entries {
             token.seq += 1;
             ring.log.insert_entry(now, token.seq, entry.into());
         }
+        let entry_seqs = first_seq..token.seq + 1;
         self.window.record_visit(&mut token, visit_bytes);
+        ring.loss_meter.record_visit(context, &mut token, fragment_count);
         let is_idle = token.commit_seq == token.seq && !is_busy && !std::mem::take(&mut self.is_requested);
         token.idle_hop_count = if is_idle { token.idle_hop_count.saturating_add(1) } else { 0 };
 
-        let report = self.build_report(context, ring, progress_seq, load);
-        token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         if token.is_multicast_disabled != self.is_multicast_disabled {
             self.is_multicast_disabled = true;
-            ring.repair.begin_epoch();
+            ring.loss_meter.discard_samples();
         }
+        let report = self.build_report(context, ring, progress_seq, load);
+        token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         token.is_multicast_disabled = self.is_multicast_disabled;
 
         let known_commit_seq = ring.commit_seq;
@@ -267,9 +288,9 @@ impl Circulation {
             self.received = Some(ReceivedToken { token, received_at: now, is_held: false });
             ring.progress_at = now;
             let is_throttled = is_busy && visit_bytes == 0;
-            return context.wake_at(if is_throttled { now + THROTTLED_VISIT_INTERVAL } else { now });
+            context.wake_at(if is_throttled { now + THROTTLED_VISIT_INTERVAL } else { now });
+            return entry_seqs;
         }
-        let entry_seqs = first_seq..token.seq + 1;
         let has_new_commit = ring.commit_seq > known_commit_seq;
         let post_token = self.send_token(context, ring, token, entry_seqs.clone());
         if let Some(rotation) = rotation.filter(|_| !is_held) {
@@ -281,17 +302,12 @@ impl Circulation {
         } else if !is_held && (entry_seqs.is_empty() || !is_small) {
             self.acknowledge_token(context, ring);
         }
-        send_entries(context, ring, &self.others[post_token..], entry_seqs);
+        ring.send_entries(context, &self.others[post_token..], entry_seqs.clone());
+        entry_seqs
     }
 
     /// Sends the token, and the entries to the nearest members. Returns the index in `others` of the first that lacks them.
-    fn send_token(
-        &mut self,
-        context: &mut Context,
-        ring: &Ring,
-        token: Box<Token>,
-        entry_seqs: std::ops::Range<u64>,
-    ) -> usize {
+    fn send_token(&mut self, context: &mut Context, ring: &Ring, token: Box<Token>, entry_seqs: Range<u64>) -> usize {
         // The successor gets an entry before the token, so that its `aru` covers it. Each later member has one more hop
         // of time. Further entries follow the token, or the ring could carry no more than one hop transmits while the
         // token waits for it.
@@ -303,27 +319,25 @@ impl Circulation {
             (self.others.len(), entry_seqs.end)
         };
         match multicast_address {
-            Some(address) => send_entries(context, ring, &[address], entry_seqs.start..split_seq),
-            None => send_entries(context, ring, &self.others[..pre_token], entry_seqs.start..split_seq),
+            Some(address) => ring.send_entries(context, &[address], entry_seqs.start..split_seq),
+            None => ring.send_entries(context, &self.others[..pre_token], entry_seqs.start..split_seq),
         }
         let (now, hop) = (context.now, token.hop);
         let message = ring.wrap_message(RingMessage::Token(token));
         context.send_control(self.others[0], &message);
         context.output.flush_datagrams();
-        send_entries(context, ring, &self.others[..pre_token], split_seq..entry_seqs.end);
-        let retry_at = now + ring.round_trip.get_timeout(0, context.get_max_retry_interval());
+        ring.send_entries(context, &self.others[..pre_token], split_seq..entry_seqs.end);
+        let retry_at = now + ring.round_trip.get_timeout(self.backoff_count, context.get_max_retry_interval());
         context.wake_at(retry_at);
         self.sent = Some(SentToken { message, hop, sent_at: now, retry_at, retry_count: 0 });
         pre_token
     }
 
     fn build_report(&self, context: &Context, ring: &Ring, progress_seq: u64, load: Load) -> Summary {
-        let loss_permille = ring.repair.get_loss_permille();
         Summary {
             min_progress: (progress_seq, self.index as u16),
             max_progress_seq: progress_seq,
-            max_loss_permille: (loss_permille, self.index as u16),
-            total_loss_permille: loss_permille.into(),
+            loss: ring.loss_meter.build_report(self.index as u16),
             min_receive_buffer_bytes: context.config.tuning.receive_buffer_bytes,
             path_delay_us: (ring.round_trip.get_min() / 2).as_micros() as u32,
             load,
@@ -345,11 +359,4 @@ impl Circulation {
 fn announce_progress(context: &mut Context, ring: &Ring, destinations: &[SocketAddr]) {
     let message = RingMessage::Progress { hop: ring.known_hop, commit_seq: ring.commit_seq };
     context.broadcast_control(destinations, &ring.wrap_message(message));
-}
-
-fn send_entries(context: &mut Context, ring: &Ring, destinations: &[SocketAddr], seqs: std::ops::Range<u64>) {
-    for seq in seqs.filter(|_| !destinations.is_empty()) {
-        context.output.begin_datagrams(destinations);
-        ring.push_entry(context, seq, FragmentSet::MAX, false);
-    }
 }

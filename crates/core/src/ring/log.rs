@@ -111,8 +111,8 @@ impl Log {
         self.get_index(seq).is_some_and(|index| std::mem::replace(&mut self.entries[index].is_requested, is_requested))
     }
 
-    /// Stores a fragment of an expected entry, and returns whether it was missing.
-    pub fn insert_fragment(&mut self, now: Time, fragment: Fragment) -> Result<bool, Malformed> {
+    /// Stores a fragment of an expected entry.
+    pub fn insert_fragment(&mut self, now: Time, fragment: Fragment) -> Result<(), Malformed> {
         let Fragment { seq, entry_bytes, fragment_bytes, index, sender_index, data } = fragment;
         let (count, start) = (entry_bytes.div_ceil(fragment_bytes), index * fragment_bytes);
         if index >= count || count > FragmentSet::BITS as usize || data.len() != fragment_bytes.min(entry_bytes - start)
@@ -120,7 +120,7 @@ impl Log {
             return Err(Malformed);
         }
         let Some(Content::Incomplete(entry)) = self.get_index(seq).map(|index| &mut self.entries[index].content) else {
-            return Ok(false);
+            return Ok(());
         };
         if entry.buffer.is_empty() {
             entry.buffer = vec![0; entry_bytes];
@@ -129,7 +129,7 @@ impl Log {
             return Err(Malformed);
         }
         if entry.missing & (1 << index) == 0 {
-            return Ok(false);
+            return Ok(());
         }
         entry.buffer[start..start + data.len()].copy_from_slice(data);
         entry.missing &= !(1 << index);
@@ -138,7 +138,7 @@ impl Log {
             let buffer = std::mem::take(&mut entry.buffer);
             self.insert_entry(now, seq, buffer.into());
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Iterates over the incomplete entries among the first `scan_count` after `aru`.

@@ -3,14 +3,15 @@
 mod circulation;
 mod config;
 mod log;
+mod loss;
 mod repair;
 mod token;
 mod window;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use zerocopy::IntoBytes;
 
 use crate::Time;
@@ -21,6 +22,8 @@ pub(crate) use circulation::Circulation;
 pub(crate) use config::{Peer, RingConfig};
 pub(crate) use log::FragmentSet;
 use log::{Fragment, Log};
+use loss::LossMeter;
+pub(crate) use loss::LossReport;
 use repair::Repair;
 pub(crate) use token::{Load, Summary, Token};
 
@@ -34,6 +37,8 @@ pub(crate) struct Ring {
     pub config: RingConfig,
     /// This daemon's index in `config.members`, if it is a member.
     pub index: Option<usize>,
+    /// Whether this daemon follows the log of this epoch without being a member.
+    is_learner: bool,
     pub log: Log,
     /// Entries up to this one are committed. The log may not hold all of them yet.
     pub commit_seq: u64,
@@ -44,6 +49,7 @@ pub(crate) struct Ring {
     /// Measured on the hop to the successor.
     pub round_trip: RoundTrip,
     pub repair: Repair,
+    loss_meter: LossMeter,
     /// The members of the epoch before, which serve the entries up to the cut.
     previous_members: Vec<Peer>,
     epoch_notice_at: Time,
@@ -55,15 +61,22 @@ impl Ring {
         Self {
             config,
             index: None,
+            is_learner: false,
             log: Log::new(applied_seq),
             commit_seq: applied_seq,
             known_hop: 0,
             progress_at: now,
             round_trip: RoundTrip::default(),
             repair: Repair::default(),
+            loss_meter: LossMeter::default(),
             previous_members: Vec::new(),
             epoch_notice_at: now,
         }
+    }
+
+    /// Like [`Ring::new`], but the log takes the entries of the epoch. `round_trip` is the leader's estimate.
+    pub fn create_learner(now: Time, config: RingConfig, applied_seq: u64, round_trip: RoundTrip) -> Self {
+        Self { is_learner: true, round_trip, ..Self::new(now, config, applied_seq) }
     }
 
     /// Enters a later epoch.
@@ -75,12 +88,16 @@ impl Ring {
         self.commit_seq = config.get_first_seq();
         self.index = config.find_member(incarnation);
         (self.known_hop, self.progress_at) = (0, now);
-        self.repair.begin_epoch();
+        (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
         self.previous_members = std::mem::replace(&mut self.config, config).members;
     }
 
     pub fn get_member_count(&self) -> usize {
         self.config.members.len()
+    }
+
+    fn get_predecessor_index(&self) -> Option<usize> {
+        self.index.map(|index| index.checked_sub(1).unwrap_or(self.get_member_count() - 1))
     }
 
     /// Whether the log holds every entry of the earlier epochs. Until then a member neither passes the token nor votes.
@@ -91,12 +108,6 @@ impl Ring {
     /// The last entry that may be applied.
     pub fn get_deliverable_seq(&self) -> u64 {
         self.commit_seq.min(self.log.aru)
-    }
-
-    /// Appends an entry that a learner receives from the leader.
-    pub fn append_committed(&mut self, now: Time, entry: Bytes) {
-        self.commit_seq = self.log.aru + 1;
-        self.log.insert_entry(now, self.commit_seq, entry);
     }
 
     /// Frees old entries up to `seq`, which nobody needs any more.
@@ -148,7 +159,8 @@ impl Ring {
         data: &[u8],
     ) -> Result<(), Malformed> {
         let (now, seq) = (context.now, header.seq.get());
-        if !self.check_epoch(context, source, header.generation.get(), header.epoch.get(), true) || self.index.is_none()
+        if !self.check_epoch(context, source, header.generation.get(), header.epoch.get(), true)
+            || (self.index.is_none() && !self.is_learner)
         {
             return Ok(());
         }
@@ -167,16 +179,24 @@ impl Ring {
             sender_index: header.sender_index.get(),
             data,
         };
-        if self.log.insert_fragment(now, fragment)? && seq > self.config.cut_seq {
-            self.repair.record_fragment(header.is_repair);
-        }
+        self.log.insert_fragment(now, fragment)?;
         if !header.is_repair {
+            self.loss_meter
+                .record_fragment(seq, Some(header.sender_index.get().into()) == self.get_predecessor_index());
             if self.log.replace_is_requested(seq, false) {
-                self.repair.record_spurious_request();
+                self.repair.request_margin.record_spurious_request();
             }
             self.log.take_awaited_since(seq);
         }
         Ok(())
+    }
+
+    /// Sends the first transmission of this member's entries.
+    pub fn send_entries(&self, context: &mut Context, destinations: &[SocketAddr], seqs: Range<u64>) {
+        for seq in seqs.filter(|_| !destinations.is_empty()) {
+            context.output.begin_datagrams(destinations);
+            self.push_entry(context, seq, FragmentSet::MAX, false);
+        }
     }
 
     /// Pushes `fragments` of entry `seq`, if the log holds it, to the current destinations. Returns their number.

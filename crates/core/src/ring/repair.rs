@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::{FragmentSet, Ring};
 use crate::context::Context;
 use crate::datagram::RingMessage;
-use crate::round_trip::RoundTrip;
+use crate::round_trip::{RequestMargin, RoundTrip};
 
 /// Entries after `aru` that are examined for gaps.
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
@@ -16,52 +16,15 @@ const MAX_SCANNED_ENTRY_COUNT: usize = 512;
 const MAX_REQUESTED_ENTRY_COUNT: usize = 32;
 /// After this many requests without a fragment, the entry's holders count as unable to send it.
 const FAILING_REQUEST_COUNT: u32 = 10;
-/// Fragments over which one loss rate is measured.
-const LOSS_SAMPLE_FRAGMENT_COUNT: u32 = 250;
-/// The least increase of [`Repair::request_margin`] after a spurious request.
-const MIN_MARGIN_STEP: Duration = Duration::from_micros(50);
 
 #[derive(Default)]
 pub(crate) struct Repair {
     /// The time from learning of an entry until its sender's first transmission arrives. With accelerated passing the
     /// token overtakes entries, and an earlier request would ask for what is still unsent.
     pub(super) arrival_delay: RoundTrip,
-    /// Added to the delay before each request. A busy link delays fragments without losing them, and a request for those
-    /// adds to its queue. The margin grows while more than about a quarter of the requests are spurious, and otherwise
-    /// shrinks. See `journal/several-hosts.md`.
-    request_margin: Duration,
+    pub(super) request_margin: RequestMargin,
     /// The member to ask first for an entry whose sender is unknown, instead of the predecessor.
     pub preferred_index: Option<usize>,
-    fragment_count: u32,
-    repaired_count: u32,
-    /// The last two loss rates.
-    loss_permille: [u16; 2],
-}
-
-impl Repair {
-    /// Restarts the loss measurement.
-    pub(super) fn begin_epoch(&mut self) {
-        *self = Self { arrival_delay: self.arrival_delay, request_margin: self.request_margin, ..Self::default() };
-    }
-
-    pub(super) fn record_fragment(&mut self, is_repair: bool) {
-        self.fragment_count += 1;
-        self.repaired_count += u32::from(is_repair);
-        if self.fragment_count == LOSS_SAMPLE_FRAGMENT_COUNT {
-            self.loss_permille = [self.loss_permille[1], (1000 * self.repaired_count / self.fragment_count) as u16];
-            (self.fragment_count, self.repaired_count) = (0, 0);
-        }
-    }
-
-    /// Called when the first transmission of a fragment arrives after its request.
-    pub(super) fn record_spurious_request(&mut self) {
-        self.request_margin = self.request_margin.saturating_add(MIN_MARGIN_STEP.max(self.request_margin / 4));
-    }
-
-    /// The loss rate that has lasted for two samples.
-    pub(super) fn get_loss_permille(&self) -> u16 {
-        self.loss_permille[0].min(self.loss_permille[1])
-    }
 }
 
 impl Ring {
@@ -76,7 +39,6 @@ impl Ring {
 
     /// Requests the fragments that are overdue.
     pub fn poll_repair(&mut self, context: &mut Context, rotation_time: Duration) {
-        let Some(own_index) = self.index else { return };
         self.log.expect_entries(context.now, self.commit_seq);
         if !self.is_caught_up()
             && self.log.can_hold(self.config.get_first_seq())
@@ -85,9 +47,10 @@ impl Ring {
             self.log.insert_entry(context.now, self.config.get_first_seq(), self.config.build_first_entry().into());
         }
         let max_interval = context.get_max_retry_interval();
-        let margin = self.repair.request_margin.min(rotation_time).min(max_interval);
-        self.repair.request_margin = margin;
-        let members = &self.config.members;
+        self.repair.request_margin.limit_delay(rotation_time.min(max_interval));
+        let margin = self.repair.request_margin.get_delay();
+        let (members, own_index) = (&self.config.members, self.index);
+        let predecessor_index = self.get_predecessor_index();
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
         for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
             let is_before_cut = seq <= self.config.cut_seq;
@@ -108,19 +71,20 @@ impl Ring {
                 members
             };
             // An index from the previous epoch can now be this member's own.
-            let sender_index = entry.sender_index.map(usize::from).filter(|&index| index != own_index);
+            let sender_index = entry.sender_index.map(usize::from).filter(|&index| Some(index) != own_index);
             let holder = if entry.request_count % 2 == 1 {
-                &holders[context.random.usize(..holders.len())]
+                // Only the leader keeps old entries for a learner.
+                if self.is_learner { &members[0] } else { &holders[context.random.usize(..holders.len())] }
             } else if let Some(sender) = sender_index.and_then(|index| members.get(index)) {
                 sender
             } else if is_before_cut {
                 &holders[self
                     .previous_members
                     .iter()
-                    .position(|peer| members.contains(peer) && *peer != members[own_index])
+                    .position(|peer| members.contains(peer) && peer.address != context.config.address)
                     .unwrap_or(0)]
             } else {
-                &members[self.repair.preferred_index.unwrap_or((own_index + members.len() - 1) % members.len())]
+                &members[self.repair.preferred_index.or(predecessor_index).unwrap_or(0)]
             };
             entry.request_count += 1;
             entry.updated_at = context.now;
@@ -134,7 +98,7 @@ impl Ring {
             if address != context.config.address {
                 for &(seq, _) in &entries {
                     self.log.replace_is_requested(seq, true);
-                    self.repair.request_margin -= self.repair.request_margin / 16;
+                    self.repair.request_margin.record_request();
                 }
                 context.send_control(address, &self.wrap_message(RingMessage::RepairRequest(entries)));
             }

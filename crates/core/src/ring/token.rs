@@ -5,6 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::LossReport;
+use crate::sequencer::Slot;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Token {
     /// Counts passes within the epoch, from 1. It identifies duplicates.
@@ -18,6 +21,11 @@ pub(crate) struct Token {
     pub rotation_bytes: usize,
     /// The records that waited at all members at their last visits. A member's share of the window follows its part.
     pub backlog_bytes: usize,
+    /// The fragments of all entries in this epoch, and of the previous holder's.
+    pub fragment_count: u64,
+    pub visit_fragment_count: u64,
+    /// The leaves to which the members also send their entries. The leader sets this.
+    pub learners: Vec<Slot>,
     /// Consecutive holders that found every entry committed and had nothing to do.
     pub idle_hop_count: usize,
     /// How long the leader held the token before this rotation.
@@ -84,15 +92,14 @@ impl Load {
     }
 }
 
-/// One member's report, or the combination of several. Pairs end with the index of the member.
+/// One member's report, or the combination of several.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     /// A member's progress is its `aru`, or its last applied entry while it is behind in applying them.
+    /// The pair ends with the index of the member.
     pub min_progress: (u64, u16),
     pub max_progress_seq: u64,
-    /// The share of fragments that arrived only by repair.
-    pub max_loss_permille: (u16, u16),
-    pub total_loss_permille: u32,
+    pub loss: LossReport,
     pub min_receive_buffer_bytes: usize,
     /// The sum of the hops' delays without queueing: the part of a rotation that no reduction of load can remove.
     pub path_delay_us: u32,
@@ -104,8 +111,7 @@ impl Summary {
         Summary {
             min_progress: self.min_progress.min(other.min_progress),
             max_progress_seq: self.max_progress_seq.max(other.max_progress_seq),
-            max_loss_permille: self.max_loss_permille.max(other.max_loss_permille),
-            total_loss_permille: self.total_loss_permille.saturating_add(other.total_loss_permille),
+            loss: self.loss.merge(other.loss),
             min_receive_buffer_bytes: self.min_receive_buffer_bytes.min(other.min_receive_buffer_bytes),
             path_delay_us: self.path_delay_us.saturating_add(other.path_delay_us),
             load: self.load.merge(other.load),

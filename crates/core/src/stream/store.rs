@@ -23,17 +23,16 @@ impl ItemStore {
         self.recent.push_back(item);
     }
 
-    /// Appends an item that another member has archived. Behind a recent item, it counts as recent.
+    /// Appends an item that a learner receives. The store has no recent item.
     pub fn push_archived_item(&mut self, item: Item) {
-        if !self.recent.is_empty() {
-            return self.push_item(item);
-        }
         self.archived_bytes += item.get_memory_bytes();
         self.archived.push_back(item);
     }
 
-    pub fn is_archived(&self, item: &Item) -> bool {
-        self.archived.back().is_some_and(|last_item| item.position <= last_item.position)
+    /// Takes the archived items of `older`, which precede every item of this store.
+    pub fn prepend_archive(&mut self, mut older: ItemStore) {
+        older.archived.append(&mut self.archived);
+        (self.archived, self.archived_bytes) = (older.archived, self.archived_bytes + older.archived_bytes);
     }
 
     /// Each element frees one item.

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ordercast_checker::End;
-use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters};
+use ordercast_core::status::{Event, State};
+use ordercast_sim::{
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, get_wait};
@@ -91,6 +93,18 @@ fn graceful_stop_loses_no_send_and_costs_at_most_100_ms() {
         outcome.assert_only_affected(&[host]);
         outcome.assert_max_wait(&[host], 100 * MILLISECOND);
     }
+}
+
+#[test]
+fn joining_daemon_replaces_a_contact_that_has_failed() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(12));
+    let host = loaded.leaves[0];
+    loaded.run_fault(Fault::Crash(vec![host]), Duration::ZERO);
+    let [_, contact] = loaded.simulation.run_until_trigger(Trigger::Datagram("Join"), SECOND).expect("it asks to join");
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![contact]));
+    let is_active = |cluster: &Cluster| cluster.get_status(host).state == State::Active;
+    loaded.simulation.wait_until("the daemon is admitted", 300 * MILLISECOND, is_active);
+    loaded.finish_run().assert_only_affected(&[host, contact]);
 }
 
 #[test]

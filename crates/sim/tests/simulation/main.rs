@@ -6,6 +6,7 @@ mod copy_backlog;
 mod daemon_faults;
 mod log_safety;
 mod mass_changes;
+mod member_replacement;
 mod membership_failures;
 mod network_failures;
 mod seeds;

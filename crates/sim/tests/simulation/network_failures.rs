@@ -8,7 +8,9 @@ use ordercast_sim::{
     Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, WorkloadParameters,
 };
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use ordercast_wire::request::Service;
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, get_wait};
 
 const BLOCKED: Impairment = Impairment::Loss(1.0);
 
@@ -228,6 +230,67 @@ fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
             outcome.assert_no_disconnect();
         }
     }
+}
+
+#[test]
+fn member_that_loses_datagrams_in_either_direction_leaves_the_ring_promptly() {
+    let cases = [(0.15, false, true), (0.5, false, true), (0.15, true, false), (0.15, true, true)];
+    for (loss, is_inbound, is_outbound) in cases {
+        for index in [0, 1, 8] {
+            let workload = WorkloadParameters { mean_interval: MILLISECOND / 10, ..WorkloadParameters::new(24) };
+            let mut loaded = LoadedCluster::start_workload(build_parameters(12), workload);
+            let member = loaded.ring[index];
+            let rule = LinkRule::impair_inbound(&[member], Filter::All, Impairment::Loss(loss));
+            let rules = [is_inbound.then(|| rule.clone()), is_outbound.then(|| rule.reverse_direction())];
+            loaded.simulation.cluster.inject_fault(Fault::Links(rules.into_iter().flatten().collect()));
+            let duration = loaded
+                .simulation
+                .wait_until("the member has left", SECOND, |cluster| !cluster.list_ring_members().contains(&member));
+            println!("loss = {loss}, is_inbound = {is_inbound}, is_outbound = {is_outbound}: {duration:.0?}");
+            loaded.finish_run().assert_only_affected(&[member]);
+        }
+    }
+}
+
+#[test]
+fn loss_on_every_link_demotes_no_member_when_it_ends() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(12) });
+        let rule = LinkRule::impair_all(Filter::Kind("Entry"), Impairment::Loss(0.2));
+        loaded.run_fault(Fault::Noise(vec![rule]), SECOND);
+        // From now on only one member sends, so it receives almost nothing that would renew its samples.
+        loaded.simulation.get_workload_mut().mean_interval = 100 * SECOND;
+        let sender = loaded.simulation.cluster.connect_client(loaded.ring[4], "sender").unwrap();
+        for _ in 0..10 {
+            assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["nobody"], 200_000));
+            loaded.simulation.run_for(100 * MILLISECOND);
+        }
+        loaded.finish_run().assert_max_reformations(0);
+    }
+}
+
+#[test]
+fn leaf_that_receives_nothing_delays_safe_messages_like_a_silent_one() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(12));
+    let leaf = loaded.leaves[1];
+    loaded.run_fault(Fault::Links(vec![LinkRule::impair_inbound(&[leaf], Filter::All, BLOCKED)]), SECOND);
+    let outcome = loaded.finish_run();
+    outcome.assert_only_affected(&[leaf]);
+    outcome.assert_max_wait(&[leaf], 130 * MILLISECOND);
+}
+
+#[test]
+fn lost_tokens_do_not_lengthen_the_retransmission_timeout() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(12));
+    let rule = LinkRule::impair_all(Filter::Kind("Token"), Impairment::Loss(0.3));
+    loaded.run_fault(Fault::Noise(vec![rule]), 3 * SECOND);
+    let outcome = loaded.finish_run();
+    outcome.assert_max_reformations(0);
+    let mut waits = Vec::from_iter(outcome.list_deliveries().iter().map(|(sample, _)| get_wait(sample)));
+    waits.sort_unstable();
+    let median = waits[waits.len() / 2];
+    println!("median wait: {median:.1?}");
+    assert!(median < 12 * MILLISECOND, "the median wait is {median:?}");
 }
 
 #[test]

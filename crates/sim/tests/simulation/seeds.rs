@@ -25,9 +25,9 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
-#[ignore = "a flat ring of 347 takes 20 s to simulate"]
-fn slow_seed_that_once_failed_passes() {
-    run_seeds([40291]);
+#[ignore = "a flat ring of 400 takes 20 s to simulate"]
+fn slow_seeds_that_once_failed_pass() {
+    run_seeds([40291, 1093479, 2095444]);
 }
 
 #[test]

@@ -44,6 +44,20 @@ fn delayed_fragments_are_rarely_requested() {
 }
 
 #[test]
+fn delayed_stream_segments_are_rarely_requested() {
+    let mut parameters = build_ring_parameters(6, 3);
+    parameters.network.delay = MILLISECOND;
+    let mut loaded = LoadedCluster::start_workload(parameters, build_bulk_workload(1));
+    let delay = Impairment::Delay { probability: 0.05, min: 2 * MILLISECOND, max: 4 * MILLISECOND };
+    loaded.run_fault(Fault::Links(vec![LinkRule::impair_all(Filter::Kind("StreamDown"), delay)]), 2 * SECOND);
+    let nodes = loaded.simulation.cluster.iterate_nodes();
+    let retransmission_count: u64 = nodes.map(|node| node.get_counters().channel_retransmission_count).sum();
+    let segment_count = loaded.finish_run().report.datagram_counts["StreamDown"];
+    println!("{retransmission_count} retransmissions of {segment_count} segments");
+    assert!(retransmission_count * 100 < segment_count, "{retransmission_count} retransmissions of {segment_count}");
+}
+
+#[test]
 fn leaves_follow_an_upstream_in_their_failure_domain() {
     let (host_count, failure_domain_count) = (36, 3);
     let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count, ..build_parameters(host_count) });

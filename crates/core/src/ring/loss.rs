@@ -1,0 +1,175 @@
+//! Measures the loss of entry fragments at each member, and finds a member whose own link causes it.
+//!
+//! The token announces how many fragments were sent, and each member counts the first transmissions that arrive. A
+//! delayed fragment or a needless repair therefore counts as no loss. See `journal/lossy-members.md`.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::Token;
+use crate::Time;
+use crate::context::Context;
+
+/// The least number of fragments in a sample.
+const SAMPLE_FRAGMENT_COUNT: u64 = 100;
+/// A loss must last for this many consecutive samples, each of at least half a suspicion timeout.
+const LOSSY_SAMPLE_COUNT: usize = 4;
+/// In suspicion timeouts.
+const SAMPLE_LIFETIME: u32 = 40;
+/// A member with a larger loss, and clearly more than the others, leaves the ring.
+const MAX_LOSS_PERMILLE: u16 = 50;
+
+/// One member's recent samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Loss {
+    /// The lowest of the last [`LOSSY_SAMPLE_COUNT`], or zero if there are fewer.
+    sustained_permille: u16,
+    peak_permille: u16,
+    member_index: u16,
+}
+
+/// The combination of several members' [`Loss`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LossTotal {
+    max: Loss,
+    total_peak_permille: u32,
+}
+
+impl LossTotal {
+    fn new(loss: Loss) -> Self {
+        Self { max: loss, total_peak_permille: loss.peak_permille.into() }
+    }
+
+    fn merge(self, other: Self) -> Self {
+        let total_peak_permille = self.total_peak_permille.saturating_add(other.total_peak_permille);
+        Self { max: self.max.max(other.max), total_peak_permille }
+    }
+
+    /// The members' samples do not end together. Comparing with the others' peaks keeps a loss that affected all of
+    /// them from being attributed to the last one that still reports it.
+    fn find_outlier(self, member_count: usize) -> Option<usize> {
+        let Loss { sustained_permille, peak_permille, member_index } = self.max;
+        let other_permille =
+            self.total_peak_permille.saturating_sub(peak_permille.into()) / (member_count as u32 - 1).max(1);
+        let is_outlier =
+            sustained_permille > MAX_LOSS_PERMILLE && 2 * u64::from(sustained_permille) > 5 * u64::from(other_permille);
+        is_outlier.then_some(usize::from(member_index) % member_count)
+    }
+}
+
+/// The loss that one member reports, or the combination of several.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LossReport {
+    /// From members other than the predecessor.
+    inbound: LossTotal,
+    /// From the predecessor, as far as the inbound loss does not explain it.
+    outbound: LossTotal,
+    /// The highest sustained loss of either kind, whatever its cause.
+    pub max_permille: u16,
+}
+
+impl LossReport {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            inbound: self.inbound.merge(other.inbound),
+            outbound: self.outbound.merge(other.outbound),
+            max_permille: self.max_permille.max(other.max_permille),
+        }
+    }
+
+    /// Returns the index of a member that loses what it receives, or what it sends.
+    pub fn find_lossy_index(self, member_count: usize) -> Option<usize> {
+        let sender_index =
+            self.outbound.find_outlier(member_count).map(|index| (index + member_count - 1) % member_count);
+        self.inbound.find_outlier(member_count).or(sender_index)
+    }
+}
+
+/// Measures the loss from one set of senders.
+#[derive(Default)]
+struct Sampler {
+    /// The fragments of the open sample that the previous token announced, or an earlier one. They have had a rotation
+    /// to arrive.
+    expected_count: u64,
+    received_count: u64,
+    /// Fragments that have arrived and that no token has announced yet.
+    early_count: u64,
+    started_at: Option<Time>,
+    /// The start and the loss of each sample within [`SAMPLE_LIFETIME`], oldest first.
+    samples: VecDeque<(Time, u16)>,
+}
+
+impl Sampler {
+    fn end_rotation(&mut self, context: &Context, announced_count: u64) {
+        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+        let started_at = *self.started_at.get_or_insert(now);
+        if self.expected_count >= SAMPLE_FRAGMENT_COUNT && now - started_at >= suspicion_timeout / 2 {
+            let lost_count = self.expected_count.saturating_sub(self.received_count);
+            self.samples.push_back((started_at, (lost_count.saturating_mul(1000) / self.expected_count) as u16));
+            (self.expected_count, self.received_count, self.started_at) = (0, 0, Some(now));
+        }
+        while self.samples.front().is_some_and(|&(start, _)| now - start > SAMPLE_LIFETIME * suspicion_timeout) {
+            self.samples.pop_front();
+        }
+        self.expected_count = self.expected_count.saturating_add(announced_count);
+        self.received_count += std::mem::take(&mut self.early_count);
+    }
+
+    fn iterate_newest_first(&self) -> impl Iterator<Item = u16> {
+        self.samples.iter().rev().map(|&(_, loss_permille)| loss_permille)
+    }
+
+    fn get_loss(&self, member_index: u16) -> Loss {
+        let lowest = self.iterate_newest_first().take(LOSSY_SAMPLE_COUNT).min();
+        Loss {
+            sustained_permille: lowest.filter(|_| self.samples.len() >= LOSSY_SAMPLE_COUNT).unwrap_or(0),
+            peak_permille: self.iterate_newest_first().max().unwrap_or(0),
+            member_index,
+        }
+    }
+}
+
+/// One member's measurement in one epoch.
+#[derive(Default)]
+pub(super) struct LossMeter {
+    predecessor: Sampler,
+    others: Sampler,
+    /// `seq` and `fragment_count` of the token that this member last passed.
+    announced_seq: u64,
+    announced_count: u64,
+}
+
+impl LossMeter {
+    /// Counts the first transmission of a fragment of entry `seq`.
+    #[inline]
+    pub fn record_fragment(&mut self, seq: u64, is_from_predecessor: bool) {
+        let sampler = if is_from_predecessor { &mut self.predecessor } else { &mut self.others };
+        *if seq <= self.announced_seq { &mut sampler.received_count } else { &mut sampler.early_count } += 1;
+    }
+
+    /// Accounts for the fragments that `token` announces, and adds the `own_count` of this visit to it.
+    pub fn record_visit(&mut self, context: &Context, token: &mut Token, own_count: u64) {
+        let rotation_count = token.fragment_count.saturating_sub(self.announced_count);
+        self.predecessor.end_rotation(context, token.visit_fragment_count.min(rotation_count));
+        self.others.end_rotation(context, rotation_count.saturating_sub(token.visit_fragment_count));
+        (token.fragment_count, token.visit_fragment_count) =
+            (token.fragment_count.saturating_add(own_count), own_count);
+        (self.announced_seq, self.announced_count) = (token.seq, token.fragment_count);
+    }
+
+    /// Forgets the samples, after a change of how entries are sent.
+    pub fn discard_samples(&mut self) {
+        [&mut self.predecessor, &mut self.others].into_iter().for_each(|sampler| sampler.samples.clear());
+    }
+
+    pub fn build_report(&self, member_index: u16) -> LossReport {
+        let (inbound, mut outbound) = (self.others.get_loss(member_index), self.predecessor.get_loss(member_index));
+        let max_permille = inbound.sustained_permille.max(outbound.sustained_permille);
+        let recent_inbound_permille = self.others.iterate_newest_first().take(LOSSY_SAMPLE_COUNT).max();
+        if recent_inbound_permille.is_none_or(|permille| permille > outbound.sustained_permille / 2) {
+            outbound.sustained_permille = 0;
+        }
+        LossReport { inbound: LossTotal::new(inbound), outbound: LossTotal::new(outbound), max_permille }
+    }
+}

@@ -1,0 +1,101 @@
+//! How long the ring takes to replace its failed members, when its links have little spare capacity.
+
+use std::time::Duration;
+
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters};
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+const HOST_COUNT: usize = 40;
+
+/// A log of 35 MB/s on links of 1 Gbit/s with a round trip of 4 ms. Each message goes to about 4 daemons.
+fn start_busy_cluster(seed: u64) -> LoadedCluster {
+    let mut parameters = Parameters { seed, ..build_parameters(HOST_COUNT) };
+    parameters.network.bytes_per_microsecond = 125;
+    (parameters.network.delay, parameters.network.jitter) = (3 * MILLISECOND / 2, MILLISECOND);
+    let workload = WorkloadParameters {
+        group_count: 400,
+        initial_group_count: 5,
+        mean_interval: SECOND / 4400,
+        safe_probability: 0.005,
+        extra_destination_probability: 0.0,
+        min_payload_bytes: 8000,
+        max_payload_bytes: 8000,
+        ..WorkloadParameters::new(2 * HOST_COUNT)
+    };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    // The backlog of the generation's first 400 ms drains.
+    loaded.simulation.run_for(SECOND);
+    loaded
+}
+
+fn get_max_log_bytes(simulation: &Simulation) -> u64 {
+    simulation.cluster.iterate_nodes().map(|node| node.get_counters().log_bytes).max().expect("a daemon runs")
+}
+
+#[test]
+fn busy_ring_replaces_its_members_within_2_s() {
+    for (seed, member_count) in [(0, 1), (1, 3)] {
+        let mut loaded = start_busy_cluster(seed);
+        let hosts = loaded.ring[3..3 + member_count].to_vec();
+        loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
+        let duration = loaded.simulation.wait_until("the ring is complete", 2 * SECOND, |cluster| {
+            let ring = cluster.list_ring_members();
+            ring.len() == 9 && hosts.iter().all(|host| !ring.contains(host))
+        });
+        let log_bytes = get_max_log_bytes(&loaded.simulation);
+        println!("{member_count} members replaced in {duration:.0?}, with a log of {log_bytes} bytes");
+        assert!(log_bytes < 24 << 20, "a member holds a log of {log_bytes} bytes");
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&hosts);
+        outcome.assert_max_reformations(2);
+    }
+}
+
+#[test]
+fn promoted_member_serves_the_items_that_were_retained_before_its_snapshot() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
+    let leaf = loaded.leaves[0];
+    let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    loaded.simulation.run_for(SECOND);
+    for member in loaded.ring.clone() {
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+        loaded.simulation.run_for(SECOND);
+    }
+    loaded.simulation.cluster.heal_fault(pause);
+    assert!(!loaded.finish_run().list_disconnected_hosts().contains(&leaf));
+}
+
+#[test]
+fn learner_that_gets_no_entry_from_one_member_is_promoted() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 3));
+    let rule = LinkRule::impair_pair(loaded.ring[1], loaded.leaves[0], Filter::Kind("Entry"), Impairment::Loss(1.0));
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.ring[2]]));
+    let leaf = loaded.leaves[0];
+    loaded.simulation.wait_until("the leaf is a member", SECOND, |cluster| cluster.list_ring_members().contains(&leaf));
+    loaded.finish_run();
+}
+
+#[test]
+fn first_rotation_of_a_large_ring_waits_for_no_deferred_input() {
+    let mut parameters = build_ring_parameters(70, 70);
+    parameters.network.delay = Duration::from_micros(50);
+    let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(70) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    loaded.simulation.run_for(50 * MILLISECOND);
+    loaded.finish_without_healing().assert_max_wait(&[], 50 * MILLISECOND);
+}
+
+/// The proposal and the decision each list every member, so their copies add up to 3 times the transmit queue.
+#[test]
+fn large_ring_reforms_through_a_shallow_transmit_queue() {
+    let mut parameters = build_ring_parameters(160, 160);
+    (parameters.network.transmit_queue_bytes, parameters.network.delay) = (128 << 10, Duration::from_micros(50));
+    let workload = WorkloadParameters { mean_interval: 50 * MILLISECOND, ..WorkloadParameters::new(4) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let member = loaded.ring[7];
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+    loaded.simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.list_ring_members().len() == 159);
+    loaded.finish_without_healing().assert_only_affected(&[member]);
+}
