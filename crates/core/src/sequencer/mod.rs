@@ -12,6 +12,8 @@ mod safe;
 mod topology;
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -34,6 +36,8 @@ use fan_out::DenseGroups;
 pub(crate) use fan_out::JoinRun;
 use groups::Group;
 use safe::SafeMessages;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A change that the ring member must act on, beyond forwarding items.
 pub(crate) enum Change {
@@ -123,12 +127,15 @@ impl Sequencer {
     /// Loads the groups that the messages in `entry` address. The cache misses of independent lookups overlap, whereas
     /// applying one record after another would wait for each. See `journal/cache-misses.md`.
     pub fn prefetch_groups(&self, entry: &[u8]) {
+        // Each record's length locates the next, so parsing a cold entry would also be a chain of misses.
+        black_box(entry.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
         let messages = iterate_frames(entry).filter(|(record_type, _)| *record_type == RecordType::Message as u8);
         let routes = messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok());
-        let names: SmallVec<[_; 128]> = routes.flat_map(Route::iterate_names).collect();
-        for name in names {
-            std::hint::black_box(self.groups.get(name).map(Group::count_daemons));
-        }
+        let hashes = routes.flat_map(Route::iterate_names).map(|name| self.groups.hasher().hash_one(name));
+        // Without a comparison of the name, finding the bucket reads only the table's control bytes.
+        let buckets: SmallVec<[_; 128]> =
+            hashes.filter_map(|hash| self.groups.raw_entry().from_hash(hash, |_| true)).collect();
+        black_box(buckets.iter().map(|(name, group)| name.len() + group.count_daemons() as usize).sum::<usize>());
     }
 
     /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
