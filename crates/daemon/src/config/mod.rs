@@ -214,7 +214,7 @@ fn derive_settings(file: &ConfigFile, address: SocketAddr) -> Settings {
         commit_copies: file.commit_copies.unwrap_or(Settings::default().commit_copies.min(ring_size / 2 + 1)),
         suspicion_timeout: Duration::from_millis(file.suspicion_timeout_ms),
         removal_timeout: Duration::from_millis(file.removal_timeout_ms),
-        max_datagram_bytes: file.mtu - header_bytes - envelope::OVERHEAD_BYTES,
+        max_datagram_bytes: envelope::get_max_plaintext_bytes(file.mtu - header_bytes),
     }
 }
 

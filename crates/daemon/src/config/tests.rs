@@ -50,7 +50,7 @@ fn list_hosts(config: &Config) -> Vec<String> {
 fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
     let config = ConfigSource::default().load_config().unwrap();
     assert_eq!(list_hosts(&config), ["localhost=127.0.0.1:0"]);
-    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1443, ..Settings::default() });
+    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1440, ..Settings::default() });
     assert_eq!(config.node.tuning, Tuning::default());
     assert!(config.metrics_address.unwrap().ip().is_loopback());
 }
@@ -75,7 +75,7 @@ fn ipv6_addresses_need_brackets_only_with_a_port() {
     let config = Fixture::new().load_text(text).unwrap();
     let addresses: Vec<_> = config.node.hosts.iter().map(|host| host.address.to_string()).collect();
     assert_eq!(addresses, ["[2001:db8::1]:7", "[2001:db8::2]:7", "[2001:db8::3]:8"]);
-    assert_eq!(config.node.settings.max_datagram_bytes, 1423);
+    assert_eq!(config.node.settings.max_datagram_bytes, 1408);
 }
 
 #[test]

@@ -30,8 +30,8 @@ use crate::config::ClusterKey;
 
 /// The version of the envelope and of the datagrams inside it.
 pub const VERSION: u8 = 2;
-pub const OVERHEAD_BYTES: usize = size_of::<Header>() + TAG_BYTES;
 const TAG_BYTES: usize = 16;
+const AES_BLOCK_BYTES: usize = 16;
 
 /// Set if the recipient's address is the associated data, so that no other daemon accepts the datagram.
 const RECIPIENT_FLAG: u32 = 1 << 31;
@@ -52,6 +52,11 @@ impl Header {
         nonce[..4].copy_from_slice(self.nonce.as_bytes());
         Nonce::assume_unique_for_key(nonce)
     }
+}
+
+/// The result is a number of whole AES blocks, because the cipher takes a slower path for a partial one.
+pub fn get_max_plaintext_bytes(datagram_bytes: usize) -> usize {
+    (datagram_bytes - size_of::<Header>() - TAG_BYTES) / AES_BLOCK_BYTES * AES_BLOCK_BYTES
 }
 
 /// An IPv6 or IPv4-mapped address, and a port.

@@ -34,7 +34,7 @@ proptest! {
         }
         let mut datagram = Vec::new();
         sealer.seal_datagram(has_recipient.then_some(RECEIVER), [&header, &body], &mut datagram);
-        prop_assert_eq!(datagram.len(), header.len() + body.len() + OVERHEAD_BYTES);
+        prop_assert_eq!(datagram.len(), header.len() + body.len() + size_of::<Header>() + TAG_BYTES);
         let mut modified = datagram.clone();
         modified[byte_index.index(datagram.len())] ^= 1u8 << bit_index;
         prop_assert!(opener.open_datagram(SENDER, &mut modified).is_err());
