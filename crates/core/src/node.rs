@@ -58,14 +58,14 @@ impl Node {
         }
     }
 
-    /// Runs `action` with the clock corrected for pauses, and returns its deadline on the caller's clock.
+    /// Runs `action` with the clock corrected for pauses, and returns its deadline and deferral on that clock.
     #[inline]
     fn run_action(
         &mut self,
         now: Time,
         output: &mut dyn Output,
         action: impl FnOnce(&mut Lifecycle, &mut Reassembly, &mut Context),
-    ) -> Time {
+    ) -> (Time, InputDeferral) {
         let delay = now - self.expected_at;
         self.paused += delay.saturating_sub(self.config.settings.suspicion_timeout / 10);
         self.expected_at = self.expected_at.max(now);
@@ -81,13 +81,7 @@ impl Node {
             random: &mut self.random,
         };
         action(&mut self.lifecycle, &mut self.reassembly, &mut context);
-        let InputDeferral { requests_until, datagrams_until, .. } = context.deferral;
-        self.deferral = InputDeferral {
-            requests_until: requests_until + self.paused,
-            datagrams_until: datagrams_until + self.paused,
-            ..context.deferral
-        };
-        context.deadline + self.paused
+        (context.deadline, context.deferral)
     }
 
     /// Handles one authenticated, decrypted datagram. `now` is the time at which it was read.
@@ -101,8 +95,13 @@ impl Node {
 
     /// Does a bounded amount of pending work, the token first. Returns the next deadline, which is `now` if work remains.
     pub fn poll_output(&mut self, now: Time, output: &mut dyn Output) -> Time {
-        self.expected_at =
-            self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context)).max(now);
+        let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
+        self.deferral = InputDeferral {
+            requests_until: deferral.requests_until + self.paused,
+            datagrams_until: deferral.datagrams_until + self.paused,
+            ..deferral
+        };
+        self.expected_at = (deadline + self.paused).max(now);
         self.expected_at
     }
 
@@ -111,7 +110,7 @@ impl Node {
         self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;
     }
 
-    /// The result of the last [`Node::poll_output`]. Any later input resets it.
+    /// The result of the last [`Node::poll_output`].
     pub fn get_input_deferral(&self) -> InputDeferral {
         self.deferral
     }
