@@ -4,7 +4,6 @@
 //! `delivery` (origin) → `channel` → `stream` (intake) → `ring` → `sequencer` → `stream` → `channel` → `delivery`.
 //! `replica` connects the middle stages on a ring member, and `participant` the outer ones on every daemon.
 
-mod byte_queue;
 mod channel;
 mod config;
 mod context;

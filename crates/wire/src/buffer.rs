@@ -1,6 +1,9 @@
-//! A contiguous first-in, first-out byte buffer for the frames on a socket.
+//! A contiguous first-in, first-out byte buffer that reuses its allocation.
 
 use std::io::{self, Read};
+
+/// [`ByteQueue::discard`] frees a larger allocation once the queue is empty.
+const MAX_IDLE_CAPACITY_BYTES: usize = 4 << 20;
 
 /// Bytes that were appended and not yet consumed.
 #[derive(Debug, Default)]
@@ -35,6 +38,11 @@ impl ByteQueue {
     }
 
     #[inline]
+    pub fn get_size(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
+    #[inline]
     pub fn get_capacity(&self) -> usize {
         self.bytes.capacity()
     }
@@ -46,11 +54,38 @@ impl ByteQueue {
         &self.bytes[self.start - byte_count..self.start]
     }
 
+    /// Removes the first `byte_count` bytes.
+    #[inline]
+    pub fn discard(&mut self, byte_count: usize) {
+        self.consume(byte_count);
+        if self.get_size() == 0 && self.get_capacity() > MAX_IDLE_CAPACITY_BYTES {
+            *self = Self::default();
+        }
+    }
+
+    /// Moves all bytes of `other` to the end, without a copy if this queue is empty.
+    pub fn append_queue(&mut self, other: &mut Self) {
+        if self.get_size() == 0 {
+            std::mem::swap(self, other);
+        } else {
+            self.get_tail().extend_from_slice(other.get_bytes());
+            other.discard(other.get_size());
+        }
+    }
+
+    /// Copies `data` to `offset` from the front, and fills any gap before it with zeros.
+    #[inline]
+    pub fn write_at(&mut self, offset: usize, data: &[u8]) {
+        let size = self.get_size();
+        let bytes = self.get_tail();
+        write_at(bytes, bytes.len() - size + offset, data);
+    }
+
     /// Returns the vector to append to. The caller must not change its present contents.
     #[inline]
     pub fn get_tail(&mut self) -> &mut Vec<u8> {
         // Compacting only when half is consumed moves each byte at most once on average.
-        if self.start * 2 >= self.bytes.len() {
+        if self.start > 0 && self.start >= self.get_size() {
             self.compact();
         }
         &mut self.bytes
@@ -82,4 +117,13 @@ impl ByteQueue {
         self.bytes.drain(..self.start);
         self.start = 0;
     }
+}
+
+/// Copies `data` to `offset` in `bytes`, and fills any gap before it with zeros.
+#[inline]
+pub fn write_at(bytes: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    bytes.resize(bytes.len().max(offset), 0);
+    let (overwritten, appended) = data.split_at(data.len().min(bytes.len() - offset));
+    bytes[offset..offset + overwritten.len()].copy_from_slice(overwritten);
+    bytes.extend_from_slice(appended);
 }

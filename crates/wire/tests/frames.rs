@@ -85,4 +85,25 @@ proptest! {
             prop_assert_eq!(queue.get_bytes(), &expected_bytes);
         }
     }
+
+    #[test]
+    fn byte_queue_keeps_random_writes_across_discards_and_moves(
+        steps in vec((0..60usize, vec(any::<u8>(), 0..40), 0..50usize, any::<bool>()), 0..30),
+    ) {
+        let [mut source, mut destination] = [(); 2].map(|()| ByteQueue::default());
+        let (mut expected_source, mut expected_destination) = (Vec::new(), Vec::new());
+        for (offset, bytes, discarded_count, moves) in steps {
+            source.write_at(offset, &bytes);
+            expected_source.resize(expected_source.len().max(offset + bytes.len()), 0);
+            expected_source[offset..][..bytes.len()].copy_from_slice(&bytes);
+            if moves {
+                destination.append_queue(&mut source);
+                expected_destination.append(&mut expected_source);
+            }
+            for (queue, expected) in [(&mut source, &mut expected_source), (&mut destination, &mut expected_destination)] {
+                queue.discard(expected.drain(..discarded_count.min(expected.len())).len());
+                prop_assert_eq!(queue.get_bytes(), &*expected);
+            }
+        }
+    }
 }

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ordercast_wire::buffer::ByteQueue;
 use smallvec::SmallVec;
 
 use crate::Time;
-use crate::byte_queue::ByteQueue;
 use crate::context::Context;
 use crate::datagram::{Malformed, MissingRange};
 use crate::round_trip::{RequestMargin, RoundTrip};
@@ -71,18 +71,18 @@ impl Receiver {
     /// The contiguous bytes that have not been consumed.
     #[inline]
     pub fn get_readable(&self) -> &[u8] {
-        &self.queue.as_slice()[..(self.received_offset - self.consumed_offset) as usize]
+        &self.queue.get_bytes()[..(self.received_offset - self.consumed_offset) as usize]
     }
 
     pub(super) fn consume(&mut self, byte_count: usize) {
         self.consumed_offset += byte_count as u64;
         assert!(self.consumed_offset <= self.received_offset);
-        self.queue.consume(byte_count);
+        self.queue.discard(byte_count);
     }
 
-    pub(super) fn append(&mut self, data: &[u8]) {
-        self.queue.get_tail().extend_from_slice(data);
-        self.received_offset += data.len() as u64;
+    pub(super) fn append_queue(&mut self, queue: &mut ByteQueue) {
+        self.received_offset += queue.get_size() as u64;
+        self.queue.append_queue(queue);
     }
 
     /// Whether there is a gap, and reordering can still explain every gap.
@@ -108,7 +108,7 @@ impl Receiver {
         let sent_offset = offset.saturating_add(sent_bytes);
         if sent_offset > self.received_offset + MAX_AHEAD_BYTES
             || sent_bytes < data.len() as u64
-            || self.queue.len() > MAX_BUFFERED_BYTES
+            || self.queue.get_size() > MAX_BUFFERED_BYTES
         {
             return Err(Malformed);
         }

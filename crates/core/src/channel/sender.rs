@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ordercast_wire::buffer::ByteQueue;
+
 use super::receiver::Receiver;
 use crate::Time;
-use crate::byte_queue::ByteQueue;
 use crate::context::Context;
 use crate::datagram::{Malformed, MissingRange};
 use crate::round_trip::RoundTrip;
@@ -63,7 +64,7 @@ impl Sender {
 
     #[inline]
     pub fn get_end_offset(&self) -> u64 {
-        self.acked_offset + self.queue.len() as u64
+        self.acked_offset + self.queue.get_size() as u64
     }
 
     #[inline]
@@ -95,7 +96,7 @@ impl Sender {
     }
 
     pub(super) fn get_bytes(&self, range: Range<u64>) -> &[u8] {
-        &self.queue.as_slice()[(range.start - self.acked_offset) as usize..(range.end - self.acked_offset) as usize]
+        &self.queue.get_bytes()[(range.start - self.acked_offset) as usize..(range.end - self.acked_offset) as usize]
     }
 
     pub(super) fn take_unsent_range(&mut self, context: &mut Context) -> Option<Range<u64>> {
@@ -127,11 +128,11 @@ impl Sender {
         }
         if received_offset > self.acked_offset {
             let acked_bytes = received_offset - self.acked_offset;
-            if self.queue.len() as u64 > self.congestion_window_bytes {
+            if self.queue.get_size() as u64 > self.congestion_window_bytes {
                 self.congestion_window_bytes =
                     (self.congestion_window_bytes + acked_bytes / 2).min(MAX_CONGESTION_WINDOW_BYTES);
             }
-            self.queue.consume(acked_bytes as usize);
+            self.queue.discard(acked_bytes as usize);
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(end_offset, _)| *end_offset <= received_offset) {
@@ -194,10 +195,9 @@ impl Sender {
     }
 
     pub(super) fn move_to_receiver(&mut self, receiver: &mut Receiver) {
-        receiver.append(self.queue.as_slice());
         self.acked_offset = self.get_end_offset();
         self.sent_offset = self.acked_offset;
-        self.queue.consume(self.queue.len());
+        receiver.append_queue(&mut self.queue);
         self.consumed_offset = receiver.consumed_offset;
     }
 }

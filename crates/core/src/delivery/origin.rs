@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::peek_frame;
 
 use crate::Time;
-use crate::byte_queue::ByteQueue;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, write_origin_record};
@@ -58,9 +58,9 @@ impl Origin {
     /// Frees the records up to `origin_seq`. The sequencer accepts records in order, so it has accepted all of them.
     pub fn release_records(&mut self, origin_seq: u64) {
         while self.first_seq <= origin_seq
-            && let Some(record_bytes) = peek_frame(self.records.as_slice()).map(<[u8]>::len)
+            && let Some(record_bytes) = peek_frame(self.records.get_bytes()).map(<[u8]>::len)
         {
-            self.records.consume(record_bytes);
+            self.records.discard(record_bytes);
             self.submitted_bytes = self.submitted_bytes.saturating_sub(record_bytes);
             self.first_seq += 1;
         }
@@ -87,7 +87,7 @@ impl Origin {
     /// Copies records to `uplink` while its window has room.
     pub fn submit_records(&mut self, uplink: &mut Channel) {
         let incarnation = uplink.incarnation.to_le_bytes();
-        while let Some(record) = peek_frame(&self.records.as_slice()[self.submitted_bytes..])
+        while let Some(record) = peek_frame(&self.records.get_bytes()[self.submitted_bytes..])
             && let Some(output) = uplink.sender.reserve_frame()
         {
             let start = output.len();

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::write_frame;
 
-use crate::byte_queue::ByteQueue;
 use crate::datagram::Malformed;
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ impl SafePayloads {
     #[inline]
     pub fn store_payload(&mut self, id: u64, oldest_id: u64, body: &[u8]) {
         self.discard_before(oldest_id);
-        let start = self.discarded_bytes + self.bodies.len() as u64;
+        let start = self.discarded_bytes + self.bodies.get_size() as u64;
         self.bodies.get_tail().extend_from_slice(body);
         self.index.push_back((id, start..start + body.len() as u64));
     }
@@ -31,7 +31,7 @@ impl SafePayloads {
     pub fn find_body(&self, id: u64) -> Option<&[u8]> {
         let (_, range) = &self.index[self.index.binary_search_by_key(&id, |(id, _)| *id).ok()?];
         Some(
-            &self.bodies.as_slice()
+            &self.bodies.get_bytes()
                 [(range.start - self.discarded_bytes) as usize..(range.end - self.discarded_bytes) as usize],
         )
     }
@@ -54,7 +54,7 @@ impl SafePayloads {
             end = range.end;
             self.index.pop_front();
         }
-        self.bodies.consume((end - self.discarded_bytes) as usize);
+        self.bodies.discard((end - self.discarded_bytes) as usize);
         self.discarded_bytes = end;
     }
 }

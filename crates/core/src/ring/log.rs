@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use ordercast_wire::buffer::write_at;
 
 use crate::Time;
 use crate::datagram::Malformed;
@@ -14,8 +15,10 @@ pub(crate) type FragmentSet = u128;
 const MAX_AHEAD_ENTRY_COUNT: u64 = 1 << 15;
 
 pub(crate) struct IncompleteEntry {
-    /// Empty until the first fragment arrives.
+    /// Up to the highest fragment that has arrived, with zeros in the gaps.
     buffer: Vec<u8>,
+    /// Zero until the first fragment arrives.
+    entry_bytes: usize,
     pub missing: FragmentSet,
     pub sender_index: Option<u16>,
     /// When the entry became known, or its latest fragment arrived, or it was last requested.
@@ -72,6 +75,7 @@ impl Log {
         for _ in self.get_last_seq()..seq.min(self.aru + MAX_AHEAD_ENTRY_COUNT) {
             let entry = IncompleteEntry {
                 buffer: Vec::new(),
+                entry_bytes: 0,
                 missing: FragmentSet::MAX,
                 sender_index: None,
                 updated_at: now,
@@ -122,16 +126,16 @@ impl Log {
         let Some(Content::Incomplete(entry)) = self.get_index(seq).map(|index| &mut self.entries[index].content) else {
             return Ok(());
         };
-        if entry.buffer.is_empty() {
-            entry.buffer = vec![0; entry_bytes];
+        if entry.entry_bytes == 0 {
+            (entry.buffer, entry.entry_bytes) = (Vec::with_capacity(entry_bytes), entry_bytes);
             entry.missing = FragmentSet::MAX >> (FragmentSet::BITS as usize - count);
-        } else if entry.buffer.len() != entry_bytes {
+        } else if entry.entry_bytes != entry_bytes {
             return Err(Malformed);
         }
         if entry.missing & (1 << index) == 0 {
             return Ok(());
         }
-        entry.buffer[start..start + data.len()].copy_from_slice(data);
+        write_at(&mut entry.buffer, start, data);
         entry.missing &= !(1 << index);
         (entry.sender_index, entry.updated_at, entry.request_count) = (Some(sender_index), now, 0);
         if entry.missing == 0 {
