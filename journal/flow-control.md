@@ -30,3 +30,14 @@ Accepted sends then wait about 0.6 s under overload, and latency was back to nor
 
 A member first took 16 KB from each of its daemons in turn, so after a stall the busiest daemon's sends waited longest. Turns are now in proportion to the backlogs, which approximates one FIFO.
 Its gain alone is within the spread of the fault runs.
+
+## The window on real hosts
+
+On 20 hosts, six overloaded runs accepted 66,000 to 87,000 sends/s, and always 1,880 to 2,050 messages per rotation. **The links had been blamed, wrongly:** the hosts could send 2.3 Gbit/s, and the window was full.
+Its path term uses the minimum round trip, which gave about 1.3 MB, but a loaded rotation took 23 ms.
+
+| Option | Result |
+| --- | --- |
+| A base window of 2.5 MiB | 106,000 and 108,000 sends/s. Not chosen: on a short path it only enlarges the bursts |
+| A steeper path term | Not built. On a long and slow path one rotation would approach the token timeout |
+| A full window grows by up to 2 MiB, while a rotation takes less than 8 path delays and a third of `suspicion_timeout` | Chosen. In the simulator, with hops of 0.5 to 3.5 ms and 126 MB/s, the longest wait fell from 552 ms, and rising, to 119 ms. `several-hosts.md` has the rate |

@@ -1,6 +1,9 @@
 //! Flow control on the ring: how many bytes of client records a token holder may add. See `journal/flow-control.md`.
 
+use std::time::Duration;
+
 use super::Token;
+use crate::Time;
 use crate::context::Context;
 
 /// Entry bytes in one rotation are limited to this, plus [`WINDOW_BYTES_PER_MEMBER`] for each member.
@@ -10,13 +13,19 @@ const WINDOW_BYTES_PER_MEMBER: usize = 16 << 10;
 const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;
 /// Up to this path delay the base window suffices, and larger bursts would only overflow shallow queues.
 const LOCAL_PATH_DELAY_US: u32 = 2500;
+/// A full window grows while a rotation takes less than this many path delays, because the path then limits the rate.
+const MAX_ROTATION_PER_PATH_DELAY: u32 = 8;
+const MAX_GROWTH_BYTES: usize = 2 * BASE_WINDOW_BYTES;
 pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;
 
-/// One member's terms in the token's sums, from its previous visit.
+/// One member's view of the window, and its terms in the token's sums from its previous visit.
 #[derive(Default)]
 pub(super) struct Window {
     visit_bytes: usize,
     backlog_bytes: usize,
+    visited_at: Time,
+    /// What this member adds to the window.
+    growth_bytes: usize,
 }
 
 impl Window {
@@ -30,6 +39,8 @@ impl Window {
     ) -> usize {
         token.backlog_bytes = token.backlog_bytes.saturating_sub(self.backlog_bytes).saturating_add(backlog_bytes);
         self.backlog_bytes = backlog_bytes;
+        let window_bytes = compute_window_bytes(context, token, member_count, self.growth_bytes);
+        self.adapt_growth(context, token, window_bytes);
         if token.summary.iter().chain(&token.partial_summary).any(|summary| summary.load.lacks_lease) {
             return 0;
         }
@@ -38,10 +49,19 @@ impl Window {
             context.counters.throttled_visit_count += 1;
             return 0;
         }
-        let window_bytes = compute_window_bytes(context, token, member_count);
         let free_bytes = window_bytes.saturating_sub(token.rotation_bytes.saturating_sub(self.visit_bytes));
         let fair_bytes = window_bytes.saturating_mul(backlog_bytes) / token.backlog_bytes.max(1);
         free_bytes.min(fair_bytes).min(window_bytes / 2).max(window_bytes / member_count / 2).clamp(1, MAX_VISIT_BYTES)
+    }
+
+    fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
+        let rotation = context.now - std::mem::replace(&mut self.visited_at, context.now);
+        let path_delay = Duration::from_micros(token.summary.map_or(0, |summary| summary.path_delay_us).into());
+        if rotation > (path_delay * MAX_ROTATION_PER_PATH_DELAY).min(context.get_suspicion_timeout() / 3) {
+            self.growth_bytes -= self.growth_bytes.div_ceil(8);
+        } else if token.rotation_bytes >= window_bytes / 4 * 3 {
+            self.growth_bytes = (self.growth_bytes + BASE_WINDOW_BYTES / 8).min(MAX_GROWTH_BYTES);
+        }
     }
 
     pub fn record_visit(&mut self, token: &mut Token, visit_bytes: usize) {
@@ -50,14 +70,14 @@ impl Window {
     }
 }
 
-fn compute_window_bytes(context: &Context, token: &Token, member_count: usize) -> usize {
+fn compute_window_bytes(context: &Context, token: &Token, member_count: usize, growth_bytes: usize) -> usize {
     // A member reads its socket up to the token, so that socket holds at most one rotation.
     let own_buffer_bytes = context.config.tuning.receive_buffer_bytes;
     let buffer_bytes =
         token.summary.or(token.partial_summary).map_or(own_buffer_bytes, |summary| summary.min_receive_buffer_bytes);
     let path_delay_us =
         token.summary.map_or(0, |summary| summary.path_delay_us.saturating_sub(LOCAL_PATH_DELAY_US) as usize);
-    (BASE_WINDOW_BYTES + member_count * WINDOW_BYTES_PER_MEMBER)
+    (BASE_WINDOW_BYTES + growth_bytes + member_count * WINDOW_BYTES_PER_MEMBER)
         .saturating_add(path_delay_us.saturating_mul(WINDOW_BYTES_PER_PATH_DELAY_US))
         .min(buffer_bytes / 4 * 3)
 }

@@ -20,7 +20,19 @@ fn window_grows_with_the_path_delay() {
     let mut parameters = build_ring_parameters(9, 9);
     parameters.network.delay = 5 * MILLISECOND;
     // A rotation takes 45 ms, so 42 MB/s need a window of 1.9 MB.
-    let outcome = LoadedCluster::start_workload(parameters, build_bulk_workload(2)).finish_run();
+    assert_load_is_held(parameters, 2);
+}
+
+#[test]
+fn window_grows_when_hops_take_longer_than_their_minimum() {
+    let mut parameters = build_ring_parameters(9, 9);
+    (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 2, 3 * MILLISECOND);
+    assert_load_is_held(parameters, 6);
+}
+
+fn assert_load_is_held(parameters: Parameters, operations_per_millisecond: u32) {
+    let outcome =
+        LoadedCluster::start_workload(parameters, build_bulk_workload(operations_per_millisecond)).finish_run();
     outcome.assert_max_reformations(0);
     outcome.assert_only_affected(&[]);
     // The first messages also wait 400 ms for the new generation.
