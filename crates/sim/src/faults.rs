@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
+use ordercast_core::status::State;
 
 use crate::trace::trace;
 use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkRule, get_host_name};
@@ -35,10 +36,18 @@ pub struct FaultId(usize);
 pub(crate) struct FaultRecord {
     fault: Fault,
     hosts: Vec<HostIndex>,
-    /// The ring's members, if the generation may end because of this fault although few hosts have failed.
-    overwhelmed_ring: Option<Vec<HostIndex>>,
+    /// Present if the generation may end because of this fault although few hosts have failed.
+    stall: Option<Stall>,
     start: Time,
     end: Option<Time>,
+}
+
+/// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
+struct Stall {
+    /// For each failed member whose process still exists, the indexes of its faults. A restarted daemon is no voter.
+    returning_members: Vec<Vec<usize>>,
+    /// How many of them must return until the ring tolerates the remaining failures.
+    required_count: usize,
 }
 
 impl Cluster {
@@ -69,8 +78,8 @@ impl Cluster {
             }
         }
         let hosts = fault.list_faulty_hosts(self.hosts.len());
-        self.faults.push(FaultRecord { fault, hosts, overwhelmed_ring: None, start: self.now, end: None });
-        self.faults[index].overwhelmed_ring = self.is_ring_overwhelmed(&ring).then_some(ring);
+        self.faults.push(FaultRecord { fault, hosts, stall: None, start: self.now, end: None });
+        self.faults[index].stall = self.find_stall(&ring);
         FaultId(index)
     }
 
@@ -123,16 +132,43 @@ impl Cluster {
         self.transport.replay_datagrams(self.now, hosts);
     }
 
-    /// Whether the faults exceed what the present ring tolerates, which is less while it is incomplete.
-    fn is_ring_overwhelmed(&self, ring: &[HostIndex]) -> bool {
-        let active_faults = Vec::from_iter(self.faults.iter().filter(|record| record.end.is_none()));
-        // A daemon that has restarted is no voter, although the ring still lists its previous incarnation.
-        let has_restarted =
-            |host| self.get_node(host).is_some_and(|node| node.get_state() == ordercast_core::status::State::Searching);
-        let has_failed =
-            |host: &&HostIndex| has_restarted(**host) || active_faults.iter().any(|record| record.hosts.contains(host));
-        let failed_count = ring.iter().filter(has_failed).count();
-        ring.is_empty() || failed_count > ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1)
+    /// Evaluates the latest fault against `ring`, which is empty if no daemon was active.
+    fn find_stall(&self, ring: &[HostIndex]) -> Option<Stall> {
+        if ring.is_empty() {
+            return Some(Stall { returning_members: vec![vec![self.faults.len() - 1]], required_count: 1 });
+        }
+        let (mut returning_members, mut lost_count) = (Vec::new(), 0);
+        for &host in ring {
+            let records = self.faults.iter().enumerate().filter(|(_, record)| record.hosts.contains(&host));
+            // The ring still lists the previous incarnation of a daemon that has restarted.
+            let is_searching = self.get_node(host).is_some_and(|node| node.get_state() == State::Searching);
+            let is_lost = |record: &FaultRecord| record.fault.ends_process() && (record.end.is_none() || is_searching);
+            let active_indexes = records.clone().filter(|(_, record)| record.end.is_none()).map(|(index, _)| index);
+            match Vec::from_iter(active_indexes) {
+                _ if records.clone().any(|(_, record)| is_lost(record)) => lost_count += 1,
+                indexes if indexes.is_empty() => {}
+                indexes => returning_members.push(indexes),
+            }
+        }
+        let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);
+        let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
+        let required_count = excess_count.min(returning_members.len());
+        (excess_count > 0).then_some(Stall { returning_members, required_count })
+    }
+
+    /// Returns when enough voters had returned, or all that could. `index` is the fault that began the stall.
+    fn compute_stall_end(&self, index: usize, stall: &Stall) -> Option<Time> {
+        let start = self.faults[index].start;
+        let get_fault_end = |&other_index: &usize| match self.faults[other_index] {
+            // A member that was slow before has not stopped voting.
+            FaultRecord { fault: Fault::SlowCpu(..), .. } if other_index != index => start,
+            FaultRecord { end, .. } => end.unwrap_or(Time::NEVER),
+        };
+        let get_return_time = |indexes: &Vec<usize>| indexes.iter().map(get_fault_end).fold(start, Time::max);
+        let mut return_times = Vec::from_iter(stall.returning_members.iter().map(get_return_time));
+        return_times.sort_unstable();
+        let end = return_times[..stall.required_count].last().copied().unwrap_or(start);
+        (end != Time::NEVER).then_some(end)
     }
 
     /// Returns the faults in the checker's terms.
@@ -151,7 +187,7 @@ impl Cluster {
         {
             add_fault(FaultKind::Degraded, &[host], Time(0), state.first_started_at);
         }
-        for record in &self.faults {
+        for (index, record) in self.faults.iter().enumerate() {
             let kind = match record.fault {
                 Fault::Pause(_) => FaultKind::Pause,
                 Fault::Crash(_) | Fault::PowerLoss(_) => FaultKind::Kill,
@@ -161,14 +197,8 @@ impl Cluster {
                 Fault::Noise(_) => continue,
             };
             add_fault(kind, &record.hosts, record.start, record.end);
-            if let Some(ring) = &record.overwhelmed_ring {
-                // A restart does not bring a voter back, so the ring stalls until its other members return.
-                let concurrent = self.faults.iter().filter(|other| {
-                    let stops_voter = !matches!(other.fault, Fault::SlowCpu(..))
-                        && other.hosts.iter().any(|host| ring.contains(host));
-                    stops_voter && other.start <= record.start && other.end.is_none_or(|end| end >= record.start)
-                });
-                let end = concurrent.fold(record.end, |end, other| Some(end?.max(other.end?)));
+            if let Some(stall) = &record.stall {
+                let end = self.compute_stall_end(index, stall);
                 add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), record.start, end);
             }
         }
@@ -177,6 +207,10 @@ impl Cluster {
 }
 
 impl Fault {
+    fn ends_process(&self) -> bool {
+        matches!(self, Self::Crash(_) | Self::PowerLoss(_) | Self::Stop(_))
+    }
+
     fn list_faulty_hosts(&self, host_count: usize) -> Vec<HostIndex> {
         let list_impaired_hosts = |rule: &LinkRule| match (&rule.sources, &rule.destinations) {
             (HostSet::Only(sources), HostSet::Only(destinations)) => [sources.clone(), destinations.clone()].concat(),
