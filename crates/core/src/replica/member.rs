@@ -212,7 +212,9 @@ impl Member {
             }
         };
         let sequencer = &self.machine.sequencer;
-        for record in self.monitor.take_records(context, sequencer, &mut self.streams, &self.circulation) {
+        let is_leader = self.ring.index == Some(0);
+        for record in self.monitor.take_records(context, sequencer, &mut self.streams, &mut self.circulation, is_leader)
+        {
             add_record(&record.encode());
         }
         // Until the ring change is applied, the leaves of a former member have no upstream that verifies them.
@@ -235,7 +237,7 @@ impl Member {
         load.is_backlog_full |=
             is_applying_late || is_log_full || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
         load.lacks_lease = !has_lease;
-        let is_busy = self.streams.has_records();
+        let is_busy = self.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
         let progress_seq = if self.deliverable_times.is_empty() { self.ring.log.aru } else { self.machine.applied_seq };
@@ -246,7 +248,7 @@ impl Member {
 
     /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
     fn update_learners(&mut self) -> Vec<SocketAddr> {
-        let Some(slots) = self.circulation.get_learners_mut() else { return Vec::new() };
+        let slots = &mut self.circulation.get_token_mut().learners;
         if self.ring.index == Some(0) {
             *slots = self.planner.list_learner_slots();
         }

@@ -1,5 +1,7 @@
 //! A daemon's part in the ring: as a learner, a member, or a former member that still serves the log.
 
+mod assessment;
+mod batcher;
 mod garbage;
 mod lease;
 mod member;

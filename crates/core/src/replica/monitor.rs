@@ -6,13 +6,15 @@ use hashbrown::HashMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::Machine;
+use super::assessment::{Assessment, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag};
+use super::batcher::Batcher;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
-use crate::ring::{Circulation, Load};
+use crate::ring::{ChangeRequests, Circulation, Load};
 use crate::sequencer::{Daemon, Sequencer, Slot};
-use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
+use crate::status::RemovalReason;
 use crate::stream::{DaemonStream, Streams};
 
 /// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
@@ -20,8 +22,6 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
-/// Multiplies the silence limit of a member's leaves while its own link is lossy.
-const LOSSY_LINK_FACTOR: u32 = 4;
 
 /// The `ack_count` of a suspended daemon, and since when it has been that.
 struct Progress {
@@ -34,53 +34,11 @@ pub(super) struct Monitor {
     /// Admissions, reattachments and removals that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
     suspended_progress: HashMap<Slot, Progress>,
-    /// When this member last recorded a state change of each daemon. It waits for the result before it repeats one.
-    recorded_at: HashMap<Slot, Time>,
+    batcher: Batcher,
     tick_at: Time,
     compaction_at: Time,
     ack_at: Time,
     visited_at: Time,
-}
-
-/// The lag up to which a daemon counts as keeping up.
-fn get_normal_lag(context: &Context, stream: &DaemonStream) -> Duration {
-    context.get_suspicion_timeout() / 2 + 2 * stream.channel.sender.round_trip.get_min()
-}
-
-/// The silence after which an upstream sends heartbeats.
-fn get_heartbeat_delay(context: &Context) -> Duration {
-    context.get_suspicion_timeout() / 2
-}
-
-/// How long a leaf has failed to answer. One that sends, but reacts to no data, is silent too.
-fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
-    let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
-    // Half of the wait for the heartbeat is excused, so that an idle leaf has three quarters of the limit to answer.
-    let idle_silence = stream.get_silence(context.now).saturating_sub(get_heartbeat_delay(context) / 2);
-    idle_silence.max(context.now - unanswered_since.max(stream.timers_started_at))
-}
-
-/// The silence after which the active leaf of `stream` is suspended.
-fn compute_silence_limit(
-    context: &Context,
-    sequencer: &Sequencer,
-    stream: &DaemonStream,
-    circulation: &Circulation,
-) -> Duration {
-    let mut limit = circulation.get_silence_limit(context);
-    // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
-    if circulation.is_link_lossy() {
-        limit *= LOSSY_LINK_FACTOR;
-    }
-    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was only
-    // moved to balance the ring has given no cause for suspicion.
-    if stream.channel.heard_at.is_none()
-        && sequencer.ring.reason == ReformationReason::Promotion
-        && sequencer.get_daemon(stream.attachment.slot).failure_count == 0
-    {
-        limit = limit * 5 / 2;
-    }
-    limit + 2 * stream.channel.sender.round_trip.get_min()
 }
 
 impl Monitor {
@@ -88,7 +46,7 @@ impl Monitor {
         Self {
             requests: Vec::new(),
             suspended_progress: HashMap::new(),
-            recorded_at: HashMap::new(),
+            batcher: Batcher::default(),
             tick_at: now,
             compaction_at: now,
             ack_at: now,
@@ -98,7 +56,7 @@ impl Monitor {
 
     /// The previous epoch may have lost this member's last records.
     pub fn begin_epoch(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) {
-        self.recorded_at.clear();
+        self.batcher = Batcher::default();
         self.ack_at = now;
         for stream in streams.as_mut_slice() {
             stream.reported_position = sequencer.acked_positions[usize::from(stream.attachment.slot)];
@@ -210,32 +168,17 @@ impl Monitor {
         context: &Context,
         sequencer: &Sequencer,
         streams: &mut Streams,
-        circulation: &Circulation,
+        circulation: &mut Circulation,
+        is_leader: bool,
     ) -> Vec<ControlRecord> {
         let now = context.now;
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
-        // After a stall of the ring, this member may be the one that was cut off.
-        let has_stalled = now - std::mem::replace(&mut self.visited_at, now)
-            > context.get_suspicion_timeout() / 2 + 3 * circulation.get_rotation_time();
-        let token_timeout = circulation.get_token_timeout(context);
-        self.recorded_at.retain(|_, &mut recorded_at| now - recorded_at < token_timeout);
-        let has_reported_loss = |stream: &&DaemonStream| {
-            stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
-        };
-        let lossy_stream_count = streams.as_slice().iter().filter(has_reported_loss).count();
-        let mut changes = Vec::new();
-        for stream in streams.as_mut_slice() {
-            if has_stalled {
-                stream.timers_started_at = now;
-            }
-            let change = self.assess_daemon(context, sequencer, stream, circulation, lossy_stream_count);
-            if let Some(change) = change.filter(|_| self.recorded_at.try_insert(stream.attachment.slot, now).is_ok()) {
-                changes.push((change, stream.attachment));
-            }
-        }
-        while let Some(&(change, _)) = changes.first() {
-            let batch = changes.extract_if(.., |(other, _)| *other == change).take(MAX_DAEMONS_PER_RECORD);
-            records.push(ControlRecord::ChangeState(change, batch.map(|(_, attachment)| attachment).collect()));
+        let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
+        let change_requests = &mut circulation.get_token_mut().change_requests;
+        change_requests.merge(own_requests);
+        if is_leader {
+            let change_requests = std::mem::take(change_requests);
+            records.extend(self.batcher.build_records(context, sequencer, circulation, change_requests));
         }
         if now >= self.ack_at || self.has_urgent_acks(sequencer, streams) {
             self.ack_at = now + ACK_INTERVAL;
@@ -255,58 +198,44 @@ impl Monitor {
         records
     }
 
-    /// Returns the state change that is due for the daemon of `stream`. `lossy_stream_count` is the number of this
-    /// member's leaves that have recently requested missing ranges.
-    fn assess_daemon(
-        &self,
+    fn assess_daemons(
+        &mut self,
         context: &Context,
         sequencer: &Sequencer,
-        stream: &mut DaemonStream,
+        streams: &mut Streams,
         circulation: &Circulation,
-        lossy_stream_count: usize,
-    ) -> Option<StateChange> {
-        let (now, suspicion_timeout, slot) = (context.now, context.get_suspicion_timeout(), stream.attachment.slot);
-        let (lag, silence_limit) = (stream.get_lag(now), circulation.get_silence_limit(context));
-        // The daemon answers, but the records that it sends again and again do not arrive.
-        let are_records_lost =
-            context.get_max_retry_interval() * stream.channel.receiver.retry_count > 8 * silence_limit;
-        if !sequencer.suspended_daemons.contains(slot) {
-            stream.healthy_since = None;
-            let silence_limit = compute_silence_limit(context, sequencer, stream, circulation);
-            let sender = &stream.channel.sender;
-            let is_stuck =
-                lag.min(now - stream.progress_at) > 3 * silence_limit && sender.acked_offset < sender.sent_offset;
-            let are_most_lagging =
-                circulation.summary.is_some_and(|summary| summary.load.lagging_count > summary.load.daemon_count / 2);
-            // Only this daemon lags and loses datagrams, so its own link is the cause and backpressure would not help it.
-            let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
-                && lossy_stream_count <= 1
-                && circulation.summary.is_some_and(|summary| summary.load.lagging_count <= 1);
-            let reason = match () {
-                _ if stream.is_local => None,
-                _ if measure_silence(context, stream) > silence_limit => Some(SuspensionReason::Silent),
-                _ if are_records_lost || (is_stuck && sender.consumed_offset == sender.acked_offset) => {
-                    Some(SuspensionReason::LargeDatagramsLost)
+    ) -> ChangeRequests {
+        let now = context.now;
+        // After a stall of the ring, this member may be the one that was cut off.
+        let has_stalled = now - std::mem::replace(&mut self.visited_at, now)
+            > context.get_suspicion_timeout() / 2 + 3 * circulation.get_rotation_time();
+        let token_timeout = circulation.get_token_timeout(context);
+        let has_reported_loss = |stream: &&DaemonStream| {
+            stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
+        };
+        let lossy_stream_count = streams.as_slice().iter().filter(has_reported_loss).count();
+        let mut requests = ChangeRequests::default();
+        for stream in streams.as_mut_slice() {
+            if has_stalled {
+                stream.timers_started_at = now;
+            }
+            let slot = stream.attachment.slot;
+            let assessment = if sequencer.suspended_daemons.contains(slot) {
+                assess_suspended_daemon(context, sequencer, circulation, stream, self.get_stall_time(context, slot))
+            } else {
+                stream.healthy_since = None;
+                if stream.is_local {
+                    continue;
                 }
-                _ if is_link_degraded && lag > 4 * silence_limit => Some(SuspensionReason::Lagging),
-                // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
-                _ if lag > 8 * suspicion_timeout + 2 * silence_limit && !are_most_lagging => {
-                    Some(SuspensionReason::Lagging)
-                }
-                _ => None,
+                assess_active_leaf(context, sequencer, circulation, stream, lossy_stream_count)
             };
-            return reason.map(StateChange::Suspend);
+            match assessment {
+                Assessment::Unchanged => {}
+                Assessment::Imminent(kind) => requests.is_imminent[kind as usize] = true,
+                Assessment::Due(change) => requests.due.push((change, stream.attachment)),
+            }
         }
-        let max_lag = get_normal_lag(context, stream) + (silence_limit - suspicion_timeout) / 2;
-        let is_answering =
-            stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < suspicion_timeout / 2 + max_lag);
-        if is_answering && !are_records_lost && stream.is_current(now, max_lag) {
-            let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(slot).failure_count.min(5));
-            return (now - *stream.healthy_since.get_or_insert(now) >= backoff).then_some(StateChange::Resume);
-        }
-        stream.healthy_since = None;
-        let has_expired = self.get_stall_time(context, slot) > context.config.settings.removal_timeout;
-        (has_expired && !stream.is_local).then_some(StateChange::Remove(RemovalReason::RemovalTimeout))
+        requests
     }
 
     pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {

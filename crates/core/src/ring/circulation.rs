@@ -9,7 +9,6 @@ use super::{Load, Ring, Summary, Token, get_fragment_bytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
-use crate::sequencer::Slot;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
@@ -180,9 +179,9 @@ impl Circulation {
         self.received.is_some()
     }
 
-    /// Returns the learners in the token that this member holds.
-    pub fn get_learners_mut(&mut self) -> Option<&mut Vec<Slot>> {
-        self.received.as_mut().map(|received| &mut received.token.learners)
+    /// Returns the token during a visit.
+    pub fn get_token_mut(&mut self) -> &mut Token {
+        &mut self.received.as_mut().expect("begin_visit has found a token").token
     }
 
     /// Whether the leader may be holding the token.

@@ -1,5 +1,6 @@
 //! The replicated log of one generation: its epochs, its entries and the token that numbers them.
 
+mod changes;
 mod circulation;
 mod config;
 mod log;
@@ -18,6 +19,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::round_trip::RoundTrip;
+pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
 pub(crate) use config::{Peer, RingConfig};
 pub(crate) use log::FragmentSet;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::LossReport;
+use super::{ChangeRequests, LossReport};
 use crate::sequencer::Slot;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub(crate) struct Token {
     pub visit_fragment_count: u64,
     /// The leaves to which the members also send their entries. The leader sets this.
     pub learners: Vec<Slot>,
+    /// From this rotation's holders so far.
+    pub change_requests: ChangeRequests,
     /// Consecutive holders that found every entry committed and had nothing to do.
     pub idle_hop_count: usize,
     /// How long the leader held the token before this rotation.

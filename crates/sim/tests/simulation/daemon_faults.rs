@@ -174,6 +174,50 @@ fn partitioned_minority_orders_nothing_and_loses_nothing() {
 }
 
 #[test]
+fn leaves_that_fail_and_return_together_share_their_views() {
+    let mut loaded = start_cluster();
+    let (observer, leaves) = (loaded.ring[0], loaded.leaves[..12].to_vec());
+    loaded.run_fault(Fault::Partition(leaves.clone()), SECOND);
+    let outcome = loaded.finish_run();
+    outcome.assert_max_wait(&leaves, 130 * MILLISECOND);
+    let is_suspension = |event: &Event| matches!(event, Event::Suspension { .. });
+    let is_resumption = |event: &Event| matches!(event, Event::Resumption { .. });
+    for is_match in [is_suspension, is_resumption] {
+        let events = outcome.list_events().filter(|reported| reported.host == observer && is_match(&reported.event));
+        let times = Vec::from_iter(events.map(|reported| reported.time));
+        assert_eq!(times, vec![times[0]; leaves.len()]);
+    }
+}
+
+#[test]
+fn large_payloads_do_not_prolong_the_failure_of_ring_members() {
+    for (member_count, max_wait) in [(1, 300 * MILLISECOND), (4, 500 * MILLISECOND)] {
+        let workload =
+            WorkloadParameters { large_payload_probability: 0.02, ..WorkloadParameters::new(2 * HOST_COUNT) };
+        let mut loaded = LoadedCluster::start_workload(build_parameters(HOST_COUNT), workload);
+        loaded.simulation.run_for(SECOND);
+        let minority = [&loaded.ring[..member_count], &loaded.leaves[..member_count - 1]].concat();
+        loaded.run_fault(Fault::Partition(minority.clone()), 2 * SECOND);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&minority);
+        outcome.assert_max_wait(&minority, max_wait);
+    }
+}
+
+#[test]
+fn idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts() {
+    let mut simulation = Simulation::form_cluster(build_parameters(HOST_COUNT));
+    simulation.run_for(10 * SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaf = (0..HOST_COUNT).find(|host| !ring.contains(host)).expect("there is a leaf");
+    simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    let is_suspended = |cluster: &Cluster| cluster.get_status(ring[0]).active_daemon_count < HOST_COUNT;
+    simulation.wait_until("the leaf is suspended", 200 * MILLISECOND, is_suspended);
+    let datagram_count = simulation.finish_run().datagram_counts["StreamDown"];
+    assert!(datagram_count < 10 * 16 * (HOST_COUNT - ring.len()) as u64, "{datagram_count} datagrams in 10 s");
+}
+
+#[test]
 fn minority_with_the_whole_ring_stops_ordering() {
     let mut loaded = start_cluster();
     let ring = loaded.ring.clone();

@@ -1,0 +1,129 @@
+//! An upstream's rules for suspending, resuming and removing one daemon. See `journal/failure-detection.md`.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::record::StateChange;
+use crate::ring::{ChangeKind, Circulation};
+use crate::sequencer::Sequencer;
+use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
+use crate::stream::DaemonStream;
+
+/// Multiplies the silence limit of a member's leaves while its own link is lossy.
+const LOSSY_LINK_FACTOR: u32 = 4;
+
+pub(super) enum Assessment {
+    Unchanged,
+    Imminent(ChangeKind),
+    Due(StateChange),
+}
+
+/// The lag up to which a daemon counts as keeping up.
+pub(super) fn get_normal_lag(context: &Context, stream: &DaemonStream) -> Duration {
+    context.get_suspicion_timeout() / 2 + 2 * stream.channel.sender.round_trip.get_min()
+}
+
+/// The silence after which an upstream sends heartbeats. They are nearly the whole cost of an idle cluster.
+pub(super) fn get_heartbeat_delay(context: &Context) -> Duration {
+    context.get_suspicion_timeout() * 3 / 4
+}
+
+/// How long a leaf has failed to answer. One that sends, but reacts to no data, is silent too.
+fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
+    let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
+    // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
+    let excused_time = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
+    let idle_silence = stream.get_silence(context.now).saturating_sub(excused_time);
+    idle_silence.max(context.now - unanswered_since.max(stream.timers_started_at))
+}
+
+/// The silence after which the active leaf of `stream` is suspended.
+fn compute_silence_limit(
+    context: &Context,
+    sequencer: &Sequencer,
+    circulation: &Circulation,
+    stream: &DaemonStream,
+) -> Duration {
+    let mut limit = circulation.get_silence_limit(context);
+    // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
+    if circulation.is_link_lossy() {
+        limit *= LOSSY_LINK_FACTOR;
+    }
+    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was only
+    // moved to balance the ring has given no cause for suspicion.
+    if stream.channel.heard_at.is_none()
+        && sequencer.ring.reason == ReformationReason::Promotion
+        && sequencer.get_daemon(stream.attachment.slot).failure_count == 0
+    {
+        limit = limit * 5 / 2;
+    }
+    limit + 2 * stream.channel.sender.round_trip.get_min()
+}
+
+/// Whether the daemon answers, but the records that it sends again and again do not arrive.
+fn are_records_lost(context: &Context, circulation: &Circulation, stream: &DaemonStream) -> bool {
+    context.get_max_retry_interval() * stream.channel.receiver.retry_count > 8 * circulation.get_silence_limit(context)
+}
+
+/// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
+pub(super) fn assess_active_leaf(
+    context: &Context,
+    sequencer: &Sequencer,
+    circulation: &Circulation,
+    stream: &DaemonStream,
+    lossy_stream_count: usize,
+) -> Assessment {
+    let (now, sender) = (context.now, &stream.channel.sender);
+    let (lag, silence) = (stream.get_lag(now), measure_silence(context, stream));
+    let silence_limit = compute_silence_limit(context, sequencer, circulation, stream);
+    let is_stuck = lag.min(now - stream.progress_at) > 3 * silence_limit
+        && sender.acked_offset < sender.sent_offset
+        && sender.consumed_offset == sender.acked_offset;
+    let load = circulation.summary.map(|summary| summary.load);
+    let are_most_lagging = load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
+    // Only this daemon lags and loses datagrams, so its own link is the cause and backpressure would not help it.
+    let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
+        && lossy_stream_count <= 1
+        && load.is_some_and(|load| load.lagging_count <= 1);
+    let reason = match () {
+        _ if silence > silence_limit => SuspensionReason::Silent,
+        _ if is_stuck || are_records_lost(context, circulation, stream) => SuspensionReason::LargeDatagramsLost,
+        _ if is_link_degraded && lag > 4 * silence_limit => SuspensionReason::Lagging,
+        // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
+        _ if lag > 8 * context.get_suspicion_timeout() + 2 * silence_limit && !are_most_lagging => {
+            SuspensionReason::Lagging
+        }
+        _ if silence > silence_limit * 2 / 3 => return Assessment::Imminent(ChangeKind::Suspend),
+        _ => return Assessment::Unchanged,
+    };
+    Assessment::Due(StateChange::Suspend(reason))
+}
+
+/// `stall_time` is the time since the daemon's last ordered acknowledgement, or since its suspension.
+pub(super) fn assess_suspended_daemon(
+    context: &Context,
+    sequencer: &Sequencer,
+    circulation: &Circulation,
+    stream: &mut DaemonStream,
+    stall_time: Duration,
+) -> Assessment {
+    let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+    let max_lag = get_normal_lag(context, stream) + (circulation.get_silence_limit(context) - suspicion_timeout) / 2;
+    let is_answering =
+        stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < get_heartbeat_delay(context) + max_lag)
+            && !are_records_lost(context, circulation, stream);
+    if is_answering && stream.is_current(now, max_lag) {
+        let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(stream.attachment.slot).failure_count.min(5));
+        let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff;
+        return if is_due { Assessment::Due(StateChange::Resume) } else { Assessment::Imminent(ChangeKind::Resume) };
+    }
+    stream.healthy_since = None;
+    let removal_timeout = context.config.settings.removal_timeout;
+    match () {
+        _ if stream.is_local => Assessment::Unchanged,
+        _ if stall_time > removal_timeout => Assessment::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
+        _ if stall_time + suspicion_timeout / 2 > removal_timeout => Assessment::Imminent(ChangeKind::Remove),
+        _ if is_answering && stall_time < suspicion_timeout => Assessment::Imminent(ChangeKind::Resume),
+        _ => Assessment::Unchanged,
+    }
+}
