@@ -155,8 +155,11 @@ impl Coordinator {
             }
             plan = Some(Plan { members, reason: ReformationReason::PacketLoss });
         }
-        // If a lossy or silent member explains the failing repair, the other holders stay and discard the entries.
-        let is_explained = lossy_index.is_some() || promises.iter().any(Option::is_none);
+        // If a lossy or silent member explains the failing repair, the other holders stay and discard the entries. So
+        // they do if they are many, which indicates loss throughout the network.
+        let omitted_count = cut_promises.iter().filter(|promise| promise.is_none()).count();
+        let is_explained =
+            lossy_index.is_some() || promises.iter().any(Option::is_none) || omitted_count > probe::MAX_SUSPECT_COUNT;
         let member_promises = if is_explained { promises } else { cut_promises };
         let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, member_promises, plan.as_ref());
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));

@@ -10,7 +10,7 @@ const MIN_EXCESS_COUNT: usize = 4;
 /// The coordinator is lossy if every probed member loses this many replies.
 const MIN_OWN_LOST_COUNT: usize = REQUEST_COUNT / 3;
 /// Bounds the burst of replies in a large ring.
-const MAX_SUSPECT_COUNT: usize = 4;
+pub(super) const MAX_SUSPECT_COUNT: usize = 4;
 /// Other members that are probed, to measure the coordinator's own loss.
 const REFERENCE_COUNT: usize = 2;
 

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{FragmentSet, Ring};
+use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
 use crate::round_trip::{RequestMargin, RoundTrip};
@@ -14,6 +15,9 @@ use crate::round_trip::{RequestMargin, RoundTrip};
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
 /// Entries that are requested at one time. This bounds the burst of answers.
 const MAX_REQUESTED_ENTRY_COUNT: usize = 32;
+/// Times the ring's size, the least interval between a member's repeated requests. The requests of all members together
+/// then have a bounded rate, however large the ring is.
+const RETRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(20);
 /// After this many requests without a fragment, the entry's holders count as unable to send it.
 const FAILING_REQUEST_COUNT: u32 = 10;
 
@@ -25,6 +29,8 @@ pub(crate) struct Repair {
     pub(super) request_margin: RequestMargin,
     /// The member to ask first for an entry whose sender is unknown, instead of the predecessor.
     pub preferred_index: Option<usize>,
+    /// No request is repeated before this.
+    retry_at: Time,
 }
 
 impl Ring {
@@ -51,6 +57,7 @@ impl Ring {
         let margin = self.repair.request_margin.get_delay();
         let (members, own_index) = (&self.config.members, self.index);
         let predecessor_index = self.get_predecessor_index();
+        let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
         for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
             let is_before_cut = seq <= self.config.cut_seq;
@@ -61,8 +68,14 @@ impl Ring {
                 _ => (self.round_trip.get_timeout(request_count - 1, max_interval) + margin).min(max_interval),
             };
             let has_fragment = entry.sender_index.is_some();
-            if !context.check_deadline(entry.updated_at + get_delay(entry.request_count, has_fragment)) {
+            let (due_at, is_retry) =
+                (entry.updated_at + get_delay(entry.request_count, has_fragment), entry.request_count > 0);
+            if !context.check_deadline(if is_retry { due_at.max(earliest_retry_at) } else { due_at }) {
                 continue;
+            }
+            if is_retry {
+                self.repair.retry_at =
+                    context.now + (RETRY_SPACING_PER_MEMBER * members.len() as u32).min(max_interval);
             }
             // Attempts alternate between the likeliest holder and a random one, so one broken link cannot block repair.
             let holders = if is_before_cut && entry.request_count % 4 != 3 && !self.previous_members.is_empty() {
@@ -73,8 +86,13 @@ impl Ring {
             // An index from the previous epoch can now be this member's own.
             let sender_index = entry.sender_index.map(usize::from).filter(|&index| Some(index) != own_index);
             let holder = if entry.request_count % 2 == 1 {
-                // Only the leader keeps old entries for a learner.
-                if self.is_learner { &members[0] } else { &holders[context.random.usize(..holders.len())] }
+                // Only the leader keeps old entries for a learner. Otherwise one draw lets the entries share a datagram.
+                let draw_number = || context.random.usize(..);
+                if self.is_learner {
+                    &members[0]
+                } else {
+                    &holders[*random_number.get_or_insert_with(draw_number) % holders.len()]
+                }
             } else if let Some(sender) = sender_index.and_then(|index| members.get(index)) {
                 sender
             } else if is_before_cut {

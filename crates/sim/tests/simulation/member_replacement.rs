@@ -1,7 +1,5 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
-use std::time::Duration;
-
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -75,27 +73,4 @@ fn learner_that_gets_no_entry_from_one_member_is_promoted() {
     let leaf = loaded.leaves[0];
     loaded.simulation.wait_until("the leaf is a member", SECOND, |cluster| cluster.list_ring_members().contains(&leaf));
     loaded.finish_run();
-}
-
-#[test]
-fn first_rotation_of_a_large_ring_waits_for_no_deferred_input() {
-    let mut parameters = build_ring_parameters(70, 70);
-    parameters.network.delay = Duration::from_micros(50);
-    let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(70) };
-    let mut loaded = LoadedCluster::start_workload(parameters, workload);
-    loaded.simulation.run_for(50 * MILLISECOND);
-    loaded.finish_without_healing().assert_max_wait(&[], 50 * MILLISECOND);
-}
-
-/// The proposal and the decision each list every member, so their copies add up to 3 times the transmit queue.
-#[test]
-fn large_ring_reforms_through_a_shallow_transmit_queue() {
-    let mut parameters = build_ring_parameters(160, 160);
-    (parameters.network.transmit_queue_bytes, parameters.network.delay) = (128 << 10, Duration::from_micros(50));
-    let workload = WorkloadParameters { mean_interval: 50 * MILLISECOND, ..WorkloadParameters::new(4) };
-    let mut loaded = LoadedCluster::start_workload(parameters, workload);
-    let member = loaded.ring[7];
-    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
-    loaded.simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.list_ring_members().len() == 159);
-    loaded.finish_without_healing().assert_only_affected(&[member]);
 }

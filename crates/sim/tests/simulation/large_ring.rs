@@ -1,0 +1,46 @@
+//! Rings of many members, where a cost that grows with the square of their number can stop the ring.
+
+use std::time::Duration;
+
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, WorkloadParameters};
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+
+/// Each datagram can start a burst that drops all others too, so a storm of repair requests would sustain the loss.
+#[test]
+fn loss_that_grows_with_the_traffic_causes_no_repair_storm() {
+    let mut parameters = build_ring_parameters(100, 100);
+    parameters.network.delay = Duration::from_micros(100);
+    let workload =
+        WorkloadParameters { mean_interval: 45 * MILLISECOND, safe_probability: 0.9, ..WorkloadParameters::new(100) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let impairment = Impairment::BurstLoss { probability: 0.005, max_duration: MILLISECOND };
+    loaded.run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::All, impairment)]), SECOND);
+    let outcome = loaded.finish_without_healing();
+    let counts = &outcome.report.datagram_counts;
+    assert!(counts["RepairRequest"] * 2 < counts["Entry"], "{counts:?}");
+    outcome.assert_only_affected(&[]);
+}
+
+#[test]
+fn first_rotation_of_a_large_ring_waits_for_no_deferred_input() {
+    let mut parameters = build_ring_parameters(70, 70);
+    parameters.network.delay = Duration::from_micros(50);
+    let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(70) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    loaded.simulation.run_for(50 * MILLISECOND);
+    loaded.finish_without_healing().assert_max_wait(&[], 50 * MILLISECOND);
+}
+
+/// The proposal and the decision each list every member, so their copies add up to 3 times the transmit queue.
+#[test]
+fn large_ring_reforms_through_a_shallow_transmit_queue() {
+    let mut parameters = build_ring_parameters(160, 160);
+    (parameters.network.transmit_queue_bytes, parameters.network.delay) = (128 << 10, Duration::from_micros(50));
+    let workload = WorkloadParameters { mean_interval: 50 * MILLISECOND, ..WorkloadParameters::new(4) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let member = loaded.ring[7];
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+    loaded.simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.list_ring_members().len() == 159);
+    loaded.finish_without_healing().assert_only_affected(&[member]);
+}
