@@ -28,6 +28,7 @@ use crate::interrupt::{POLL_INTERVAL, wait_until};
 use crate::process::{Process, raise_descriptor_limit};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PARALLEL_QUERY_COUNT: usize = 64;
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
 /// Running daemons, identified by their index from 0. Daemon I uses `DIRECTORY/daemon-(I+1).{toml,sock,pid,log}`.
@@ -90,28 +91,41 @@ impl LocalCluster {
         &mut self,
         mut indices: Vec<usize>,
         timeout: Duration,
-        is_expected: impl Fn(&Status) -> bool,
+        is_expected: impl Fn(&Status) -> bool + Sync,
     ) -> Result<()> {
         let mut reason = String::new();
         let is_done = wait_until(timeout, || {
             if let Some((index, status)) = self.poll_exits()?.into_iter().find(|(index, _)| indices.contains(index)) {
                 bail!("{}", self.describe_exit(index, status));
             }
-            while let Some(&index) = indices.last() {
-                reason = match self.query_status(index) {
-                    Ok(report) if is_expected(&report.status) => {
-                        indices.pop();
-                        continue;
-                    }
-                    Ok(report) => describe_status(&report.status),
-                    Err(error) => format!("{error:#}"),
-                };
-                return Ok(false);
+            // One query at a time until it succeeds, so that the queries do not delay what they wait for.
+            let mut batch_size = 1;
+            while !indices.is_empty() {
+                let batch = indices.split_off(indices.len().saturating_sub(batch_size));
+                if let Err(error) = self.check_statuses(&batch, &is_expected) {
+                    reason = format!("{error:#}");
+                    indices.extend(batch);
+                    return Ok(false);
+                }
+                batch_size = MAX_PARALLEL_QUERY_COUNT;
             }
             Ok(true)
         })?;
         ensure!(is_done, "after {timeout:?}, {reason}");
         Ok(())
+    }
+
+    /// Queries the daemons in parallel, because a member of a large ring takes up to 20 ms to answer.
+    fn check_statuses(&self, indices: &[usize], is_expected: &(impl Fn(&Status) -> bool + Sync)) -> Result<()> {
+        let check_status = |index| {
+            let status = self.query_status(index)?.status;
+            ensure!(is_expected(&status), describe_status(&status));
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> = indices.iter().map(|&index| scope.spawn(move || check_status(index))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a query does not panic"))
+        })
     }
 
     /// Starts a new process for the daemon, after killing the previous one if it still runs. The log is appended to.
