@@ -17,8 +17,14 @@ const MAX_KEY_COUNT: usize = 4;
 pub struct ClusterKey(pub(crate) [u8; KEY_BYTES]);
 
 impl ClusterKey {
-    /// The key of a loopback cluster without `key_file`. It is public, so it only detects corruption.
+    /// The key of a loopback cluster that has `hosts` but no `key_file`. It is public, so it only detects corruption.
     pub(crate) const LOOPBACK: Self = Self([0; KEY_BYTES]);
+
+    pub(super) fn draw_random() -> io::Result<Self> {
+        let mut key = [0; KEY_BYTES];
+        getrandom::fill(&mut key).map_err(io::Error::other)?;
+        Ok(Self(key))
+    }
 }
 
 impl fmt::Debug for ClusterKey {
@@ -29,9 +35,7 @@ impl fmt::Debug for ClusterKey {
 
 /// Returns a new random key as a line of a key file, without the line break.
 pub fn generate_key() -> io::Result<String> {
-    let mut key = [0; KEY_BYTES];
-    getrandom::fill(&mut key).map_err(io::Error::other)?;
-    Ok(hex::encode(key))
+    Ok(hex::encode(ClusterKey::draw_random()?.0))
 }
 
 /// Creates a key file with one new key and mode 0600. Fails if `path` exists.

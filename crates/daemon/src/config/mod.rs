@@ -122,6 +122,8 @@ impl ConfigSource {
         let address = identity.address;
         let keys = match &file.key_file {
             Some(path) => keys::read_key_file(&directory.join(path)).with_context(|| format!("key_file = {path:?}"))?,
+            // With a known key, any local user could attach a guest daemon, whatever `socket_mode` is.
+            None if file.hosts.is_empty() => vec![ClusterKey::draw_random()?],
             None if address.ip().is_loopback() => vec![ClusterKey::LOOPBACK],
             None => bail!(
                 "key_file is missing, and the address {address} is not a loopback address; \
@@ -134,6 +136,10 @@ impl ConfigSource {
                 "multicast_address = \"{group}\": expected a multicast address with a port, of the IP version of {address}"
             );
         }
+        ensure!(
+            file.socket_path != Some(PathBuf::new()),
+            "socket_path = \"\": expected a path; omit the key for the default"
+        );
         let socket_path = (self.socket_path.clone())
             .or_else(|| Some(directory.join(file.socket_path.as_ref()?)))
             .unwrap_or_else(ordercast::get_default_socket_path);

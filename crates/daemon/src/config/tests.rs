@@ -56,6 +56,12 @@ fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
 }
 
 #[test]
+fn daemon_without_hosts_and_key_file_has_a_secret_key() {
+    let [first, second] = [(); 2].map(|()| ConfigSource::default().load_config().unwrap().keys);
+    assert!(first != second && !first.contains(&ClusterKey::LOOPBACK));
+}
+
+#[test]
 fn file_gives_the_same_result_as_saved_on_windows_or_written_by_format_toml() {
     let fixture = Fixture::new();
     let expected = fixture.load_text(CLUSTER_TEXT).unwrap();
@@ -117,6 +123,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         ("removal_timeout_ms = 10", "removal_timeout_ms = 10"),
         ("socket_mode = '0999'", "socket_mode = \"0999\""),
         ("socket_mode = 660", "socket_mode = 660"),
+        ("socket_path = ''", "socket_path = \"\": expected a path"),
         ("metrics_address = '9813'", "metrics_address = \"9813\""),
         ("multicast_address = '203.0.113.1:5'", "multicast_address = \"203.0.113.1:5\""),
         ("multicast_address = '[ff05::1]:5'", "IP version"),

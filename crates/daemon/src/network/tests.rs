@@ -17,6 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 fn bind_network(adjust: impl FnOnce(&mut Config)) -> Network {
     let mut config = ConfigSource::default().load_config().unwrap();
+    config.keys = vec![ClusterKey::LOOPBACK];
     adjust(&mut config);
     Network::bind_sockets(&config).unwrap()
 }
