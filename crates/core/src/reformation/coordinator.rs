@@ -147,19 +147,22 @@ impl Coordinator {
     ) {
         let remaining = omit_sole_holders(promises, context.config.settings.commit_copies);
         let cut_promises = remaining.as_deref().unwrap_or(promises);
-        let mut plan = self.plan.take();
-        if remaining.is_some() || lossy_index.is_some() {
-            let mut members = ring.config.members.clone();
-            if let Some(index) = lossy_index {
-                members.remove(index);
-            }
-            plan = Some(Plan { members, reason: ReformationReason::PacketLoss });
-        }
         // If a lossy or silent member explains the failing repair, the other holders stay and discard the entries. So
         // they do if they are many, which indicates loss throughout the network.
         let omitted_count = cut_promises.iter().filter(|promise| promise.is_none()).count();
         let is_explained =
             lossy_index.is_some() || promises.iter().any(Option::is_none) || omitted_count > probe::MAX_SUSPECT_COUNT;
+        let mut plan = self.plan.take();
+        if remaining.is_some() || lossy_index.is_some() {
+            // Loss explains why another member seemed slow or lossy. It is no reason to drop a promotion or a stop.
+            plan.take_if(|plan| matches!(plan.reason, ReformationReason::SlowMember | ReformationReason::PacketLoss));
+            let reason = ReformationReason::PacketLoss;
+            let plan = plan.get_or_insert_with(|| Plan { members: ring.config.members.clone(), reason });
+            plan.members.retain(|peer| Some(peer) != lossy_index.map(|index| &ring.config.members[index]));
+            if lossy_index.is_some() || !is_explained {
+                plan.reason = reason;
+            }
+        }
         let member_promises = if is_explained { promises } else { cut_promises };
         let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, member_promises, plan.as_ref());
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));

@@ -3,6 +3,7 @@
 mod assessment;
 mod batcher;
 mod garbage;
+mod health;
 mod lease;
 mod member;
 mod monitor;

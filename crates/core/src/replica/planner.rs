@@ -5,6 +5,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 
 use super::Machine;
+use super::health::Health;
 use super::transfer::{Snapshot, Transfer, get_first_transfer_number};
 use crate::Time;
 use crate::context::Context;
@@ -12,7 +13,7 @@ use crate::datagram::{ChannelHeader, Malformed};
 use crate::reformation::Plan;
 use crate::ring::{Circulation, Peer, Ring};
 use crate::sequencer::{Daemon, Sequencer, Slot};
-use crate::status::{Event, ReformationReason};
+use crate::status::ReformationReason;
 
 /// Further transfers wait while the snapshots in progress add up to this.
 const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
@@ -20,19 +21,8 @@ const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
 const TYPICAL_GROUP_BYTES: usize = 200;
 /// A transfer is abandoned once the log that is kept for it has this size.
 const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
-/// A loss above this indicates that multicast does not reach the member.
-const MULTICAST_FAILURE_PERMILLE: u16 = 500;
 /// After this long without a failure, a daemon's backoff starts again from the shortest.
 const DEMOTION_EXPIRY: Duration = Duration::from_secs(120);
-
-/// An entry that every member must reach.
-#[derive(Clone, Copy)]
-struct ProgressTarget {
-    seq: u64,
-    due_at: Time,
-    /// Before this hop the summary can predate the target, and would blame the member that reported first.
-    due_hop: u64,
-}
 
 /// The times that a daemon was suspended or demoted, or failed as a learner.
 #[derive(Default)]
@@ -61,22 +51,12 @@ pub(super) struct Planner {
     transfer_count: u64,
     snapshot_bytes: usize,
     demotions: HashMap<Slot, Demotions>,
-    progress_target: Option<ProgressTarget>,
-    /// Loss reports before this hop can predate the fallback from multicast.
-    loss_valid_hop: u64,
+    health: Health,
     /// When a learner was first ready in this epoch.
     ready_at: Option<Time>,
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
-}
-
-/// The index of a member to exclude, and the reason.
-type MemberFault = (usize, ReformationReason);
-
-/// The hop from which the leader's summary has only reports that are later than this call.
-fn get_fresh_summary_hop(ring: &Ring) -> u64 {
-    ring.known_hop + 3 * ring.get_member_count() as u64
 }
 
 fn get_peer(daemon: &Daemon) -> Peer {
@@ -169,7 +149,7 @@ impl Planner {
         };
         let mut members: Vec<_> = ring.config.members.iter().copied().filter(is_staying).collect();
         let mut reason = (members.len() < ring.get_member_count()).then_some(ReformationReason::GracefulStop);
-        let fault = self.check_loss(context, ring, circulation).or(self.check_progress(context, ring, circulation));
+        let fault = self.health.find_fault(context, ring, circulation);
         if let Some((index, fault_reason)) = fault.filter(|_| members.len() > 1) {
             members.retain(|peer| Some(peer) != ring.config.members.get(index));
             reason = Some(fault_reason);
@@ -209,36 +189,6 @@ impl Planner {
         let has_waited = now - ready_at > (ready_at - started_at).max(3 * context.get_suspicion_timeout());
         let is_due = is_reforming || ready.len() == self.transfers.len() || has_waited;
         ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
-    }
-
-    /// Finds a member that loses datagrams, unless a failure of multicast explains the loss.
-    fn check_loss(&mut self, context: &mut Context, ring: &Ring, circulation: &mut Circulation) -> Option<MemberFault> {
-        let loss = circulation.summary.filter(|_| ring.known_hop >= self.loss_valid_hop)?.loss;
-        if loss.max_permille > MULTICAST_FAILURE_PERMILLE
-            && context.config.tuning.multicast_address.is_some()
-            && !circulation.is_multicast_disabled
-        {
-            circulation.is_multicast_disabled = true;
-            context.output.report_event(Event::MulticastFallback);
-            (self.loss_valid_hop, self.progress_target) = (get_fresh_summary_hop(ring), None);
-            return None;
-        }
-        Some((loss.find_lossy_index(ring.get_member_count())?, ReformationReason::PacketLoss))
-    }
-
-    /// Finds a member that has not reached, after two token timeouts, an entry that another one had.
-    fn check_progress(&mut self, context: &Context, ring: &Ring, circulation: &Circulation) -> Option<MemberFault> {
-        let summary = circulation.summary?;
-        let (min_seq, slow_index) = summary.min_progress;
-        self.progress_target.take_if(|target| min_seq >= target.seq);
-        // The token timeout grows with the load, which excuses a slow member.
-        let target = self.progress_target.get_or_insert(ProgressTarget {
-            seq: summary.max_progress_seq,
-            due_at: context.now + 2 * circulation.get_token_timeout(context),
-            due_hop: get_fresh_summary_hop(ring),
-        });
-        (context.now >= target.due_at && ring.known_hop >= target.due_hop)
-            .then_some((slow_index.into(), ReformationReason::SlowMember))
     }
 
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer) {
