@@ -46,7 +46,16 @@ def start_cluster(executables):
             cluster.kill_daemons()
 
 
-@pytest.fixture(params=["rust-shared-memory", "rust-socket", "python-blocking", "python-asyncio"])
+@pytest.fixture(
+    params=[
+        "rust-shared-memory",
+        "rust-socket",
+        "rust-tokio-shared-memory",
+        "rust-tokio-socket",
+        "python-blocking",
+        "python-asyncio",
+    ]
+)
 def implementation(request):
     return request.param
 

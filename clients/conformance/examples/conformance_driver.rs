@@ -1,13 +1,14 @@
 //! Runs one connection of the Rust client for the conformance suite. `README.md` specifies the commands.
 //!
-//! Usage: `conformance_driver socket|shared-memory`
+//! Usage: `conformance_driver [tokio-]socket|[tokio-]shared-memory`
 
 use std::io::{self, BufRead};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use ordercast::{ConnectOptions, Connection, Error, Event, Member, Service, Transport};
+use ordercast::{AsyncConnection, ConnectOptions, Connection, Error, Event, Member, Service, Transport};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::runtime::{Builder, Runtime};
 
 #[derive(Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
@@ -92,7 +93,87 @@ fn format_error(error: Error) -> Value {
     json!({"error": name, "reason": reason, "message": error.to_string()})
 }
 
-fn run_command(slot: &mut Option<Connection>, transport: Transport, command: Command) -> Result<Value, Error> {
+/// A connection through one of the library's two interfaces.
+enum Client<'a> {
+    Blocking(Connection),
+    Tokio(AsyncConnection, &'a Runtime),
+}
+
+/// Cancels `future` after `timeout`, as a tokio application would.
+fn run_future<T>(
+    runtime: &Runtime,
+    timeout: Duration,
+    future: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    runtime.block_on(async { tokio::time::timeout(timeout, future).await.unwrap_or(Err(Error::Timeout)) })
+}
+
+impl<'a> Client<'a> {
+    fn connect_client(runtime: Option<&'a Runtime>, socket_path: &str, options: ConnectOptions) -> Result<Self, Error> {
+        Ok(match runtime {
+            None => Self::Blocking(options.connect(socket_path)?),
+            Some(runtime) => Self::Tokio(runtime.block_on(AsyncConnection::connect(socket_path, options))?, runtime),
+        })
+    }
+
+    fn get_connection(&self) -> &Connection {
+        match self {
+            Self::Blocking(connection) => connection,
+            Self::Tokio(connection, _) => connection.get_connection(),
+        }
+    }
+
+    /// With a `timeout` of zero, returns a refusal instead of waiting.
+    fn send_message(
+        &mut self,
+        service: Service,
+        groups: &[String],
+        payload: &[u8],
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) if timeout.is_zero() => connection.send(service, groups, payload),
+            Self::Blocking(connection) => connection.send_blocking(service, groups, payload, Some(timeout)),
+            Self::Tokio(connection, _) if timeout.is_zero() => connection.try_send(service, groups, payload),
+            Self::Tokio(connection, runtime) => run_future(runtime, timeout, connection.send(service, groups, payload)),
+        }
+    }
+
+    fn join_group(&mut self, group: &str) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) => connection.join(group),
+            Self::Tokio(connection, runtime) => runtime.block_on(connection.join(group)),
+        }
+    }
+
+    fn leave_group(&mut self, group: &str) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) => connection.leave(group),
+            Self::Tokio(connection, runtime) => runtime.block_on(connection.leave(group)),
+        }
+    }
+
+    fn flush_requests(&mut self, timeout: Duration) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) => connection.flush(Some(timeout)),
+            Self::Tokio(connection, runtime) => run_future(runtime, timeout, connection.flush()),
+        }
+    }
+
+    fn receive_event(&mut self, timeout: Duration) -> Result<Event, Error> {
+        match self {
+            Self::Blocking(connection) => connection.receive(Some(timeout)),
+            Self::Tokio(connection, runtime) => run_future(runtime, timeout, connection.receive()),
+        }
+    }
+}
+
+fn run_command<'a>(
+    slot: &mut Option<Client<'a>>,
+    runtime: Option<&'a Runtime>,
+    transport: Transport,
+    command: Command,
+) -> Result<Value, Error> {
     if let Command::Connect { socket_path, name, receive_own_messages, receive_limit_bytes } = command {
         let mut options = ConnectOptions::new().transport(transport).receive_own_messages(receive_own_messages);
         if let Some(name) = name {
@@ -101,45 +182,46 @@ fn run_command(slot: &mut Option<Connection>, transport: Transport, command: Com
         if let Some(limit_bytes) = receive_limit_bytes {
             options = options.receive_limit_bytes(limit_bytes);
         }
-        let connection = slot.insert(options.connect(socket_path)?);
+        let connection = slot.insert(Client::connect_client(runtime, &socket_path, options)?).get_connection();
         let (connection_id, name) = (connection.get_connection_id(), connection.get_name());
         let direct_address = connection.get_direct_address();
         return Ok(
             json!({"connection_id": connection_id, "name": name, "is_suspended": false, "direct_address": direct_address}),
         );
     }
-    let connection = slot.as_mut().expect("the first command is connect");
+    let client = slot.as_mut().expect("the first command is connect");
     match command {
         Command::Send { groups, payload, service, timeout } => {
-            let deadline = Instant::now() + Duration::from_secs_f64(timeout);
-            loop {
-                match (connection.send(service, &groups, &payload), deadline.checked_duration_since(Instant::now())) {
-                    (Err(Error::Refused(_)), Some(remaining)) => connection.wait_until_sendable(Some(remaining))?,
-                    (result, _) => break result?,
-                }
-            }
+            client.send_message(service, &groups, &payload, Duration::from_secs_f64(timeout))?
         }
-        Command::Join { group } => connection.join(&group)?,
-        Command::Leave { group } => connection.leave(&group)?,
-        Command::Flush { timeout } => connection.flush(Some(Duration::from_secs_f64(timeout)))?,
+        Command::Join { group } => client.join_group(&group)?,
+        Command::Leave { group } => client.leave_group(&group)?,
+        Command::Flush { timeout } => client.flush_requests(Duration::from_secs_f64(timeout))?,
         Command::Receive { timeout } => {
-            return connection.receive(Some(Duration::from_secs_f64(timeout))).map(format_event);
+            return client.receive_event(Duration::from_secs_f64(timeout)).map(format_event);
         }
-        Command::GetMembers { group } => return Ok(json!(connection.get_members(&group).map(format_members))),
+        Command::GetMembers { group } => {
+            return Ok(json!(client.get_connection().get_members(&group).map(format_members)));
+        }
         Command::Connect { .. } | Command::Close => *slot = None,
     }
     Ok(Value::Null)
 }
 
 fn main() -> io::Result<()> {
-    let transport = match std::env::args().nth(1).as_deref() {
-        Some("socket") => Transport::Socket,
-        Some("shared-memory") => Transport::SharedMemory,
+    let variant = std::env::args().nth(1).unwrap_or_default();
+    let (runtime, transport) = match variant.strip_prefix("tokio-") {
+        Some(transport) => (Some(Builder::new_current_thread().enable_all().build()?), transport),
+        None => (None, variant.as_str()),
+    };
+    let transport = match transport {
+        "socket" => Transport::Socket,
+        "shared-memory" => Transport::SharedMemory,
         other => return Err(io::Error::other(format!("the transport is {other:?}, expected socket or shared-memory"))),
     };
-    let mut connection = None;
+    let mut client = None;
     for line in io::stdin().lock().lines() {
-        let result = run_command(&mut connection, transport, serde_json::from_str(&line?)?);
+        let result = run_command(&mut client, runtime.as_ref(), transport, serde_json::from_str(&line?)?);
         println!("{}", result.map_or_else(format_error, |result| json!({"result": result})));
     }
     Ok(())
