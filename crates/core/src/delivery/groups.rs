@@ -1,5 +1,8 @@
 //! The groups that have a member on this daemon, and the delivery of their messages and views.
 
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
 use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{Members, View, ViewCause};
 use ordercast_wire::frame::{HEADER_BYTES, split_frame};
@@ -45,7 +48,8 @@ impl Recipient {
 struct Group {
     recipients: SmallVec<[Recipient; 1]>,
     message_count: u64,
-    members: MemberList,
+    /// Boxed, so that a bucket of the group table fills one cache line.
+    members: Box<MemberList>,
 }
 
 #[derive(Default)]
@@ -67,14 +71,21 @@ impl Groups {
     }
 
     pub(super) fn insert_group(&mut self, name: &str, members: &[u8]) {
-        self.groups.insert(name.as_bytes().into(), Group { members: MemberList(members.to_vec()), ..Group::default() });
+        self.groups.insert(
+            name.as_bytes().into(),
+            Group { members: Box::new(MemberList(members.to_vec())), ..Group::default() },
+        );
     }
 
     /// Loads the groups in `names` and announces their clients, so that the cache misses of the coming deliveries
     /// overlap. See `journal/cache-misses.md`.
     pub(super) fn prefetch_recipients(&self, output: &mut dyn Output, names: &[&[u8]]) {
-        let groups: SmallVec<[_; MAX_PREFETCH_COUNT]> = names.iter().map(|&name| self.groups.get(name)).collect();
-        let recipients = groups.into_iter().flatten().flat_map(|group| &group.recipients).take(MAX_PREFETCH_COUNT);
+        // Without a comparison of the name, finding the bucket reads only the table's control bytes.
+        let find_bucket = |name| self.groups.raw_entry().from_hash(self.groups.hasher().hash_one(name), |_| true);
+        let buckets: SmallVec<[_; MAX_PREFETCH_COUNT]> = names.iter().filter_map(find_bucket).collect();
+        black_box(buckets.iter().fold(0, |sum, (name, group)| sum ^ name.len() ^ group.recipients.len()));
+        let groups = names.iter().filter_map(|&name| self.groups.get(name));
+        let recipients = groups.flat_map(|group| &group.recipients).take(MAX_PREFETCH_COUNT);
         let open_recipients = recipients.filter(|recipient| recipient.is_open);
         let clients: SmallVec<[_; MAX_PREFETCH_COUNT]> =
             open_recipients.map(|recipient| recipient.client as ClientKey).collect();

@@ -27,9 +27,13 @@ pub use groups::GroupCursor;
 use groups::Groups;
 use safe_payloads::SafePayloads;
 
-/// One poll handles about this many items and deliveries, or one for each [`BYTES_PER_WORK_UNIT`] of large ones.
-const MAX_WORK_PER_POLL: usize = 2048;
-const BYTES_PER_WORK_UNIT: usize = 2048;
+/// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
+/// so a lower value spends most of a backlog's time on wake-ups. See `journal/large-fan-out.md`.
+const MAX_WORK_PER_POLL: usize = 16 << 10;
+/// What an item counts, besides its deliveries.
+const ITEM_WORK: usize = 8;
+/// An item and each of its deliveries count once more for this many bytes.
+const BYTES_PER_WORK_UNIT: usize = 256;
 /// Groups and clients that one poll loads ahead of their deliveries.
 const MAX_PREFETCH_COUNT: usize = 64;
 
@@ -71,7 +75,8 @@ impl Delivery {
                 context.wake_now();
                 break;
             }
-            work += (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
+            work +=
+                ITEM_WORK + (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
             offset += frame.len();
         }
         uplink.consume(context.now, offset);
@@ -90,11 +95,16 @@ impl Delivery {
 
     fn prefetch_recipients(&self, context: &mut Context, items: &[u8]) {
         let mut names = SmallVec::<[_; MAX_PREFETCH_COUNT]>::new();
+        let mut safe_bodies = self.safe_payloads.iterate_bodies();
         for (item_type, body) in iterate_frames(items).take(2 * MAX_PREFETCH_COUNT) {
             let fields = body.get(size_of::<u64>()..).unwrap_or_default();
             let message = match item_type {
                 MESSAGE_FRAME => Some(fields),
-                SAFE_RELEASE_ITEM => Reader(fields).read_u64().ok().and_then(|id| self.safe_payloads.find_body(id)),
+                SAFE_RELEASE_ITEM => Reader(fields)
+                    .read_u64()
+                    .ok()
+                    .and_then(|id| safe_bodies.find(|&(stored_id, _)| stored_id >= id))
+                    .map(|(_, body)| body),
                 _ => None,
             };
             if let Some(route) = message.and_then(|message| Route::decode(message).ok()) {

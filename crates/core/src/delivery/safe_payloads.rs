@@ -28,17 +28,17 @@ impl SafePayloads {
         self.index.push_back((id, start..start + body.len() as u64));
     }
 
-    pub fn find_body(&self, id: u64) -> Option<&[u8]> {
-        let (_, range) = &self.index[self.index.binary_search_by_key(&id, |(id, _)| *id).ok()?];
-        Some(
-            &self.bodies.get_bytes()
-                [(range.start - self.discarded_bytes) as usize..(range.end - self.discarded_bytes) as usize],
-        )
+    /// Iterates over the ids and bodies, oldest first.
+    pub fn iterate_bodies(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let get_offset = |total_bytes| (total_bytes - self.discarded_bytes) as usize;
+        let bodies = self.bodies.get_bytes();
+        self.index.iter().map(move |(id, range)| (*id, &bodies[get_offset(range.start)..get_offset(range.end)]))
     }
 
-    /// Replaces `frame` with the message frame of payload `id` at `position`.
-    pub fn build_message(&self, id: u64, position: u64, frame: &mut Vec<u8>) -> Result<(), Malformed> {
-        let body = self.find_body(id).ok_or(Malformed)?;
+    /// Replaces `frame` with the message frame of payload `id` at `position`, and frees the earlier payloads.
+    pub fn build_message(&mut self, id: u64, position: u64, frame: &mut Vec<u8>) -> Result<(), Malformed> {
+        self.discard_before(id);
+        let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
         frame.clear();
         write_frame(frame, MESSAGE_FRAME, |frame| {
             frame.extend_from_slice(&position.to_le_bytes());
