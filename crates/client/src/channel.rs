@@ -19,6 +19,7 @@ use crate::views::Views;
 use crate::{Error, RawDescriptors, Refusal, Result, Transport};
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to each shared-memory receive")]
 enum Carrier {
     SharedMemory(ClientChannel),
     Socket(Box<SocketChannel>),
@@ -251,7 +252,7 @@ impl Channel {
     /// Checks the heartbeat, and releases idle memory.
     pub fn sample_liveness(&mut self, now: Instant) {
         match &mut self.carrier {
-            Carrier::SharedMemory(memory) => memory.release_idle_pages(),
+            Carrier::SharedMemory(memory) => memory.release_idle_memory(),
             Carrier::Socket(socket) => socket.shrink_buffers(),
         }
         // With a live daemon, shared memory needs no system call here.

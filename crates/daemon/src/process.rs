@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::anyhow;
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use sd_notify::NotifyState;
@@ -67,6 +68,7 @@ pub fn run_daemon(source: ConfigSource) -> anyhow::Result<()> {
     }
     // Readiness does not wait for a quorum: the first hosts of a cold start would time out.
     notify_systemd(&[NotifyState::Ready]);
+    unshare_descriptor_table();
     event_loop.run_until_stopped()
 }
 
@@ -178,6 +180,17 @@ fn notify_stopping() {
         _ = sender.send(());
     });
     _ = receiver.recv_timeout(NOTIFICATION_TIMEOUT);
+}
+
+/// Gives the calling thread its own copy of the descriptor table. A descriptor that it opens later is unusable in the
+/// threads that exist now, and the reverse, so calls into the event loop must not pass descriptors.
+///
+/// With a shared table, each system call changes the file's reference count, and each growth of the table waits for an
+/// RCU grace period. See `journal/cache-misses.md`.
+fn unshare_descriptor_table() {
+    if let Err(error) = unshare(CloneFlags::CLONE_FILES) {
+        tracing::info!(%error, "cannot give the event loop its own descriptor table");
+    }
 }
 
 /// A client needs up to 3 descriptors, and the usual soft limit is 1,024.

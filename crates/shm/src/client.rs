@@ -8,6 +8,7 @@ use ordercast_wire::DecodeError;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::session::Credit;
 
+use crate::fragments::EventReceiver;
 use crate::queue::{QueueError, QueueReader, QueueWriter};
 use crate::status::StatusReader;
 use crate::{DESCRIPTOR_COUNT, Wakeup, word};
@@ -15,7 +16,7 @@ use crate::{DESCRIPTOR_COUNT, Wakeup, word};
 /// The queues, wake-up descriptors and status page of one connection.
 #[derive(Debug)]
 pub struct ClientChannel {
-    events: QueueReader,
+    events: EventReceiver,
     requests: QueueWriter,
     status: StatusReader,
     event_wakeup: Wakeup,
@@ -27,7 +28,7 @@ impl ClientChannel {
     pub fn new(descriptors: [OwnedFd; DESCRIPTOR_COUNT]) -> io::Result<Self> {
         let [event_file, request_file, status_file, event_wakeup, request_wakeup] = descriptors;
         Ok(Self {
-            events: QueueReader::new(event_file)?,
+            events: EventReceiver::new(QueueReader::new(event_file)?),
             requests: QueueWriter::new(request_file)?,
             status: StatusReader::new(status_file)?,
             event_wakeup: event_wakeup.into(),
@@ -56,12 +57,15 @@ impl ClientChannel {
 
     #[inline]
     pub fn prefetch_requests(&self) {
+        // A request also reads the notice and the status page.
         self.requests.prefetch();
+        self.events.queue.prefetch_header();
+        self.status.prefetch();
     }
 
     #[inline]
     pub fn prefetch_events(&self) {
-        self.events.prefetch();
+        self.events.queue.prefetch();
     }
 
     /// Whether an event frame is available. If not, the daemon signals the next one.
@@ -73,13 +77,13 @@ impl ClientChannel {
     /// Returns the next event frame. [`ClientChannel::poll_frame`] must have returned true.
     #[inline]
     pub fn take_frame(&mut self) -> Result<&[u8], QueueError> {
-        self.events.borrow_frame()
+        self.events.take_frame()
     }
 
     /// Returns the notice. Every event frame is published before it.
     #[inline]
     pub fn get_notice(&self) -> Option<Result<NoticeReason, DecodeError>> {
-        let value = self.events.get_word(word::NOTICE).load(SeqCst).checked_sub(1)?;
+        let value = self.events.queue.get_word(word::NOTICE).load(SeqCst).checked_sub(1)?;
         Some(u8::try_from(value).unwrap_or(u8::MAX).try_into())
     }
 
@@ -111,8 +115,9 @@ impl ClientChannel {
         self.requests.get_word(word::REFUSED_COUNT).store(refused_count, Relaxed);
     }
 
-    /// Frees the pages of an earlier burst of requests.
-    pub fn release_idle_pages(&mut self) {
+    /// Frees the memory of an earlier burst.
+    pub fn release_idle_memory(&mut self) {
+        self.events.release_idle_memory();
         self.requests.release_idle_pages();
     }
 }

@@ -6,13 +6,16 @@
 
 mod client;
 mod daemon;
+mod fragments;
 mod mapping;
+mod prefetch;
 pub mod queue;
 mod status;
 mod wakeup;
 
 pub use client::ClientChannel;
 pub use daemon::{DESCRIPTOR_COUNT, DaemonChannel, EventSender, RequestReceiver};
+pub use prefetch::prefetch_value;
 pub use status::StatusPage;
 pub use wakeup::Wakeup;
 
@@ -22,6 +25,8 @@ mod word {
 
     /// Event queue, written by the daemon: zero, or one more than the notice's reason.
     pub const NOTICE: usize = FIRST_FREE_WORD;
+    /// Event queue, written by the client: not zero if it reassembles fragments.
+    pub const ACCEPTS_FRAGMENTS: usize = FIRST_FREE_WORD + 1;
     /// Request queue, written by the daemon: total cost of the ordered requests.
     pub const CONFIRMED_BYTES: usize = FIRST_FREE_WORD;
     /// Request queue: if not zero, the daemon clears it and signals once `CONFIRMED_BYTES` reaches it.

@@ -1,4 +1,4 @@
-//! A shared mapping of a sealed memory file. This module holds all of the crate's `unsafe` code.
+//! A shared mapping of a sealed memory file.
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;
@@ -15,13 +15,13 @@ use nix::sys::mman::{MRemapFlags, MapFlags, MmapAdvise, ProtFlags, madvise, mmap
 use nix::sys::stat::fstat;
 use nix::unistd::ftruncate;
 
+use crate::prefetch::prefetch_bytes;
+
 /// Size of the header: eight words in one cache line. The data follows it in the same page.
 pub const HEADER_BYTES: usize = 64;
 /// The part of a file that is mapped at first, and whose pages are never released. Small mappings share page
 /// tables, which shortens the page walk of a delivery. A multiple of every page size.
 const RETAINED_FILE_BYTES: usize = 64 << 10;
-#[cfg(target_arch = "x86_64")]
-const PREFETCH_BYTES: usize = 8 * HEADER_BYTES;
 /// The data bytes in that part.
 pub const RETAINED_DATA_BYTES: usize = RETAINED_FILE_BYTES - HEADER_BYTES;
 
@@ -82,15 +82,10 @@ impl Mapping {
         &words[index]
     }
 
-    /// Starts to load the header and the first data, which suffice for a typical frame.
+    /// Starts to load the header and the first `data_bytes`.
     #[inline]
-    pub fn prefetch(&self) {
-        #[cfg(target_arch = "x86_64")]
-        for offset in (0..PREFETCH_BYTES).step_by(HEADER_BYTES) {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: The offset is within the retained pages, and a prefetch has no effect on the program's state.
-            unsafe { _mm_prefetch(self.address.as_ptr().cast::<i8>().add(offset), _MM_HINT_T0) }
-        }
+    pub fn prefetch(&self, data_bytes: usize) {
+        prefetch_bytes(self.address.as_ptr().cast(), HEADER_BYTES + data_bytes);
     }
 
     /// Makes the data before `end_offset` accessible. The caller has checked it against the capacity.

@@ -25,6 +25,8 @@ const IS_READER_AWAKE: usize = 3;
 pub(crate) const FIRST_FREE_WORD: usize = 4;
 /// Set by the reader. It shares a word with the count so that each frame is either before or after the close.
 const CLOSED_BIT: u64 = 1 << 63;
+/// The data that a prefetch covers.
+const TYPICAL_FRAME_BYTES: usize = 448;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueueError {
@@ -131,7 +133,7 @@ impl QueueWriter {
     /// Starts to load the memory that the next frame uses if the queue is empty.
     #[inline]
     pub fn prefetch(&self) {
-        self.mapping.prefetch();
+        self.mapping.prefetch(TYPICAL_FRAME_BYTES);
     }
 
     pub fn is_closed(&self) -> bool {
@@ -281,6 +283,13 @@ impl QueueReader {
         Ok(self.mapping.borrow(offset, frame_bytes))
     }
 
+    /// Returns the type of the next frame from a trusted writer. [`QueueReader::poll_frame`] must have returned true.
+    #[inline]
+    pub(crate) fn peek_frame_type(&mut self) -> Result<u8, QueueError> {
+        let offset = self.locate_header()?;
+        Ok(self.mapping.borrow(offset, HEADER_BYTES)[LENGTH_BYTES])
+    }
+
     /// Lets the writer reuse the space of the frames that were returned so far.
     #[inline]
     pub fn release_frames(&mut self) {
@@ -290,7 +299,12 @@ impl QueueReader {
     /// Starts to load the memory of the next frame, if the queue was empty before it.
     #[inline]
     pub fn prefetch(&self) {
-        self.mapping.prefetch();
+        self.mapping.prefetch(TYPICAL_FRAME_BYTES);
+    }
+
+    #[inline]
+    pub fn prefetch_header(&self) {
+        self.mapping.prefetch(0);
     }
 
     /// Makes every later `publish` fail. The frames of each successful one remain readable.
@@ -322,18 +336,25 @@ impl QueueReader {
         self.read_bytes != self.written_bytes
     }
 
-    /// Validates the next frame, moves past it, and returns its offset and size.
+    /// Returns the offset of the next frame, whose header is then mapped.
     #[inline]
-    fn advance(&mut self, max_frame_bytes: usize) -> Result<(usize, usize), QueueError> {
+    fn locate_header(&mut self) -> Result<usize, QueueError> {
         let capacity = self.mapping.get_capacity();
         let offset = if self.read_bytes == self.rewind_bytes { 0 } else { self.read_offset };
-        let queued_bytes = self.written_bytes.wrapping_sub(self.read_bytes);
-        if queued_bytes > capacity as u64 || offset + HEADER_BYTES > capacity {
+        if self.written_bytes.wrapping_sub(self.read_bytes) > capacity as u64 || offset + HEADER_BYTES > capacity {
             return Err(QueueError::Corrupt { field: "written_bytes", value: self.written_bytes });
         }
         self.mapping.extend_to(offset + HEADER_BYTES)?;
+        Ok(offset)
+    }
+
+    /// Validates the next frame, moves past it, and returns its offset and size.
+    #[inline]
+    fn advance(&mut self, max_frame_bytes: usize) -> Result<(usize, usize), QueueError> {
+        let offset = self.locate_header()?;
         let length = u64::from(u32::from_le_bytes(self.mapping.read_prefix(offset)));
-        let available_bytes = max_frame_bytes.min(capacity - offset).min(queued_bytes as usize);
+        let queued_bytes = self.written_bytes.wrapping_sub(self.read_bytes) as usize;
+        let available_bytes = max_frame_bytes.min(self.mapping.get_capacity() - offset).min(queued_bytes);
         if length == 0 || length + LENGTH_BYTES as u64 > available_bytes as u64 {
             return Err(QueueError::Corrupt { field: "frame length", value: length });
         }

@@ -55,6 +55,11 @@ impl StatusReader {
         Mapping::new(file, false).map(Self)
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        self.0.prefetch(0);
+    }
+
     pub fn get_heartbeat_count(&self) -> u64 {
         self.0.get_word(HEARTBEAT_COUNT).load(Relaxed)
     }

@@ -6,7 +6,6 @@ mod client;
 mod connector;
 mod feed;
 mod population;
-mod prefetch;
 pub mod protocol;
 
 use std::io;

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context as _, Result};
 use ordercast_checker::{End, Recorder};
+use ordercast_shm::prefetch_value;
 use ordercast_wire::limits::DAEMON_GROUP;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
@@ -14,7 +15,6 @@ use super::background_writer::BackgroundWriter;
 use super::client::{Client, Context, ReadResult, Reading, Request};
 use super::connector::{self, Connector, format_client_name};
 use super::feed::index_clients;
-use super::prefetch::prefetch_value;
 use super::protocol::{Outcome, Progress, SendCounts, Setup};
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::cluster::format_daemon_name;

@@ -130,3 +130,32 @@ fn burst_of_large_messages_stays_shared_when_its_copies_would_exceed_the_daemon_
         (0..7).for_each(|index| assert!(receive_message(reader).payload == create_payload(index, 1 << 20)));
     }
 }
+
+#[test]
+fn large_message_whose_copies_exceed_the_daemon_budget_disconnects_nobody() {
+    let daemon = TestDaemon::start("limits.receive_budget_bytes = 16777216");
+    let mut readers: Vec<_> = (0..30).map(|_| daemon.connect_member(&ConnectOptions::new(), "g")).collect();
+    let mut sender = daemon.connect(&ConnectOptions::new());
+    let sizes = [1 << 20, 8, 700_001, 70_000];
+    (0..).zip(sizes).for_each(|(index, size)| send_payload(&mut sender, "g", index, size));
+    sender.flush(Some(TIMEOUT)).unwrap();
+    for reader in &mut readers {
+        for (index, size) in (0..).zip(sizes) {
+            assert!(receive_message(reader).payload == create_payload(index, size), "message {index}");
+        }
+    }
+}
+
+#[test]
+fn slow_reader_of_fragments_gets_whole_messages_and_the_notice() {
+    let daemon = TestDaemon::start("limits.receive_budget_bytes = 16777216");
+    let options = ConnectOptions::new().receive_limit_bytes(100_000);
+    let mut readers: Vec<_> = (0..12).map(|_| daemon.connect_member(&options, "g")).collect();
+    let (_, sent_count) = send_until_eviction(&mut daemon.connect_member(&ConnectOptions::new(), "g"), 1 << 20);
+    wait_until(|| daemon.list_clients().is_empty());
+    for reader in &mut readers {
+        let (received_count, error) = receive_until_error(reader, 1 << 20);
+        assert!(matches!(error, Error::Disconnected(NoticeReason::SlowReader)), "{error:?}");
+        assert!(received_count < sent_count, "{received_count} of {sent_count}");
+    }
+}

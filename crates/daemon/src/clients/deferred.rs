@@ -36,6 +36,8 @@ struct SharedFrame {
     /// The frame's part of `total_bytes`: its length, and the references to it.
     charged_bytes: Cell<usize>,
     total_bytes: Rc<Cell<usize>>,
+    /// The size of all recipients' copies.
+    copy_bytes: Cell<usize>,
 }
 
 impl SharedFrame {
@@ -88,13 +90,18 @@ impl SharedFrames {
         let shared_frame =
             self.last_frame.upgrade().filter(|last_frame| last_frame.bytes.starts_with(prefix)).unwrap_or_else(|| {
                 let total_bytes = self.total_bytes.clone();
-                let shared_frame =
-                    Rc::new(SharedFrame { bytes: frame.into(), charged_bytes: Cell::new(0), total_bytes });
+                let shared_frame = Rc::new(SharedFrame {
+                    bytes: frame.into(),
+                    charged_bytes: Cell::new(0),
+                    total_bytes,
+                    copy_bytes: Cell::new(0),
+                });
                 shared_frame.add_charge(frame.len());
                 self.last_frame = Rc::downgrade(&shared_frame);
                 shared_frame
             });
         shared_frame.add_charge(size_of::<Rc<SharedFrame>>());
+        shared_frame.copy_bytes.set(shared_frame.copy_bytes.get() + frame.len());
         shared_frame
     }
 }
@@ -105,17 +112,30 @@ impl SharedFrames {
 pub struct DeferredFrames {
     /// Bytes that are not yet copied.
     pub byte_count: usize,
-    /// The bytes of the first frame that a socket has taken as fragments.
+    /// The bytes of the first frame that the output has taken as fragments.
     first_frame_offset: usize,
     frames: VecDeque<Rc<SharedFrame>>,
 }
 
 impl DeferredFrames {
+    /// Whether the next copy to shared memory is a fragment, because whole copies would exceed `max_copy_bytes`.
+    ///
+    /// Their pages would be freed and faulted in again for each frame. A reader that takes each fragment before the
+    /// next one needs only the pages that its queue retains.
+    fn needs_queue_fragment(&self, output: &Output, max_copy_bytes: usize) -> bool {
+        let (Output::Queue(events), Some(frame)) = (output, self.frames.front()) else { return false };
+        self.first_frame_offset > 0
+            || (frame.copy_bytes.get() > max_copy_bytes && events.can_fragment(frame.bytes.len()))
+    }
+
     /// Copies the next frame or fragment, and returns its size.
-    fn copy_next(&mut self, output: &mut Output, limit_bytes: usize) -> Result<usize, QueueError> {
+    fn copy_next(&mut self, output: &mut Output, limit_bytes: usize, is_fragment: bool) -> Result<usize, QueueError> {
         let frame = &self.frames[0].bytes;
         let byte_count = match output {
             Output::Socket(output) => output.push_event_part(frame, self.first_frame_offset),
+            Output::Queue(events) if is_fragment => {
+                events.push_fragment(frame, self.first_frame_offset, limit_bytes)?
+            }
             Output::Queue(events) => events.queue.push(frame, &[], limit_bytes).map(|()| frame.len())?,
             Output::Closed => frame.len() - self.first_frame_offset,
         };
@@ -180,14 +200,16 @@ impl Clients {
             if matches!(&connection.output, Output::Socket(output) if output.awaits_socket_space) {
                 continue;
             }
-            let is_memory_scarce = self.charged_bytes > self.options.limits.receive_budget_bytes / 2;
-            if is_memory_scarce && can_postpone_copy(connection) {
+            let scarce_bytes = self.options.limits.receive_budget_bytes / 2;
+            if self.charged_bytes > scarce_bytes && can_postpone_copy(connection) {
                 self.schedule.postpone_copy(key, connection, self.now + POSTPONEMENT);
                 continue;
             }
-            let (mut result, turn_end_bytes) = (Ok(()), copied_bytes + COPY_TURN_BYTES);
-            while result.is_ok() && connection.deferred.byte_count > 0 && copied_bytes < turn_end_bytes {
-                let copy_result = connection.deferred.copy_next(&mut connection.output, connection.receive_limit_bytes);
+            let Connection { deferred, output, receive_limit_bytes, .. } = connection;
+            let (mut result, mut is_fragment, turn_end_bytes) = (Ok(()), false, copied_bytes + COPY_TURN_BYTES);
+            while result.is_ok() && !is_fragment && deferred.byte_count > 0 && copied_bytes < turn_end_bytes {
+                is_fragment = deferred.needs_queue_fragment(output, scarce_bytes);
+                let copy_result = deferred.copy_next(output, *receive_limit_bytes, is_fragment);
                 result = copy_result.map(|byte_count| copied_bytes += byte_count);
             }
             connection.push_notice_if_due();

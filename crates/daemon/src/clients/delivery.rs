@@ -68,6 +68,9 @@ impl Clients {
         let connection = &mut self.connections[key];
         connection.confirmed_bytes += cost_bytes as u64;
         connection.has_new_confirmation = true;
+        if let Input::Queue(requests) = &connection.input {
+            requests.queue.prefetch_header();
+        }
         self.schedule.add_flush(key, connection);
         if std::mem::take(&mut connection.is_throttled) {
             self.schedule.add_turn(key, connection);

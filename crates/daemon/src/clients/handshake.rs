@@ -28,7 +28,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Most connections that one `poll_input` accepts.
-const MAX_ACCEPT_COUNT: usize = 8;
+pub const MAX_ACCEPT_COUNT: usize = 8;
 
 /// An admin query that awaits [`Clients::send_reply`].
 #[derive(Debug)]

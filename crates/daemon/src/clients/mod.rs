@@ -24,7 +24,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use hashbrown::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use ordercast_core::{ClientKey, Node, Time};
-use ordercast_shm::StatusPage;
+use ordercast_shm::{StatusPage, prefetch_value};
 use slab::Slab;
 
 use connection::{Connection, Phase};
@@ -38,10 +38,12 @@ pub use status::{ClientCounters, ClientStatus};
 
 /// The work of one `poll_input`, in request cost bytes: about 2,000 small requests, or 8 handshakes.
 const INPUT_BUDGET_BYTES: usize = 256 << 10;
-/// What a handshake or the removal of a connection counts against that budget.
+/// What a handshake counts against that budget.
 const SETUP_COST_BYTES: usize = 32 << 10;
 /// What any other turn of a connection counts at least.
 const TURN_COST_BYTES: usize = 1 << 10;
+/// The teardown steps of one `poll_input`: two for each connection that it can accept.
+const MAX_TEARDOWN_COUNT: usize = 2 * handshake::MAX_ACCEPT_COUNT;
 const MAX_EPOLL_EVENT_COUNT: usize = 256;
 /// Most connections that one `flush_output` wakes, and most that it sweeps.
 const MAX_FLUSH_COUNT: usize = 256;
@@ -116,6 +118,7 @@ impl Clients {
         for index in 0..event_count {
             self.handle_epoll_event(self.epoll_events[index]);
         }
+        self.run_teardowns();
         let mut cost_bytes = 0;
         while cost_bytes < INPUT_BUDGET_BYTES {
             // Updated before each turn, so that a client that is woken finds the value that caused its wake-up.
@@ -156,20 +159,24 @@ impl Clients {
         }
         let key = (event.data() & !WAKEUP_TOKEN_BIT) as ClientKey;
         let Some(connection) = self.connections.get_mut(key) else { return };
+        prefetch_value(connection);
         if event.data() & WAKEUP_TOKEN_BIT == 0 {
             connection.is_socket_readable |= event.events().contains(EpollFlags::EPOLLIN);
             if event.events().intersects(EpollFlags::EPOLLHUP | EpollFlags::EPOLLERR) {
-                connection.handle_hangup();
+                connection.has_unhandled_hangup = true;
+                return self.schedule.add_teardown(key, connection);
             } else if event.events().contains(EpollFlags::EPOLLOUT) {
                 self.schedule.add_flush(key, connection);
             }
+        } else if let Input::Queue(requests) = &connection.input {
+            requests.queue.prefetch();
         }
         self.schedule.add_turn(key, connection);
     }
 
     /// Gives a connection one turn, and returns its cost.
     fn serve_connection(&mut self, key: ClientKey, node: &mut Node) -> usize {
-        let mut cost_bytes = match self.connections[key].phase {
+        let cost_bytes = match self.connections[key].phase {
             Phase::Handshake => self.continue_handshake(key, node),
             Phase::Session => self.serve_session(key, node, false),
             Phase::Query { .. } | Phase::Ended => 0,
@@ -180,11 +187,25 @@ impl Clients {
                 connection.close_output();
             }
             if connection.output.is_closed() {
-                self.remove_connection(key);
-                cost_bytes += SETUP_COST_BYTES;
+                self.schedule.add_teardown(key, connection);
             }
         }
         cost_bytes
+    }
+
+    /// Handles hang-ups and removes closed connections. Each unmaps a queue, which takes much longer than a turn, so
+    /// turns do not wait for the teardowns of a mass disconnect.
+    fn run_teardowns(&mut self) {
+        for _ in 0..MAX_TEARDOWN_COUNT {
+            let Some(key) = self.schedule.take_teardown(&mut self.connections) else { return };
+            let connection = &mut self.connections[key];
+            if std::mem::take(&mut connection.has_unhandled_hangup) {
+                connection.handle_hangup();
+                self.schedule.add_turn(key, connection);
+            } else {
+                self.remove_connection(key);
+            }
+        }
     }
 
     fn remove_connection(&mut self, key: ClientKey) {
