@@ -83,6 +83,9 @@ fn main() -> Result<ExitCode> {
     };
     let run = Run::merge_histories(scenario, read_histories(&arguments.directory)?, &external_faults);
     let violations = find_violations(&run);
+    let lines = violations.iter().map(|violation| format!("{:?}: {}\n", violation.promise, violation.evidence));
+    let path = arguments.directory.join("violations.txt");
+    std::fs::write(&path, lines.collect::<String>()).with_context(|| format!("cannot write {path:?}"))?;
     write!(std::io::stdout(), "{}", Report { run: &run, violations: &violations })?;
     Ok(if violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -26,12 +26,14 @@ pub enum Promise {
     FlatResources,
     Liveness,
     PauseIsContained,
+    SuspensionViews,
+    HealthyIsActive,
 }
 
 impl Promise {
     /// Whether a machine without free CPU time can break the promise.
     pub fn depends_on_speed(self) -> bool {
-        matches!(self, Self::Liveness | Self::PauseIsContained | Self::FailureIsReported)
+        matches!(self, Self::Liveness | Self::PauseIsContained | Self::FailureIsReported | Self::HealthyIsActive)
     }
 }
 

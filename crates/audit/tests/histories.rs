@@ -232,6 +232,8 @@ fn an_ended_connection_is_removed_once_after_its_messages_with_its_cause() {
     removed.add_send(3, 0).add_deliveries(3, 0, 5, &[1, 2]).assert_violations(&[Promise::Removal]);
     remove(&closed, 4, ViewCause::SlowReader).assert_violations(&[Promise::Removal]);
     remove(&closed, 4, ViewCause::DaemonFailed).assert_violations(&[Promise::Removal]);
+    remove(closed.clone().add_fault(Action::Stop, 3, 100), 4, ViewCause::DaemonStopped).assert_violations(&[]);
+    remove(closed.add_fault(Action::Kill, 3, 100), 4, ViewCause::DaemonStopped).assert_violations(&[Promise::Removal]);
 }
 
 #[test]
@@ -332,16 +334,46 @@ fn a_delay_or_a_refusal_needs_a_fault() {
 }
 
 #[test]
+fn a_slow_reconnection_needs_a_fault() {
+    let reconnect = |builder: &mut Builder, delay_ms| {
+        builder.add_end(4, Ending::Closed, 0).advance_time(delay_ms).add_connection(5, 4).clone()
+    };
+    reconnect(&mut Builder::new(), 2000).assert_violations(&[]);
+    reconnect(&mut Builder::new(), 4000).assert_violations(&[Promise::Liveness]);
+    reconnect(Builder::new().add_fault(Action::Kill, 0, 2000), 7000).assert_violations(&[]);
+    reconnect(Builder::new().add_fault(Action::Kill, 0, 2000), 9000).assert_violations(&[Promise::Liveness]);
+}
+
+#[test]
+fn a_suspension_needs_a_recent_fault_on_that_daemon() {
+    for (faulty_daemon, elapsed_ms, expected) in
+        [(4, 1000, &[][..]), (0, 1000, &[Promise::HealthyIsActive]), (4, 6000, &[Promise::HealthyIsActive])]
+    {
+        let mut builder = Builder::new();
+        builder.add_fault(Action::Loss, faulty_daemon, 2000).advance_time(elapsed_ms);
+        builder.add_daemon_state(4, 4, ViewCause::Suspended).assert_violations(expected);
+    }
+}
+
+#[test]
+fn a_suspension_or_resumption_reaches_the_groups_before_the_next_message() {
+    for cause in [ViewCause::Suspended, ViewCause::Resumed] {
+        let mut builder = Builder::new();
+        builder.add_fault(Action::Loss, 3, 2000).add_daemon_state(4, 3, cause).add_send(4, 0);
+        builder.clone().add_view(5, cause, 3, ALL, ALL).add_deliveries(4, 0, 6, ALL).assert_violations(&[]);
+        builder.add_deliveries(4, 0, 5, ALL).assert_violations(&[Promise::SuspensionViews]);
+        builder.add_view(6, cause, 3, ALL, ALL).assert_violations(&[Promise::SuspensionViews]);
+    }
+}
+
+#[test]
 fn a_leaf_pause_suspends_only_that_leaf_once_and_reforms_nothing() {
     let mut builder = Builder::new();
     builder.add_record(Record::RingEpoch { generation: 1, epoch: 1 }).add_fault(Action::Pause, 0, 2000);
     builder.add_daemon_state(4, 0, ViewCause::Suspended).assert_violations(&[]);
-    for daemon in [0, 1] {
-        builder
-            .clone()
-            .add_daemon_state(5, daemon, ViewCause::Suspended)
-            .assert_violations(&[Promise::PauseIsContained]);
-    }
+    builder.clone().add_daemon_state(5, 0, ViewCause::Suspended).assert_violations(&[Promise::PauseIsContained]);
+    let expected = [Promise::PauseIsContained, Promise::HealthyIsActive];
+    builder.clone().add_daemon_state(5, 4, ViewCause::Suspended).assert_violations(&expected);
     builder.add_record(Record::RingEpoch { generation: 1, epoch: 2 }).assert_violations(&[Promise::PauseIsContained]);
 }
 

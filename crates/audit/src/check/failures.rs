@@ -1,6 +1,6 @@
 //! What the clients saw, against the faults.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use ordercast::NoticeReason;
 
@@ -10,8 +10,8 @@ use crate::history::{Ending, Fault};
 use crate::promise::{Violation, build_violation};
 use crate::scenario::Action;
 
-/// This long after the last fault, every send is accepted, and delivered within the same time.
-const LIVENESS_TIMEOUT_MS: u32 = 3000;
+/// This long after the last fault, every connection and send is accepted, and completes within the same time.
+pub const LIVENESS_TIMEOUT_MS: u32 = 3000;
 /// The documented 13 s for a silent daemon, and 2 s for the agent's polling.
 const REPORT_TIMEOUT_MS: u32 = 15_000;
 
@@ -117,6 +117,20 @@ pub fn check_liveness(run: &Run, violations: &mut Vec<Violation>) {
                 Liveness,
                 "{} refusals in the second before {time_ms} ms",
                 totals.refused_count
+            ));
+        }
+    }
+    let mut previous_end_ms = HashMap::new();
+    for (_, connection) in run.sort_connections() {
+        let Connection { client, start_ms, end_ms, .. } = *connection;
+        let Some(closed_ms) = previous_end_ms.insert(client, end_ms) else { continue };
+        // A name is free once its disconnect is ordered, which waits behind the initial joins of all clients.
+        let first_ms = closed_ms.max(run.scenario.get_load_start_ms());
+        let mut attempt_times_ms = (first_ms..start_ms.saturating_sub(LIVENESS_TIMEOUT_MS)).step_by(100);
+        if attempt_times_ms.any(|time_ms| is_undisturbed(time_ms, time_ms + LIVENESS_TIMEOUT_MS)) {
+            violations.push(build_violation!(
+                Liveness,
+                "client {client} had no connection from {closed_ms} to {start_ms} ms"
             ));
         }
     }

@@ -5,6 +5,7 @@ mod gaps;
 mod order;
 pub mod resources;
 pub mod run;
+mod suspensions;
 mod views;
 
 pub use run::{ExternalFault, Run};
@@ -21,6 +22,8 @@ pub fn find_violations(run: &Run) -> Vec<Violation> {
         gaps::check_undelivered_sends,
         views::check_removals,
         views::check_final_views,
+        suspensions::check_group_views,
+        suspensions::check_suspended_daemons,
         failures::check_endings,
         failures::check_isolated_daemons,
         failures::check_liveness,

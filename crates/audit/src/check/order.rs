@@ -29,10 +29,8 @@ pub fn check_senders(run: &Run, violations: &mut Vec<Violation>) {
 }
 
 pub fn check_reconnections(run: &Run, violations: &mut Vec<Violation>) {
-    let mut connections: Vec<_> = run.connections.iter().collect();
-    connections.sort_by_key(|(_, connection)| (connection.start_ms, connection.end_ms));
     let mut last_slots = HashMap::new();
-    for (&id, connection) in connections {
+    for (&id, connection) in run.sort_connections() {
         let (Some(first), Some(last)) = (run.list_send_slots(id).next(), run.list_send_slots(id).next_back()) else {
             continue;
         };

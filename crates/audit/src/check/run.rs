@@ -1,6 +1,6 @@
 //! Merges the histories into one indexed run, and reports the records that contradict each other.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use ordercast::ViewCause;
 use serde::Deserialize;
@@ -89,6 +89,8 @@ pub struct Run {
     pub daemon_states: BTreeMap<(u64, u32, u64), bool>,
     /// The earliest report of each suspension, by its slot and daemon.
     pub suspensions: BTreeMap<(Slot, u32), u32>,
+    /// Each suspension and resumption: its slot in `$daemons`, the daemon and the cause.
+    pub state_changes: HashSet<(Slot, u32, ViewCause)>,
     /// The earliest report of each ring, by generation and epoch.
     pub ring_epochs: BTreeMap<(u64, u64), u32>,
     /// The faults that the agents applied.
@@ -175,6 +177,9 @@ impl Run {
             Record::View { connection, position, view } => self.add_view(connection, position, view, time_ms),
             Record::DaemonState { generation, position, daemon, is_active, cause } => {
                 self.daemon_states.insert((generation, daemon, position), is_active);
+                if matches!(cause, ViewCause::Suspended | ViewCause::Resumed) {
+                    self.state_changes.insert(((generation, position), daemon, cause));
+                }
                 if cause == ViewCause::Suspended {
                     keep_earliest(self.suspensions.entry(((generation, position), daemon)).or_insert(time_ms), time_ms);
                 }
@@ -255,6 +260,13 @@ impl Run {
                 self.outages.push((fault.scheduled_ms, fault.end_ms.max(fault.start_ms + REMOVAL_TIMEOUT_MS) + 5000));
             }
         }
+    }
+
+    /// Returns the connections and their ids, in the order of their starts.
+    pub fn sort_connections(&self) -> Vec<(&u64, &Connection)> {
+        let mut connections: Vec<_> = self.connections.iter().collect();
+        connections.sort_by_key(|(_, connection)| (connection.start_ms, connection.end_ms));
+        connections
     }
 
     pub fn list_all_faults(&self) -> impl Iterator<Item = &Fault> {

@@ -28,6 +28,7 @@ pub fn check_removals(run: &Run, violations: &mut Vec<Violation>) {
     for (slot, view) in run.list_removals() {
         let time_ms = run.events[&slot].1;
         for (id, connection) in view.changed.iter().filter_map(|id| run.connections.get_key_value(id)) {
+            let mut faults = run.list_daemon_faults(connection.daemon, connection.start_ms, u32::MAX - 1);
             // A failure or stop of the daemon can be ordered before the connection's own end.
             let is_cause_possible = match (view.cause, connection.ending) {
                 (_, Some(Ending::Survived)) => false,
@@ -36,7 +37,8 @@ pub fn check_removals(run: &Run, violations: &mut Vec<Violation>) {
                 (ViewCause::Disconnect, _) => true,
                 // A ring that is cut off from most daemons removes them, although they have no fault of their own.
                 (ViewCause::DaemonFailed, _) if is_ring_cut_off(run, time_ms) => true,
-                _ => run.list_daemon_faults(connection.daemon, connection.start_ms, u32::MAX - 1).next().is_some(),
+                (ViewCause::DaemonStopped, _) => faults.any(|fault| fault.action == Action::Stop),
+                _ => faults.next().is_some(),
             };
             let problem = if !removed.insert((id, view.group)) {
                 "a second time"
