@@ -113,23 +113,3 @@ Outcomes and counts agree, and the times agree only roughly. Each kernel-level d
 probably when other work on the machine starved them. With seed 2, the kernel-level run demoted one healthy ring member for `packet_loss`; the cause was not found.
 
 A leaf that can send but not receive is reported as `large_datagrams_lost`, and delays safe messages three times as long as a silent one.
-
-## Assumptions against their sources
-
-| Assumption | Source | Result |
-| --- | --- | --- |
-| The quorum lease's clock counts every pause | clock_gettime(2) | **Wrong:** `CLOCK_MONOTONIC` stops while the host is suspended. The daemon now reads `CLOCK_BOOTTIME`. No test suspends a host |
-| After a partial `sendmmsg`, a retry starts with the failed message | sendmmsg(2), BUGS | Holds. The first error is lost, and the retry sends the message or fails again |
-| `ENOBUFS` and a full device queue are only losses | send(2) | Holds. An nftables drop gives `EPERM`, which is handled alike |
-| A GSO send has at most 64 segments | `UDP_MAX_SEGMENTS` in Linux | Holds. Newer kernels allow 128 |
-| An oversized datagram fails with `EMSGSIZE` | IP_MTU_DISCOVER(2const) | Holds |
-| A write of 0 to an eventfd never blocks, and wakes epoll | `eventfd_write` in Linux | Holds in the source. eventfd(2) does not promise the wake-up; the client tests depend on it |
-| A sealed status page cannot be mapped writable. `MADV_REMOVE` frees shared pages | fcntl(2), madvise(2) | Holds |
-| Passing descriptors can fail, or deliver too few | unix(7) | Both end in an error that names the cause |
-| Waits are retried after SIGSTOP and SIGCONT | signal(7) | Holds |
-| One key encrypts at most 2^34 blocks, with unique nonces | RFC 8446, section 5.5 | Holds: the limit there is 2^34.5, and each process and rollover derives a new key |
-| `/metrics` is OpenMetrics | The strict parser of Python's `prometheus_client` | It parses all 40 families |
-| The unit permits the daemon's system calls | `strace` of a start, traffic, a reload and a stop, against `systemd-analyze syscall-filter` | All 61 are permitted |
-
-The `unsafe` blocks in `crates/shm`, `crates/daemon` and `crates/client` were read against their stated reasons, and none was found unsound on a 64-bit target.
-Those in `crates/bench` were not read, to keep this check independent of it.
