@@ -116,7 +116,9 @@ impl Member {
     pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {
         let sequencer = &self.machine.sequencer;
         match sequencer.find_slot(incarnation) {
-            Some(slot) => self.monitor.request_reattachment(context, sequencer, slot, self.incarnation),
+            Some(slot) => {
+                self.monitor.request_reattachment(context, sequencer, &self.circulation, slot, self.incarnation)
+            }
             // A member that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {
                 context.send_control(address, &Control::Removed { incarnation })

@@ -23,11 +23,13 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 
-/// The `ack_count` of a suspended daemon, and since when it has been that.
+/// The `ack_count` and the attachment of a suspended daemon, and since when each has been that.
 struct Progress {
     incarnation: u64,
     ack_count: u64,
     since: Time,
+    attachment_number: u64,
+    attached_at: Time,
 }
 
 pub(super) struct Monitor {
@@ -71,8 +73,18 @@ impl Monitor {
     }
 
     /// Takes over a suspended daemon that makes no progress with its upstream.
-    pub fn request_reattachment(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot, own_incarnation: u64) {
-        let is_stalled = self.get_stall_time(context, slot) > 2 * context.get_suspicion_timeout();
+    pub fn request_reattachment(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        circulation: &Circulation,
+        slot: Slot,
+        own_incarnation: u64,
+    ) {
+        // An upstream needs a few rotations to open a stream and to order an acknowledgement.
+        let timeout = context.get_suspicion_timeout() + circulation.get_token_timeout(context);
+        let is_stalled = (self.suspended_progress.get(&slot))
+            .is_some_and(|progress| context.now - progress.since.max(progress.attached_at) > timeout);
         if is_stalled
             && sequencer.get_daemon(slot).upstream != own_incarnation
             && self.requests.len() < MAX_DAEMON_COUNT
@@ -129,13 +141,15 @@ impl Monitor {
         }
         self.suspended_progress.retain(|&slot, _| sequencer.suspended_daemons.contains(slot));
         for slot in sequencer.suspended_daemons.iterate_slots() {
-            let Daemon { identity: Identity { incarnation, .. }, ack_count, .. } = *sequencer.get_daemon(slot);
-            if self
-                .suspended_progress
-                .get(&slot)
-                .is_none_or(|progress| (progress.incarnation, progress.ack_count) != (incarnation, ack_count))
-            {
-                self.suspended_progress.insert(slot, Progress { incarnation, ack_count, since: now });
+            let Daemon { identity: Identity { incarnation, .. }, ack_count, attachment_number, .. } =
+                *sequencer.get_daemon(slot);
+            let create_progress =
+                || Progress { incarnation, ack_count, since: now, attachment_number, attached_at: now };
+            let progress = self.suspended_progress.entry(slot).or_insert_with(create_progress);
+            if (progress.incarnation, progress.ack_count) != (incarnation, ack_count) {
+                *progress = create_progress();
+            } else if progress.attachment_number != attachment_number {
+                (progress.attachment_number, progress.attached_at) = (attachment_number, now);
             }
         }
         if store.archived_bytes > 0 && now >= self.compaction_at {

@@ -70,6 +70,22 @@ fn delayed_stream_segments_are_rarely_requested() {
 }
 
 #[test]
+fn suspended_leaf_keeps_its_upstream_while_a_slow_rotation_orders_its_acknowledgement() {
+    let mut parameters = build_ring_parameters(35, 30);
+    parameters.network.delay = 10 * MILLISECOND;
+    let workload = WorkloadParameters { mean_interval: 20 * MILLISECOND, ..WorkloadParameters::new(35) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    loaded.simulation.run_for(3 * SECOND);
+    loaded.run_fault(Fault::Pause(loaded.leaves.clone()), 2 * SECOND);
+    // A rotation takes 300 ms.
+    let duration = loaded.simulation.wait_until("every leaf has resumed", 2 * SECOND, |cluster| {
+        cluster.get_status(loaded.ring[0]).active_daemon_count == 35
+    });
+    println!("resumed after {duration:.0?}");
+    loaded.finish_run().assert_no_disconnect();
+}
+
+#[test]
 fn leaves_follow_an_upstream_in_their_failure_domain() {
     let (host_count, failure_domain_count) = (36, 3);
     let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count, ..build_parameters(host_count) });
