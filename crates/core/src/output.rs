@@ -21,12 +21,18 @@ pub enum CopyBacklog {
     Full,
 }
 
-/// Receives the outputs of a [`Node`](crate::Node). No method may block.
+/// Receives the outputs of a [`Node`](crate::Node). No method may wait for a peer or a client.
 pub trait Output {
     /// Sets the destinations of the following [`Output::push_datagram`] calls.
     ///
     /// The datagrams up to the next call form a batch. Usually all but its last have the maximum size, which suits GSO.
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]);
+
+    /// Like [`Output::begin_datagrams`], for `byte_count` bytes of a leaf's stream. Another thread may send such
+    /// batches, in order, while other datagrams overtake them.
+    fn begin_stream_batch(&mut self, destination: SocketAddr, _byte_count: usize) {
+        self.begin_datagrams(&[destination]);
+    }
 
     /// Sends the concatenation of `header` and `body` as one datagram to each current destination.
     fn push_datagram(&mut self, header: &[u8], body: &[u8]);

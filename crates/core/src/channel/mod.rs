@@ -204,9 +204,10 @@ impl Channel {
         let segment_bytes = get_segment_bytes(context);
         let mut header = self.build_header(ChannelBody::Data);
         let mut offset = range.start;
-        let segments = self.sender.get_bytes(range).chunks(segment_bytes);
+        let bytes = self.sender.get_bytes(range);
+        let segments = bytes.chunks(segment_bytes);
         let segment_count = segments.len() as u64;
-        context.output.begin_datagrams(&[self.peer]);
+        self.begin_batch(context, bytes.len());
         for segment in segments {
             header.offset = offset.into();
             header.sent_bytes = ((self.sender.sent_offset - offset) as u32).into();
@@ -218,8 +219,15 @@ impl Channel {
 
     fn send_without_data(&mut self, context: &mut Context, body_kind: ChannelBody, body: &[u8]) {
         let header = self.build_header(body_kind);
-        context.output.begin_datagrams(&[self.peer]);
+        self.begin_batch(context, 0);
         context.output.push_datagram(header.as_bytes(), body);
+    }
+
+    fn begin_batch(&self, context: &mut Context, byte_count: usize) {
+        match self.kind {
+            Kind::StreamDown => context.output.begin_stream_batch(self.peer, byte_count),
+            _ => context.output.begin_datagrams(&[self.peer]),
+        }
     }
 
     /// Builds a header without data. Every header acknowledges, so this also cancels the acknowledgement timer.

@@ -14,7 +14,8 @@ use super::{
 };
 use crate::config::ClusterKey;
 
-/// Earlier sessions are kept for the datagrams that are in flight during a restart or a key change.
+/// A ring member has one for each of its two threads. Earlier sessions are kept for the datagrams that are in
+/// flight during a restart or a key change.
 pub(super) const MAX_SESSIONS_PER_PEER: usize = 4;
 pub(super) const MAX_PEER_COUNT: usize = 2 * MAX_DAEMON_COUNT;
 

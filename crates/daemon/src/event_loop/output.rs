@@ -10,10 +10,10 @@ use ordercast_wire::event::NoticeReason;
 use crate::clients::Clients;
 use crate::clock::read_clock;
 use crate::monitoring::History;
-use crate::network::Sender;
+use crate::network::Outbound;
 
 pub struct NodeOutput<'a> {
-    pub sender: &'a mut Sender,
+    pub sender: &'a mut Outbound,
     pub clients: &'a mut Clients,
     pub history: &'a mut History,
 }
@@ -21,6 +21,10 @@ pub struct NodeOutput<'a> {
 impl Output for NodeOutput<'_> {
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
         self.sender.begin_datagrams(destinations);
+    }
+
+    fn begin_stream_batch(&mut self, destination: SocketAddr, byte_count: usize) {
+        self.sender.begin_stream_batch(destination, byte_count);
     }
 
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {

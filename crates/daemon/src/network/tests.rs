@@ -72,6 +72,29 @@ proptest! {
     }
 }
 
+fn send_stream_batch(network: &mut Network, destination: SocketAddr, datagrams: &[Vec<u8>]) {
+    network.sender.begin_stream_batch(destination, datagrams.iter().map(Vec::len).sum());
+    datagrams.iter().for_each(|datagram| network.sender.push_datagram(&datagram[..1], &datagram[1..]));
+}
+
+#[test]
+fn fan_out_thread_sends_large_stream_batches_and_those_behind_them_with_the_current_key() {
+    let [mut sender, mut receiver] = [(); 2].map(|()| bind_network(|_| ()));
+    let (large, small) = (make_datagrams([1440; outbound::MIN_FAN_OUT_BYTES / 1440 + 1]), make_datagrams([100]));
+    sender.sender.set_fan_out_enabled(true);
+    for round in 1..=20 {
+        for network in [&mut sender, &mut receiver] {
+            network.set_cluster_keys(vec![ClusterKey([round; 32])]);
+        }
+        send_stream_batch(&mut sender, receiver.get_address(), &large);
+        send_stream_batch(&mut sender, receiver.get_address(), &small);
+        send_batch(&mut sender, &[receiver.get_address()], &small);
+        assert_received(&mut receiver, &[&large[..], &small, &small].concat());
+        assert_eq!(sender.sender.count_fan_out_datagrams(), u64::from(round) * (large.len() as u64 + 1));
+    }
+    assert_eq!(sender.get_counters().sent_datagram_count, receiver.get_counters().received_datagram_count);
+}
+
 #[test]
 fn failing_destination_does_not_affect_the_others() {
     let [mut sender, mut first, mut last] = [(); 3].map(|()| bind_network(|_| ()));
