@@ -1,7 +1,5 @@
 //! Flow control on the ring: how many bytes of client records a token holder may add. See `journal/flow-control.md`.
 
-use std::time::Duration;
-
 use super::Token;
 use crate::Time;
 use crate::context::Context;
@@ -13,8 +11,7 @@ const WINDOW_BYTES_PER_MEMBER: usize = 16 << 10;
 const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;
 /// Up to this path delay the base window suffices, and larger bursts would only overflow shallow queues.
 const LOCAL_PATH_DELAY_US: u32 = 2500;
-/// A full window grows while a rotation takes less than this many path delays, because the path then limits the rate.
-const MAX_ROTATION_PER_PATH_DELAY: u32 = 8;
+/// A full window grows by up to this while its rotations are short, because the hops' delays then limit the rate.
 const MAX_GROWTH_BYTES: usize = 2 * BASE_WINDOW_BYTES;
 pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;
 
@@ -56,8 +53,7 @@ impl Window {
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
         let rotation = context.now - std::mem::replace(&mut self.visited_at, context.now);
-        let path_delay = Duration::from_micros(token.summary.map_or(0, |summary| summary.path_delay_us).into());
-        if rotation > (path_delay * MAX_ROTATION_PER_PATH_DELAY).min(context.get_suspicion_timeout() / 3) {
+        if rotation > context.get_suspicion_timeout() / 3 {
             self.growth_bytes -= self.growth_bytes.div_ceil(8);
         } else if token.rotation_bytes >= window_bytes / 4 * 3 {
             self.growth_bytes = (self.growth_bytes + BASE_WINDOW_BYTES / 8).min(MAX_GROWTH_BYTES);

@@ -27,8 +27,8 @@ const NORMAL_APPLY_LAG: Duration = Duration::from_millis(1);
 const MAX_ADAPTIVE_SPACING: Duration = Duration::from_micros(400);
 /// The interval between one leaf's batches, as a multiple of the delay beyond that.
 const INTERVAL_PER_READ_DELAY: u32 = 24;
-/// A batch of this size is sent without waiting: batching more would save nothing.
-const FULL_BATCH_BYTES: u64 = 60 << 10;
+/// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
+const FULL_BATCH_BYTES: u64 = 256 << 10;
 /// What each estimated delivery counts against the ring's window. A join is tiny, but every member of its group gets one.
 const DELIVERY_COST_BYTES: usize = 48;
 /// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
@@ -125,12 +125,11 @@ impl Streams {
             let total_leaf_delay_us: u32 =
                 self.streams.iter().map(|stream| u32::from(stream.channel.received_pacing_us)).sum();
             let delay = Duration::from_micros((total_leaf_delay_us / stream_count).into()) + context.read_delay;
-            let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY)
-                .min(context.get_suspicion_timeout() / 16);
+            let max_interval = context.get_suspicion_timeout() / 6;
+            let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY).min(max_interval);
             // A backlog comes in waves, so its effect decays slowly.
-            self.backlog_interval = (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG))
-                .max(self.backlog_interval * 31 / 32)
-                .min(context.get_suspicion_timeout() / 8);
+            self.backlog_interval =
+                (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG)).max(self.backlog_interval * 31 / 32).min(max_interval);
             self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
         context.config.tuning.stream_batch_spacing.max(self.adaptive_spacing)
