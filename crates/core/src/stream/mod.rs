@@ -30,7 +30,7 @@ const INTERVAL_PER_READ_DELAY: u32 = 24;
 /// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
 const FULL_BATCH_BYTES: u64 = 256 << 10;
 /// What each estimated delivery counts against the ring's window. A join is tiny, but every member of its group gets one.
-const DELIVERY_COST_BYTES: usize = 48;
+const DELIVERY_COST_BYTES: usize = 16;
 /// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
 /// it is behind. See `journal/large-fan-out.md`.
 const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
