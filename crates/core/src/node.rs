@@ -235,8 +235,9 @@ impl Node {
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
-            retained_bytes: member
-                .map_or(0, |member| (member.machine.store.archived_bytes + member.machine.store.recent_bytes) as u64),
+            retained_bytes: member.map_or(0, |member| {
+                (member.machine.store.archive.byte_count + member.machine.store.recent_bytes) as u64
+            }),
             ..self.counters.clone()
         }
     }

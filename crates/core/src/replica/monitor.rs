@@ -15,7 +15,7 @@ use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeRequests, Circulation, Load};
 use crate::sequencer::{Daemon, Sequencer, Slot};
 use crate::status::RemovalReason;
-use crate::stream::{DaemonStream, Streams};
+use crate::stream::{Archive, DaemonStream, Streams};
 
 /// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,6 +39,8 @@ pub(super) struct Monitor {
     batcher: Batcher,
     tick_at: Time,
     compaction_at: Time,
+    /// Whether the archive was over the retention limit when the last compaction began.
+    was_over_limit: bool,
     ack_at: Time,
     visited_at: Time,
 }
@@ -51,6 +53,7 @@ impl Monitor {
             batcher: Batcher::default(),
             tick_at: now,
             compaction_at: now,
+            was_over_limit: false,
             ack_at: now,
             visited_at: now,
         }
@@ -123,9 +126,13 @@ impl Monitor {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
         let Machine { sequencer, store, .. } = machine;
         let is_needed =
-            streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archived_bytes > 0;
+            streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
         if !is_needed {
             self.suspended_progress.clear();
+        }
+        if store.archive.is_compacting() {
+            store.archive.continue_compaction(sequencer);
+            context.wake_now();
         }
         if !is_needed || !context.check_interval(&mut self.tick_at, suspicion_timeout / 10) {
             return;
@@ -152,28 +159,50 @@ impl Monitor {
                 (progress.attachment_number, progress.attached_at) = (attachment_number, now);
             }
         }
-        if store.archived_bytes > 0 && now >= self.compaction_at {
-            store.compact_archive(sequencer);
-            let is_over_limit = store.archived_bytes > context.config.tuning.retention_bytes;
-            let is_near_limit = store.archived_bytes > context.config.tuning.retention_bytes / 4 * 3;
-            self.compaction_at = now + circulation.get_token_timeout(context) * if is_near_limit { 1 } else { 5 };
-            let slowest = sequencer
-                .suspended_daemons
-                .iterate_slots()
-                .min_by_key(|&slot| sequencer.acked_positions[usize::from(slot)]);
-            if let Some(slowest) = slowest.filter(|_| is_over_limit && is_leader) {
-                // Daemons that failed together retain the same items, so removing only one would free little.
-                let since = self.suspended_progress[&slowest].since;
-                let failed_together =
-                    self.suspended_progress.iter().filter(|(_, progress)| progress.since <= since + suspicion_timeout);
-                let mut slots: Vec<_> = failed_together.map(|(&slot, _)| slot).collect();
-                slots.sort_by_key(|&slot| (slot != slowest, slot));
-                slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
-                let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
-                self.requests
-                    .push(ControlRecord::ChangeState(StateChange::Remove(RemovalReason::RetentionLimit), attachments));
-            }
+        if !store.archive.is_compacting() {
+            self.limit_retention(context, sequencer, &mut store.archive, circulation, is_leader);
         }
+    }
+
+    /// Compacts the archive now and then. If it is over the limit before and after that, the leader removes daemons.
+    fn limit_retention(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        archive: &mut Archive,
+        circulation: &Circulation,
+        is_leader: bool,
+    ) {
+        let retention_bytes = context.config.tuning.retention_bytes;
+        let is_over_limit = archive.byte_count > retention_bytes;
+        if std::mem::take(&mut self.was_over_limit) && is_over_limit && is_leader {
+            self.remove_slowest_daemons(context, sequencer);
+        }
+        if archive.byte_count > 0 && context.now >= self.compaction_at {
+            let is_near_limit = archive.byte_count > retention_bytes / 4 * 3;
+            self.compaction_at =
+                context.now + circulation.get_token_timeout(context) * if is_near_limit { 1 } else { 5 };
+            self.was_over_limit = is_over_limit;
+            archive.begin_compaction(sequencer, is_over_limit);
+            context.wake_now();
+        }
+    }
+
+    fn remove_slowest_daemons(&mut self, context: &Context, sequencer: &Sequencer) {
+        let suspended_slots = sequencer.suspended_daemons.iterate_slots();
+        let Some(slowest) = suspended_slots.min_by_key(|&slot| sequencer.acked_positions[usize::from(slot)]) else {
+            return;
+        };
+        // Daemons that failed together retain the same items, so removing only one would free little.
+        let latest_since = self.suspended_progress[&slowest].since + context.get_suspicion_timeout();
+        let failed_together = self.suspended_progress.iter().filter(|(_, progress)| progress.since <= latest_since);
+        let mut slots: Vec<_> = failed_together.map(|(&slot, _)| slot).collect();
+        slots.sort_by_key(|&slot| (slot != slowest, slot));
+        slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
+        let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
+        self.requests.push(ControlRecord::ChangeState(StateChange::Remove(RemovalReason::RetentionLimit), attachments));
+        // The next check must see the result of this removal.
+        self.compaction_at = self.compaction_at.max(context.now + context.get_suspicion_timeout());
     }
 
     /// Returns the control records for this token visit.

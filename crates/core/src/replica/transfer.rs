@@ -23,7 +23,7 @@ use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::round_trip::RoundTrip;
 use crate::sequencer::{Sequencer, Slot};
-use crate::stream::ItemStore;
+use crate::stream::{Archive, ItemStore};
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
 /// Bytes that either end handles in one poll.
@@ -86,7 +86,7 @@ impl Snapshot {
             parts: [start].into_iter().chain(chunks).chain(ends).collect(),
             applied_seq,
             position: sequencer.position,
-            byte_count: state.len() + store.archived_bytes,
+            byte_count: state.len() + store.archive.byte_count,
         }
     }
 }
@@ -218,7 +218,7 @@ pub(super) struct Learner {
     /// Present after the groups.
     machine: Option<Machine>,
     /// The snapshot's items, until all have arrived.
-    older_items: Option<ItemStore>,
+    older_items: Option<Archive>,
 }
 
 impl Learner {
@@ -229,7 +229,7 @@ impl Learner {
             state: Vec::new(),
             sequencer: None,
             machine: None,
-            older_items: Some(ItemStore::default()),
+            older_items: Some(Archive::default()),
         }
     }
 
@@ -273,7 +273,7 @@ impl Learner {
     }
 
     pub fn discard_state(self, garbage: &mut Garbage) {
-        garbage.add_state(self.sequencer, self.older_items.unwrap_or_default());
+        garbage.add_state(self.sequencer, ItemStore::from_archive(self.older_items.unwrap_or_default()));
         if let Some(machine) = self.machine {
             garbage.add_state(Some(machine.sequencer), machine.store);
         }
@@ -295,10 +295,10 @@ impl Learner {
                 let sequencer = self.sequencer.take().ok_or(Malformed)?;
                 self.machine = Some(Machine { sequencer, store: ItemStore::default(), applied_seq, entry_offset });
             }
-            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_archived_item(item),
+            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
             Part::ItemsEnd => {
                 let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
-                store.prepend_archive(self.older_items.take().ok_or(Malformed)?);
+                store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
             }
             Part::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);

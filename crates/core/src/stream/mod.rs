@@ -1,5 +1,6 @@
 //! The streams from one ring member to the daemons that it serves: fan-out, batching and the intake of records.
 
+mod archive;
 mod daemon_stream;
 mod store;
 
@@ -12,6 +13,7 @@ use crate::context::Context;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, split_origin_record};
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
+pub(crate) use archive::Archive;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
 pub(crate) use store::ItemStore;
