@@ -14,6 +14,8 @@ use crate::round_trip::RoundTrip;
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_CONGESTION_WINDOW_BYTES: u64 = 1 << 20;
+/// The limit while the path has a long queue. A deep queue drops nothing, but delays others.
+const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
 /// A smaller opening stays unused, because each tiny segment's acknowledgement would cause another tiny segment.
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 
@@ -29,6 +31,8 @@ pub(crate) struct Sender {
     congestion_window_bytes: u64,
     /// `sent_offset` when the congestion window was last halved. The loss of earlier bytes does not halve it again.
     recovery_offset: u64,
+    /// Whether the last round-trip sample was far above the shortest.
+    is_queueing: bool,
     pub round_trip: RoundTrip,
     /// The end offset and send time of the batch whose acknowledgement gives the next round-trip sample.
     timed_batch: Option<(u64, Time)>,
@@ -52,6 +56,7 @@ impl Sender {
             sent_offset: 0,
             congestion_window_bytes: INITIAL_CONGESTION_WINDOW_BYTES,
             recovery_offset: 0,
+            is_queueing: false,
             round_trip: RoundTrip::default(),
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
@@ -129,14 +134,16 @@ impl Sender {
         if received_offset > self.acked_offset {
             let acked_bytes = received_offset - self.acked_offset;
             if self.queue.get_size() as u64 > self.congestion_window_bytes {
-                self.congestion_window_bytes =
-                    (self.congestion_window_bytes + acked_bytes / 2).min(MAX_CONGESTION_WINDOW_BYTES);
+                let max_bytes =
+                    if self.is_queueing { QUEUEING_CONGESTION_WINDOW_BYTES } else { MAX_CONGESTION_WINDOW_BYTES };
+                self.congestion_window_bytes = (self.congestion_window_bytes + acked_bytes / 2).min(max_bytes);
             }
             self.queue.discard(acked_bytes as usize);
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(end_offset, _)| *end_offset <= received_offset) {
             self.round_trip.record_sample(context.now - sent_at);
+            self.is_queueing = context.now - sent_at > self.round_trip.get_min() + context.get_suspicion_timeout() / 10;
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
         self.timeout_count = 0;

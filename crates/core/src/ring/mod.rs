@@ -181,6 +181,7 @@ impl Ring {
             sender_index: header.sender_index.get(),
             data,
         };
+        self.repair.peak_entry_bytes = self.repair.peak_entry_bytes.max(fragment.entry_bytes);
         self.log.insert_fragment(now, fragment)?;
         if !header.is_repair {
             self.loss_meter

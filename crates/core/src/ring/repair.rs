@@ -15,6 +15,8 @@ use crate::round_trip::{RequestMargin, RoundTrip};
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
 /// Entries that are requested at one time. This bounds the burst of answers.
 const MAX_REQUESTED_ENTRY_COUNT: usize = 32;
+/// A learner starts with a long gap that only the leader can fill, so it requests about this much at one time.
+const MAX_LEARNER_REQUEST_BYTES: usize = 192 << 10;
 /// Times the ring's size, the least interval between a member's repeated requests. The requests of all members together
 /// then have a bounded rate, however large the ring is.
 const RETRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(20);
@@ -29,6 +31,8 @@ pub(crate) struct Repair {
     pub(super) request_margin: RequestMargin,
     /// The member to ask first for an entry whose sender is unknown, instead of the predecessor.
     pub preferred_index: Option<usize>,
+    /// The size of the largest entry that has arrived.
+    pub(super) peak_entry_bytes: usize,
     /// No request is repeated before this.
     retry_at: Time,
 }
@@ -58,13 +62,21 @@ impl Ring {
         let (members, own_index) = (&self.config.members, self.index);
         let predecessor_index = self.get_predecessor_index();
         let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
+        let max_count = match self.is_learner {
+            true => {
+                (MAX_LEARNER_REQUEST_BYTES / self.repair.peak_entry_bytes.max(1)).clamp(1, MAX_REQUESTED_ENTRY_COUNT)
+            }
+            false => MAX_REQUESTED_ENTRY_COUNT,
+        };
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
-        for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
+        for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(max_count) {
             let is_before_cut = seq <= self.config.cut_seq;
             let get_delay = |request_count, has_fragment| match request_count {
                 0 if has_fragment => self.round_trip.get_reorder_delay() + margin,
                 0 if is_before_cut => Duration::ZERO,
                 0 => self.repair.arrival_delay.get_timeout(0, max_interval) + margin,
+                // The answers to a learner queue behind its snapshot, and no commit waits for them.
+                _ if self.is_learner => 2 * max_interval,
                 _ => (self.round_trip.get_timeout(request_count - 1, max_interval) + margin).min(max_interval),
             };
             let has_fragment = entry.sender_index.is_some();

@@ -2,7 +2,7 @@
 
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters, parse_host_name};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
 
 /// Bursts of up to 20 messages of 2,000 bytes: about 21 KB per operation.
 fn build_bulk_workload(operations_per_millisecond: u32) -> WorkloadParameters {
@@ -83,6 +83,19 @@ fn suspended_leaf_keeps_its_upstream_while_a_slow_rotation_orders_its_acknowledg
     });
     println!("resumed after {duration:.0?}");
     loaded.finish_run().assert_no_disconnect();
+}
+
+#[test]
+fn streams_that_catch_up_leave_short_queues() {
+    let mut parameters = build_ring_parameters(40, 3);
+    (parameters.network.bytes_per_microsecond, parameters.network.delay) = (125, MILLISECOND);
+    let workload = WorkloadParameters { min_payload_bytes: 2000, safe_probability: 0.4, ..WorkloadParameters::new(40) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let leaves = loaded.leaves[..19].to_vec();
+    loaded.run_fault(Fault::Pause(leaves.clone()), 5 * SECOND);
+    let start = loaded.simulation.cluster.get_time();
+    let outcome = Outcome { start, ..loaded.finish_run() };
+    outcome.assert_max_wait(&leaves, 400 * MILLISECOND);
 }
 
 #[test]
