@@ -9,6 +9,7 @@ use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::routing::GroupName;
 use crate::sequencer::DaemonSet;
 use crate::status::{Event, ReformationReason};
 
@@ -44,6 +45,11 @@ pub(crate) enum ClusterItem {
     Ring(RingState),
     /// A suspension, resumption or removal.
     Event(Event),
+    /// A change of [`DenseGroups`](crate::sequencer::DenseGroups).
+    DenseGroup {
+        name: GroupName,
+        local_count: usize,
+    },
 }
 
 /// An item as ring members retain it. The frame is `head` followed by `body`, which usually is part of a log entry.

@@ -132,9 +132,11 @@ impl Node {
     /// Queues a request, even if the send buffer is full. [`Output::confirm_request`] follows for each `Ok`, in order.
     /// Only a join can fail.
     pub fn submit_request(&mut self, client: ClientKey, request: Request<'_>) -> Result<(), JoinError> {
-        let membership_count =
-            self.lifecycle.get_participant().map_or(0, |participant| participant.delivery.groups.membership_count);
-        self.lifecycle.clients.submit_request(&self.config, client, request, membership_count)
+        let delivery = match &self.lifecycle.phase {
+            Phase::Participating(participant) => Some(&participant.delivery),
+            _ => None,
+        };
+        self.lifecycle.clients.submit_request(&self.config, client, request, delivery)
     }
 
     /// Ends a connection after its queued requests. The node does not use `client` again.

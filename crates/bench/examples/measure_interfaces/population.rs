@@ -1,5 +1,6 @@
 //! Processes that each hold many connections to one daemon, and always read them.
 
+use std::hint::black_box;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -83,7 +84,12 @@ fn count_events(connection: &mut Connection) -> Result<usize> {
         event_count += usize::from(match event {
             EventRef::View(view) if !matches!(view.cause, ViewCause::Join | ViewCause::Leave) => false,
             EventRef::View(view) => view.changed.flatten().any(|member| member.connection_id == connection_id),
-            _ => true,
+            EventRef::Message(message) => {
+                // One byte of each cache line, as an application that uses the payload would load.
+                black_box(message.content.payload.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+                true
+            }
+            EventRef::JoinRefused { .. } => true,
         });
     }
     Ok(event_count)

@@ -37,6 +37,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             Scenario::OneDaemon(transport, 5000),
             Scenario::FanOut { transport, message_count: 80, payload_bytes: MIB, member_count: 150 },
             Scenario::FanOut { transport, message_count: 12, payload_bytes: MIB, member_count: 1000 },
+            Scenario::FanOut { transport, message_count: 40, payload_bytes: 100_000, member_count: 750 },
+            Scenario::FanOut { transport, message_count: 40, payload_bytes: 100_000, member_count: 3000 },
+            Scenario::FanOut { transport, message_count: 10_000, payload_bytes: 1, member_count: 500 },
             Scenario::FanOut { transport, message_count: 10_000, payload_bytes: 1, member_count: 2000 },
         ]
     };
@@ -52,8 +55,9 @@ fn time_step(meter: &mut Meter, name: &str, count: usize, step: impl FnOnce(&mut
     })
 }
 
+/// The sender shares the bystander's daemon.
 fn send_to_population(meter: &Meter, population: &mut Population, count: usize, payload_bytes: usize) -> Result<()> {
-    let (mut sender, payload) = (meter.connect_client(MEMBER_INDEX)?, vec![0; payload_bytes]);
+    let (mut sender, payload) = (meter.connect_client(OTHER_LEAF_INDEX)?, vec![0; payload_bytes]);
     (0..count).try_for_each(|_| sender.send_blocking(Service::Agreed, &[GROUP], &payload, TIMEOUT))?;
     population.execute_request(&Request::Receive(count))
 }

@@ -8,7 +8,8 @@ use ordercast_wire::limits::{DIRECT_ADDRESS_PREFIX, MAX_GROUP_NAME_BYTES};
 use ordercast_wire::request::Request;
 use smallvec::SmallVec;
 
-use super::change_windows::{ChangeWindows, WindowKey};
+use super::Delivery;
+use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use crate::record::{RecordType, encode_disconnects};
 use crate::{ClientKey, Config, Output};
@@ -42,8 +43,7 @@ const MAX_DISCONNECT_MEMBERSHIP_COUNT: usize = 4096;
 struct RequestHeader {
     record_type: RecordType,
     cost_bytes: u32,
-    /// The window of a join or leave, unless it does not count against it.
-    window_key: Option<WindowKey>,
+    charge: Option<Charge>,
 }
 
 /// Exists until the connection's disconnect has a position.
@@ -84,7 +84,7 @@ pub(crate) struct Clients {
     /// Connection ids count up from this random value.
     first_id: u64,
     id_count: u64,
-    change_windows: ChangeWindows,
+    group_windows: GroupWindows,
     /// The ended connections without an unordered request. They share the next disconnect record.
     waiting_disconnects: VecDeque<(u64, ViewCause)>,
     /// The connections in unordered disconnect records.
@@ -105,7 +105,7 @@ impl Clients {
             ids_by_name: HashMap::new(),
             first_id,
             id_count: 0,
-            change_windows: ChangeWindows::default(),
+            group_windows: GroupWindows::default(),
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
             pending_bytes: 0,
@@ -165,7 +165,7 @@ impl Clients {
         config: &Config,
         client: ClientKey,
         request: Request,
-        membership_count: usize,
+        delivery: Option<&Delivery>,
     ) -> Result<(), JoinError> {
         let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return Ok(()) };
         let connection = self.connections.get_mut(&connection_id).expect("ids_by_client lists existing connections");
@@ -175,6 +175,7 @@ impl Clients {
                 if group.is_empty() || group.len() > MAX_GROUP_NAME_BYTES || group.starts_with(DIRECT_ADDRESS_PREFIX) {
                     return Err(JoinError::InvalidGroupName);
                 }
+                let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
                 if membership_count + self.pending_join_count >= config.tuning.max_membership_count {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
@@ -190,9 +191,9 @@ impl Clients {
             }
         };
         let name_length = group.map(|group| group.len() as u8);
-        let window_key = group.map(|group| self.change_windows.compute_key(group));
-        let mut header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, window_key };
-        if connection.held.is_empty() && self.change_windows.admit_request(&mut header.window_key, connection_id) {
+        let charge = self.group_windows.compute_charge(request, delivery.map(|delivery| &delivery.dense_groups));
+        let mut header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
+        if connection.held.is_empty() && self.group_windows.admit_request(&mut header.charge, connection_id) {
             connection.submit_record(&mut self.origin, header, [name_length.as_slice(), content]);
         } else {
             connection.held.push_back((header, [name_length.as_slice(), content].concat().into()));
@@ -207,7 +208,7 @@ impl Clients {
     fn submit_held_requests(&mut self, connection_id: u64) {
         let connection = self.connections.get_mut(&connection_id).expect("a connection outlives its requests");
         while let Some((header, _)) = connection.held.front_mut()
-            && self.change_windows.admit_request(&mut header.window_key, connection_id)
+            && self.group_windows.admit_request(&mut header.charge, connection_id)
             && let Some((header, body)) = connection.held.pop_front()
         {
             connection.submit_record(&mut self.origin, header, [&body, &[]]);
@@ -257,7 +258,7 @@ impl Clients {
         let (record_type, cost_bytes) = (RecordType::Disconnect, DISCONNECT_COST_BYTES as u32);
         for id in &ids {
             let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
-            connection.submitted.push_back((origin_seq, RequestHeader { record_type, cost_bytes, window_key: None }));
+            connection.submitted.push_back((origin_seq, RequestHeader { record_type, cost_bytes, charge: None }));
         }
         self.submitted_disconnect_count += ids.len();
     }
@@ -295,8 +296,11 @@ impl Clients {
             self.waiting_disconnects.push_back((connection_id, cause));
             self.submit_disconnects_if_due();
         }
-        if let Some(waiting_id) = request.window_key.and_then(|key| self.change_windows.release_change(key)) {
-            self.submit_held_requests(waiting_id);
+        if let Some(charge) = request.charge {
+            self.group_windows.release_charge(charge);
+            while let Some(waiting_id) = self.group_windows.take_waiting_id(charge) {
+                self.submit_held_requests(waiting_id);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Every daemon's end of its stream: it turns items into client events, and requests into records.
 
-mod change_windows;
 mod clients;
+mod group_windows;
 mod groups;
 mod origin;
 mod safe_payloads;
@@ -19,6 +19,7 @@ use crate::item::{
     SAFE_RELEASE_ITEM,
 };
 use crate::routing::{Route, iterate_frames};
+use crate::sequencer::DenseGroups;
 use crate::status::Event;
 use crate::{CopyBacklog, Time};
 pub(crate) use clients::Clients;
@@ -48,6 +49,7 @@ pub(crate) struct Delivery {
     pub has_seen_quorum: bool,
     pub is_suspended: bool,
     pub ring: Option<RingState>,
+    dense_groups: DenseGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
     /// Since when every poll has left complete items.
@@ -170,6 +172,7 @@ impl Delivery {
                 }
                 self.ring = Some(ring);
             }
+            ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event
                     && *daemon == context.config.name

@@ -140,6 +140,7 @@ impl Sequencer {
         self.attach_new_daemon(slot);
         self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), Some(slot));
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), Some(slot));
+        self.send_dense_groups(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();

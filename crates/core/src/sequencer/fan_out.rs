@@ -1,44 +1,11 @@
 //! Estimates the deliveries that a record will cause, before it is ordered. See `journal/large-fan-out.md`.
 
-use hashbrown::HashMap;
 use ordercast_wire::frame::split_frame;
-use serde::{Deserialize, Serialize};
 
-use super::{Sequencer, Slot};
+use super::Sequencer;
 use crate::datagram::Malformed;
 use crate::record::{RecordType, decode_disconnects, split_origin_record};
 use crate::routing::{GroupName, Route, split_member};
-
-/// From this many members on one daemon, a group's events take longer to deliver than to order.
-const DENSE_MEMBER_COUNT: usize = 32;
-
-/// For each dense group, an upper bound of its members on one daemon. Usually empty, so a message needs no lookup.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct DenseGroups(HashMap<GroupName, usize>);
-
-impl DenseGroups {
-    /// `member_slots` has the daemon of each member, after a join on the daemon in `slot`.
-    pub fn record_join(&mut self, name: &str, member_slots: &[Slot], slot: Slot) {
-        let local_count = member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
-        if local_count >= DENSE_MEMBER_COUNT {
-            let bound = self.0.entry(GroupName::from_slice(name.as_bytes())).or_default();
-            *bound = local_count.max(*bound);
-        }
-    }
-
-    pub fn record_removal(&mut self, name: &str, member_count: usize) {
-        if member_count < DENSE_MEMBER_COUNT {
-            self.0.remove(name.as_bytes());
-        } else if let Some(bound) = self.0.get_mut(name.as_bytes()) {
-            *bound = member_count.min(*bound);
-        }
-    }
-
-    /// Returns 0 unless the group is dense.
-    fn get_local_count(&self, name: &[u8]) -> usize {
-        self.0.get(name).copied().unwrap_or(0)
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct FanOut {
@@ -76,7 +43,7 @@ impl Sequencer {
         let count_dense = |name: &[u8]| self.dense_groups.get_local_count(name);
         Ok(match RecordType::decode(record_type)? {
             RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
-            RecordType::Message if !self.dense_groups.0.is_empty() => {
+            RecordType::Message if !self.dense_groups.is_empty() => {
                 let names = Route::decode(body)?.iterate_names();
                 let delivery_count = names.map(count_dense).sum();
                 FanOut { delivery_count, dense_count: delivery_count, is_fragment: false }

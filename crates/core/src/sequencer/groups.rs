@@ -91,12 +91,13 @@ impl Sequencer {
         group.daemons.insert(slot);
         group.membership.members.apply_change(ViewCause::Join, &member);
         group.membership.member_slots.push(slot);
-        self.dense_groups.record_join(name, &group.membership.member_slots, slot);
+        let local_count = group.membership.member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
         let destinations = group.daemons.clone();
         if let Some(body) = member_list {
             self.emit_item(MEMBER_LIST_ITEM, &[], body.into(), DaemonSet::from_slot(slot));
         }
         self.emit_view(name, ViewCause::Join, &member, destinations);
+        self.raise_density(name, local_count);
     }
 
     pub(super) fn leave_group(&mut self, slot: Slot, connection_id: u64, name: &str) {
@@ -152,15 +153,16 @@ impl Sequencer {
             !cause.is_removal()
         });
         drop(members);
-        self.dense_groups.record_removal(name, member_slots.len());
+        let member_count = member_slots.len();
         group.membership.members.apply_change(cause, &changed);
         let destinations = group.daemons.clone();
-        if group.membership.member_slots.is_empty() {
+        if member_count == 0 {
             self.groups.remove(name.as_bytes());
         } else if cause.is_removal() && !has_other_member {
             slots.iterate_slots().for_each(|slot| group.daemons.remove(slot));
         }
         self.emit_view(name, cause, &changed, destinations);
+        self.lower_density(name, member_count);
     }
 
     fn emit_view(&mut self, group: &str, cause: ViewCause, changed: &[u8], destinations: DaemonSet) {

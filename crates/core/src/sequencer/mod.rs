@@ -5,6 +5,7 @@
 
 mod daemon_set;
 mod daemons;
+mod dense_groups;
 mod export;
 mod fan_out;
 mod groups;
@@ -31,8 +32,8 @@ use crate::routing::{GroupName, Route, iterate_frames, split_member};
 use crate::status::ReformationReason;
 pub(crate) use daemon_set::{DaemonSet, Slot};
 pub(crate) use daemons::Daemon;
+pub(crate) use dense_groups::DenseGroups;
 use export::Export;
-use fan_out::DenseGroups;
 pub(crate) use fan_out::JoinRun;
 use groups::Group;
 use safe::SafeMessages;

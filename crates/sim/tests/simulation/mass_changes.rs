@@ -1,6 +1,6 @@
-//! Many clients of one daemon join, leave or disconnect at once.
+//! Many clients of one daemon join, leave or disconnect at once, or one client floods their group.
 
-use ordercast_sim::{Cluster, HostIndex, Simulation};
+use ordercast_sim::{Cluster, Fault, HostIndex, Simulation};
 use ordercast_wire::request::Service;
 
 use crate::support::{SECOND, build_ring_parameters};
@@ -71,6 +71,32 @@ fn mass_disconnect_causes_two_views() {
     members.iter().rev().for_each(|&member| simulation.cluster.close_connection(member));
     simulation.run_for(SECOND);
     // Each connection has one confirmation. The first has its own view, and the others share one.
-    assert_eq!(simulation.cluster.get_status(leaf).position - initial_position, MEMBER_COUNT as u64 + 2);
+    // One more item reports that the group is no longer dense.
+    assert_eq!(simulation.cluster.get_status(leaf).position - initial_position, MEMBER_COUNT as u64 + 3);
+    simulation.finish_run();
+}
+
+#[test]
+fn message_of_another_client_overtakes_a_burst_to_a_dense_group() {
+    const MESSAGE_COUNT: usize = 500;
+    let (mut simulation, leaf, members) = connect_members();
+    members.iter().for_each(|&member| simulation.cluster.join_group(member, GROUP));
+    simulation.run_for(SECOND);
+    // This daemon has no member. It learns the group's density first from the joins, and then at its admission.
+    let host = (leaf + 1) % 5;
+    for service in [Service::Agreed, Service::Safe] {
+        let [sender, bystander] =
+            ["sender", "bystander"].map(|name| simulation.cluster.connect_client(host, name).unwrap());
+        (0..MESSAGE_COUNT).for_each(|_| assert!(simulation.cluster.send_message(sender, service, &[GROUP], 100)));
+        assert!(simulation.cluster.send_message(bystander, Service::Agreed, &["small"], 100));
+        simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &[bystander]) == 0);
+        let waiting_count = simulation.cluster.get_unconfirmed_count(sender);
+        assert!(waiting_count > MESSAGE_COUNT / 2, "only {waiting_count} messages were ordered after the bystander's");
+        simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
+        simulation.run_for(SECOND);
+        let crash = simulation.cluster.inject_fault(Fault::Crash(vec![host]));
+        simulation.cluster.heal_fault(crash);
+        simulation.wait_until_formed();
+    }
     simulation.finish_run();
 }

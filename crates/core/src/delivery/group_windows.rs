@@ -1,0 +1,110 @@
+//! Limits each group's unordered requests that cause many deliveries: joins, leaves, and messages to a dense group.
+//!
+//! A daemon's records have one order, so without this limit all other local clients would wait behind a burst of those.
+//! See `journal/group-windows.md`.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::num::NonZeroU32;
+
+use hashbrown::HashMap;
+use ordercast_wire::request::{Content, Request, Service};
+
+use crate::sequencer::DenseGroups;
+
+/// The deliveries on one daemon that fill a window. They take about 10 ms.
+const WINDOW_DELIVERY_COUNT: u32 = 64 << 10;
+/// What a join or leave counts. The origin does not know how large the group will be at its position.
+const CHANGE_DELIVERY_COUNT: u32 = WINDOW_DELIVERY_COUNT / 32;
+/// A message counts once more for this many bytes.
+const BYTES_PER_DELIVERY: usize = 1024;
+/// The capacity that remains after a burst.
+const RETAINED_WINDOW_COUNT: usize = 64;
+
+/// A request's part of a window.
+#[derive(Clone, Copy)]
+pub(super) struct Charge {
+    /// A hash. A collision only makes two groups share a window.
+    window_key: u64,
+    delivery_count: NonZeroU32,
+    is_change: bool,
+}
+
+/// Whenever a connection waits, the window is full.
+#[derive(Default)]
+struct Window {
+    delivery_count: u32,
+    /// The connection of the latest request.
+    last_connection_id: u64,
+    /// The connections whose next request needs this window, each at most once.
+    waiting_ids: VecDeque<u64>,
+}
+
+/// A window exists while it has a charge.
+#[derive(Default)]
+pub(super) struct GroupWindows(HashMap<u64, Window>);
+
+impl GroupWindows {
+    #[inline]
+    pub fn compute_charge(&self, request: Request, dense_groups: Option<&DenseGroups>) -> Option<Charge> {
+        match request {
+            Request::Send(Content { service, groups, payload, .. }) => {
+                let dense_groups = dense_groups.filter(|dense_groups| !dense_groups.is_empty())?;
+                let (local_count, group) =
+                    groups.map(|group| (dense_groups.get_local_count(group.as_bytes()), group)).max()?;
+                let delivery_count = local_count.saturating_mul(1 + payload.len() / BYTES_PER_DELIVERY);
+                // Two requests always fit, so that one is ordered while the other is delivered.
+                let delivery_count = delivery_count.min(WINDOW_DELIVERY_COUNT as usize / 2) as u32;
+                self.create_charge(group, service, delivery_count, false)
+            }
+            Request::Join(group) | Request::Leave(group) => {
+                self.create_charge(group, Service::Agreed, CHANGE_DELIVERY_COUNT, true)
+            }
+        }
+    }
+
+    /// Safe messages have their own window, because they also wait for a daemon that has paused.
+    fn create_charge(&self, group: &str, service: Service, delivery_count: u32, is_change: bool) -> Option<Charge> {
+        let delivery_count = NonZeroU32::new(delivery_count)?;
+        Some(Charge { window_key: self.0.hasher().hash_one((group, service as u8)), delivery_count, is_change })
+    }
+
+    /// Returns whether the request can be submitted. If not, [`Self::take_waiting_id`] later returns `connection_id`.
+    ///
+    /// One connection's series of changes does not make a group large, so this clears the `charge` of all but the first.
+    #[inline]
+    pub fn admit_request(&mut self, charge: &mut Option<Charge>, connection_id: u64) -> bool {
+        let Some(Charge { window_key, delivery_count, is_change }) = *charge else { return true };
+        let window = self.0.entry(window_key).or_default();
+        if window.delivery_count >= WINDOW_DELIVERY_COUNT {
+            window.waiting_ids.push_back(connection_id);
+            return false;
+        }
+        if is_change && window.delivery_count > 0 && window.last_connection_id == connection_id {
+            *charge = None;
+        } else {
+            window.delivery_count += delivery_count.get();
+            window.last_connection_id = connection_id;
+        }
+        true
+    }
+
+    /// Notes that a request is ordered. The caller then admits each result of [`Self::take_waiting_id`].
+    pub fn release_charge(&mut self, charge: Charge) {
+        let window = self.0.get_mut(&charge.window_key).expect("a window exists while it has a charge");
+        window.delivery_count -= charge.delivery_count.get();
+        // A full window has at least two charges, so no connection waits for an empty one.
+        if window.delivery_count == 0 {
+            self.0.remove(&charge.window_key);
+            if self.0.is_empty() {
+                self.0.shrink_to(RETAINED_WINDOW_COUNT);
+            }
+        }
+    }
+
+    /// Returns the connection that has waited longest for the window of `charge`, unless that is full.
+    pub fn take_waiting_id(&mut self, charge: Charge) -> Option<u64> {
+        let window = self.0.get_mut(&charge.window_key)?;
+        if window.delivery_count < WINDOW_DELIVERY_COUNT { window.waiting_ids.pop_front() } else { None }
+    }
+}
