@@ -58,6 +58,8 @@ pub(super) struct Connection {
     /// The later ones, each with the rest of its body. The first waits for its window.
     held: VecDeque<(RequestHeader, Box<[u8]>)>,
     name: Box<str>,
+    /// Its unordered joins and leaves.
+    change_count: u32,
     /// Joins minus leaves, as an estimate of its groups.
     membership_count: usize,
     has_submitted: bool,
@@ -149,6 +151,7 @@ impl Clients {
             submitted: VecDeque::new(),
             held: VecDeque::new(),
             name: name.into(),
+            change_count: 0,
             membership_count: 0,
             has_submitted: false,
             disconnect_cause: None,
@@ -191,9 +194,11 @@ impl Clients {
             }
         };
         let name_length = group.map(|group| group.len() as u8);
-        let charge = self.group_windows.compute_charge(request, delivery.map(|delivery| &delivery.dense_groups));
-        let mut header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
-        if connection.held.is_empty() && self.group_windows.admit_request(&mut header.charge, connection_id) {
+        let dense_groups = delivery.map(|delivery| &delivery.dense_groups);
+        let charge = self.group_windows.compute_charge(request, connection.change_count, dense_groups);
+        connection.change_count += u32::from(record_type != RecordType::Message);
+        let header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
+        if connection.held.is_empty() && self.group_windows.admit_request(header.charge, connection_id) {
             connection.submit_record(&mut self.origin, header, [name_length.as_slice(), content]);
         } else {
             connection.held.push_back((header, [name_length.as_slice(), content].concat().into()));
@@ -207,8 +212,8 @@ impl Clients {
     /// Submits the connection's held requests, up to the next one whose window is full.
     fn submit_held_requests(&mut self, connection_id: u64) {
         let connection = self.connections.get_mut(&connection_id).expect("a connection outlives its requests");
-        while let Some((header, _)) = connection.held.front_mut()
-            && self.group_windows.admit_request(&mut header.charge, connection_id)
+        while let Some((header, _)) = connection.held.front()
+            && self.group_windows.admit_request(header.charge, connection_id)
             && let Some((header, body)) = connection.held.pop_front()
         {
             connection.submit_record(&mut self.origin, header, [&body, &[]]);
@@ -289,6 +294,7 @@ impl Clients {
             return self.submit_disconnects_if_due();
         }
         self.pending_request_count -= 1;
+        connection.change_count -= u32::from(request.record_type != RecordType::Message);
         self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
         if let Some(client) = connection.client {
             output.confirm_request(client, request.cost_bytes as usize);

@@ -14,8 +14,10 @@ use crate::sequencer::DenseGroups;
 
 /// The deliveries on one daemon that fill a window. They take about 10 ms.
 const WINDOW_DELIVERY_COUNT: u32 = 64 << 10;
-/// What a join or leave counts. The origin does not know how large the group will be at its position.
-const CHANGE_DELIVERY_COUNT: u32 = WINDOW_DELIVERY_COUNT / 32;
+/// The joins and leaves that fill a group's window. The origin does not know the group's size at their positions.
+const GROUP_CHANGE_COUNT: u32 = 32;
+/// A connection's unordered changes beyond that number, usually of different groups, share one window of this many.
+const SERIES_CHANGE_COUNT: u32 = 1024;
 /// A message counts once more for this many bytes.
 const BYTES_PER_DELIVERY: usize = 1024;
 /// The capacity that remains after a burst.
@@ -27,15 +29,12 @@ pub(super) struct Charge {
     /// A hash. A collision only makes two groups share a window.
     window_key: u64,
     delivery_count: NonZeroU32,
-    is_change: bool,
 }
 
 /// Whenever a connection waits, the window is full.
 #[derive(Default)]
 struct Window {
     delivery_count: u32,
-    /// The connection of the latest request.
-    last_connection_id: u64,
     /// The connections whose next request needs this window, each at most once.
     waiting_ids: VecDeque<u64>,
 }
@@ -45,8 +44,14 @@ struct Window {
 pub(super) struct GroupWindows(HashMap<u64, Window>);
 
 impl GroupWindows {
+    /// `change_count` is the number of the connection's unordered joins and leaves.
     #[inline]
-    pub fn compute_charge(&self, request: Request, dense_groups: Option<&DenseGroups>) -> Option<Charge> {
+    pub fn compute_charge(
+        &self,
+        request: Request,
+        change_count: u32,
+        dense_groups: Option<&DenseGroups>,
+    ) -> Option<Charge> {
         match request {
             Request::Send(Content { service, groups, payload, .. }) => {
                 let dense_groups = dense_groups.filter(|dense_groups| !dense_groups.is_empty())?;
@@ -55,37 +60,31 @@ impl GroupWindows {
                 let delivery_count = local_count.saturating_mul(1 + payload.len() / BYTES_PER_DELIVERY);
                 // Two requests always fit, so that one is ordered while the other is delivered.
                 let delivery_count = delivery_count.min(WINDOW_DELIVERY_COUNT as usize / 2) as u32;
-                self.create_charge(group, service, delivery_count, false)
+                self.create_charge(group, service, delivery_count)
             }
-            Request::Join(group) | Request::Leave(group) => {
-                self.create_charge(group, Service::Agreed, CHANGE_DELIVERY_COUNT, true)
+            Request::Join(group) | Request::Leave(group) if change_count < GROUP_CHANGE_COUNT => {
+                self.create_charge(group, Service::Agreed, WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT)
             }
+            _ => self.create_charge("", Service::Agreed, WINDOW_DELIVERY_COUNT / SERIES_CHANGE_COUNT),
         }
     }
 
     /// Safe messages have their own window, because they also wait for a daemon that has paused.
-    fn create_charge(&self, group: &str, service: Service, delivery_count: u32, is_change: bool) -> Option<Charge> {
+    fn create_charge(&self, group: &str, service: Service, delivery_count: u32) -> Option<Charge> {
         let delivery_count = NonZeroU32::new(delivery_count)?;
-        Some(Charge { window_key: self.0.hasher().hash_one((group, service as u8)), delivery_count, is_change })
+        Some(Charge { window_key: self.0.hasher().hash_one((group, service as u8)), delivery_count })
     }
 
     /// Returns whether the request can be submitted. If not, [`Self::take_waiting_id`] later returns `connection_id`.
-    ///
-    /// One connection's series of changes does not make a group large, so this clears the `charge` of all but the first.
     #[inline]
-    pub fn admit_request(&mut self, charge: &mut Option<Charge>, connection_id: u64) -> bool {
-        let Some(Charge { window_key, delivery_count, is_change }) = *charge else { return true };
+    pub fn admit_request(&mut self, charge: Option<Charge>, connection_id: u64) -> bool {
+        let Some(Charge { window_key, delivery_count }) = charge else { return true };
         let window = self.0.entry(window_key).or_default();
         if window.delivery_count >= WINDOW_DELIVERY_COUNT {
             window.waiting_ids.push_back(connection_id);
             return false;
         }
-        if is_change && window.delivery_count > 0 && window.last_connection_id == connection_id {
-            *charge = None;
-        } else {
-            window.delivery_count += delivery_count.get();
-            window.last_connection_id = connection_id;
-        }
+        window.delivery_count += delivery_count.get();
         true
     }
 

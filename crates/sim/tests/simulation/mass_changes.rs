@@ -100,3 +100,15 @@ fn message_of_another_client_overtakes_a_burst_to_a_dense_group() {
     }
     simulation.finish_run();
 }
+
+#[test]
+fn join_of_another_client_overtakes_a_series_of_joins() {
+    const GROUP_COUNT: usize = 5000;
+    let (mut simulation, _, members) = connect_members();
+    (0..GROUP_COUNT).for_each(|index| simulation.cluster.join_group(members[0], &format!("group{index}")));
+    simulation.cluster.join_group(members[1], "small");
+    simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &members[1..]) == 0);
+    let waiting_count = simulation.cluster.get_unconfirmed_count(members[0]);
+    assert!(waiting_count > 0, "the bystander's join was ordered last");
+    simulation.finish_run();
+}
