@@ -48,10 +48,9 @@ pub struct Connection {
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
     pub is_copy_queued: bool,
-    pub is_teardown_queued: bool,
+    pub is_removal_queued: bool,
     pub is_turn_queued: bool,
     pub is_blocked_turn_queued: bool,
-    pub has_unhandled_hangup: bool,
     /// Whether the next request waits for a confirmation, because the client ignores its send window.
     pub is_throttled: bool,
     /// Whether the socket may have unread bytes, or an unread end.
@@ -88,10 +87,9 @@ impl Connection {
             deferred: DeferredFrames::default(),
             deferred_notice: None,
             is_copy_queued: false,
-            is_teardown_queued: false,
+            is_removal_queued: false,
             is_turn_queued: false,
             is_blocked_turn_queued: false,
-            has_unhandled_hangup: false,
             is_throttled: false,
             is_socket_readable: true,
             is_input_closed: false,

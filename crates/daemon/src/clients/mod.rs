@@ -24,7 +24,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use hashbrown::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use ordercast_core::{ClientKey, Node, Time};
-use ordercast_shm::{StatusPage, prefetch_value};
+use ordercast_shm::{EventSender, StatusPage, prefetch_value};
 use slab::Slab;
 
 use connection::{Connection, Phase};
@@ -33,6 +33,7 @@ pub use handshake::Query;
 use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};
+use output::Output;
 use schedule::Schedule;
 pub use status::{ClientCounters, ClientStatus};
 
@@ -42,8 +43,8 @@ const INPUT_BUDGET_BYTES: usize = 256 << 10;
 const SETUP_COST_BYTES: usize = 32 << 10;
 /// What any other turn of a connection counts at least.
 const TURN_COST_BYTES: usize = 1 << 10;
-/// The teardown steps of one `poll_input`: two for each connection that it can accept.
-const MAX_TEARDOWN_COUNT: usize = 2 * handshake::MAX_ACCEPT_COUNT;
+/// Most connections that one `poll_input` frees. It accepts no more, so the removals keep up.
+const MAX_REMOVAL_COUNT: usize = handshake::MAX_ACCEPT_COUNT;
 const MAX_EPOLL_EVENT_COUNT: usize = 256;
 /// Most connections that one `flush_output` wakes, and most that it sweeps.
 const MAX_FLUSH_COUNT: usize = 256;
@@ -67,6 +68,8 @@ pub struct Clients {
     /// The connections that the node knows, by client name.
     sessions: HashMap<String, ClientKey>,
     schedule: Schedule,
+    /// The event queues of clients that have hung up, until they are unmapped.
+    closed_queues: Vec<EventSender>,
     queries: VecDeque<Query>,
     /// Numbers generated client names and queries.
     serial_number: u64,
@@ -97,6 +100,7 @@ impl Clients {
             connections: Slab::new(),
             sessions: HashMap::new(),
             schedule: Schedule::default(),
+            closed_queues: Vec::new(),
             queries: VecDeque::new(),
             serial_number: 0,
             charged_bytes: 0,
@@ -118,7 +122,6 @@ impl Clients {
         for index in 0..event_count {
             self.handle_epoll_event(self.epoll_events[index]);
         }
-        self.run_teardowns();
         let mut cost_bytes = 0;
         while cost_bytes < INPUT_BUDGET_BYTES {
             // Updated before each turn, so that a client that is woken finds the value that caused its wake-up.
@@ -126,6 +129,7 @@ impl Clients {
             let Some(key) = self.schedule.take_turn(&mut self.connections, node.is_send_buffer_full()) else { break };
             cost_bytes += TURN_COST_BYTES + self.serve_connection(key, node);
         }
+        self.free_closed_connections();
     }
 
     /// Wakes the clients that have new events or confirmations, and runs timers. Returns the deadline for the next
@@ -142,7 +146,8 @@ impl Clients {
         self.copy_deferred_frames();
         let timer_deadline = self.schedule.expire_timers(&mut self.connections, now);
         let listener_deadline = self.listener.resume_if_due(&self.epoll, now);
-        if self.schedule.has_work(node.is_send_buffer_full()) || self.has_more_epoll_events || self.sweep_key > 0 {
+        let has_work = self.schedule.has_work(node.is_send_buffer_full()) || !self.closed_queues.is_empty();
+        if has_work || self.has_more_epoll_events || self.sweep_key > 0 {
             return now;
         }
         self.next_heartbeat_at.min(timer_deadline).min(listener_deadline).min(self.schedule.get_copy_deadline())
@@ -163,8 +168,10 @@ impl Clients {
         if event.data() & WAKEUP_TOKEN_BIT == 0 {
             connection.is_socket_readable |= event.events().contains(EpollFlags::EPOLLIN);
             if event.events().intersects(EpollFlags::EPOLLHUP | EpollFlags::EPOLLERR) {
-                connection.has_unhandled_hangup = true;
-                return self.schedule.add_teardown(key, connection);
+                if let Output::Queue(events) = std::mem::replace(&mut connection.output, Output::Closed) {
+                    self.closed_queues.push(events);
+                }
+                connection.handle_hangup();
             } else if event.events().contains(EpollFlags::EPOLLOUT) {
                 self.schedule.add_flush(key, connection);
             }
@@ -187,24 +194,18 @@ impl Clients {
                 connection.close_output();
             }
             if connection.output.is_closed() {
-                self.schedule.add_teardown(key, connection);
+                self.schedule.add_removal(key, connection);
             }
         }
         cost_bytes
     }
 
-    /// Handles hang-ups and removes closed connections. Each unmaps a queue, which takes much longer than a turn, so
-    /// turns do not wait for the teardowns of a mass disconnect.
-    fn run_teardowns(&mut self) {
-        for _ in 0..MAX_TEARDOWN_COUNT {
-            let Some(key) = self.schedule.take_teardown(&mut self.connections) else { return };
-            let connection = &mut self.connections[key];
-            if std::mem::take(&mut connection.has_unhandled_hangup) {
-                connection.handle_hangup();
-                self.schedule.add_turn(key, connection);
-            } else {
-                self.remove_connection(key);
-            }
+    /// Unmapping a queue takes much longer than a turn, so turns do not wait for all those of a mass disconnect.
+    fn free_closed_connections(&mut self) {
+        self.closed_queues.truncate(self.closed_queues.len().saturating_sub(MAX_REMOVAL_COUNT));
+        for _ in 0..MAX_REMOVAL_COUNT {
+            let Some(key) = self.schedule.take_removal(&mut self.connections) else { return };
+            self.remove_connection(key);
         }
     }
 

@@ -27,10 +27,7 @@ impl Clients {
     /// Closes every request queue, submits the accepted requests, and starts the node's graceful stop.
     pub fn begin_stop(&mut self, node: &mut Node) {
         let keys: Vec<_> = self.sessions.values().copied().collect();
-        for &key in &keys {
-            let connection = &mut self.connections[key];
-            if connection.has_unhandled_hangup { connection.handle_hangup() } else { connection.close_input() }
-        }
+        keys.iter().for_each(|&key| self.connections[key].close_input());
         for key in keys {
             self.serve_session(key, node, true);
         }

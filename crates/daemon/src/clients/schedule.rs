@@ -1,4 +1,4 @@
-//! Which connections need a turn, a flush, a copy of deferred frames, a timer or a teardown step.
+//! Which connections need a turn, a flush, a copy of deferred frames, a timer or their removal.
 //!
 //! A flag in the connection keeps it in each queue at most once. An entry that outlives its connection causes at
 //! most one unnecessary turn or flush.
@@ -19,7 +19,7 @@ pub struct Schedule {
     copies: VecDeque<ClientKey>,
     /// Ascending in time. These connections keep `is_copy_queued`.
     postponed_copies: VecDeque<(Time, ClientKey)>,
-    teardowns: VecDeque<ClientKey>,
+    removals: VecDeque<ClientKey>,
     timers: BTreeSet<(Time, ClientKey)>,
 }
 
@@ -58,8 +58,8 @@ impl Schedule {
         push_key(&mut self.copies, key, &mut connection.is_copy_queued);
     }
 
-    pub fn add_teardown(&mut self, key: ClientKey, connection: &mut Connection) {
-        push_key(&mut self.teardowns, key, &mut connection.is_teardown_queued);
+    pub fn add_removal(&mut self, key: ClientKey, connection: &mut Connection) {
+        push_key(&mut self.removals, key, &mut connection.is_removal_queued);
     }
 
     pub fn postpone_copy(&mut self, key: ClientKey, connection: &mut Connection, time: Time) {
@@ -110,8 +110,8 @@ impl Schedule {
         pop_key(&mut self.copies, connections, |connection| &mut connection.is_copy_queued)
     }
 
-    pub fn take_teardown(&mut self, connections: &mut Slab<Connection>) -> Option<ClientKey> {
-        pop_key(&mut self.teardowns, connections, |connection| &mut connection.is_teardown_queued)
+    pub fn take_removal(&mut self, connections: &mut Slab<Connection>) -> Option<ClientKey> {
+        pop_key(&mut self.removals, connections, |connection| &mut connection.is_removal_queued)
     }
 
     /// Gives a turn to each connection whose timer has expired, and returns the next expiry.
@@ -127,7 +127,7 @@ impl Schedule {
     }
 
     pub fn has_work(&self, is_daemon_full: bool) -> bool {
-        [&self.turns, &self.flushes, &self.copies, &self.teardowns].iter().any(|queue| !queue.is_empty())
+        [&self.turns, &self.flushes, &self.copies, &self.removals].iter().any(|queue| !queue.is_empty())
             || (!is_daemon_full && !self.blocked_turns.is_empty())
     }
 }
