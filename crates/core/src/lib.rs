@@ -20,6 +20,7 @@ mod output;
 mod participant;
 mod record;
 mod reformation;
+mod relay;
 mod replica;
 mod ring;
 mod round_trip;

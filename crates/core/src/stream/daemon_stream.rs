@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ItemStore;
+use super::spans::SharedSpans;
 use crate::Time;
 use crate::channel::Channel;
 use crate::datagram::Kind;
@@ -36,6 +37,7 @@ pub(crate) struct DaemonStream {
     /// Whether the daemon is this ring member itself.
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
+    pub(super) shared_spans: SharedSpans,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
     pub acked_position: u64,
@@ -65,6 +67,7 @@ impl DaemonStream {
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog { position, since: now }),
+            shared_spans: SharedSpans::default(),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,
