@@ -50,8 +50,6 @@ pub struct Tuning {
     pub receive_buffer_bytes: usize,
     /// Least average time between two batches that a ring member sends to any of its leaves. It grows under load.
     pub stream_batch_spacing: Duration,
-    /// Most leaves that share a relay, up to 24. With 1, a ring member sends to each leaf directly.
-    pub relay_group_size: usize,
     /// Whether a token holder passes the token before it has sent its entries to every member.
     pub is_accelerated: bool,
     /// Where a token holder sends its entries instead of to each member. Repair always uses unicast.
@@ -66,7 +64,6 @@ impl Default for Tuning {
             max_membership_count: 1_000_000,
             receive_buffer_bytes: 4 << 20,
             stream_batch_spacing: Duration::from_micros(20),
-            relay_group_size: 8,
             is_accelerated: true,
             multicast_address: None,
         }

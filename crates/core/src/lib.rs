@@ -20,7 +20,6 @@ mod output;
 mod participant;
 mod record;
 mod reformation;
-mod relay;
 mod replica;
 mod ring;
 mod round_trip;

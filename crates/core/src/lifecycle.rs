@@ -71,9 +71,6 @@ impl Lifecycle {
             (Datagram::Entry(header, data), Phase::Participating(participant)) => {
                 participant.replica.handle_entry(context, source, header, data)?
             }
-            (Datagram::Bundle(header, fragment), Phase::Participating(participant)) => {
-                participant.handle_bundle_fragment(context, source, header, fragment)?
-            }
             (Datagram::Channel(header, body), Phase::Participating(participant)) => {
                 match (header.kind, participant.replica.get_member_mut()) {
                     (Kind::StreamDown, _) => {

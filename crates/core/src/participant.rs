@@ -6,10 +6,9 @@ use std::time::Duration;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::datagram::{BundleHeader, ChannelHeader, Control, Identity, Kind, Malformed};
+use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::{Clients, Delivery};
 use crate::host_list::HostList;
-use crate::relay::Relay;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
 
@@ -21,7 +20,6 @@ pub(crate) struct Participant {
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
-    relay: Relay,
     /// The ring member whose offer this incarnation answers.
     contact: SocketAddr,
     started_at: Time,
@@ -62,7 +60,6 @@ impl Participant {
             delivery: Delivery::default(),
             uplink: None,
             is_uplink_local: false,
-            relay: Relay::default(),
             contact,
             started_at: context.now,
             progress_at: context.now,
@@ -116,7 +113,6 @@ impl Participant {
         }
         self.uplink = Some(Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number));
         self.is_uplink_local = is_local;
-        self.relay = Relay::default();
         clients.origin.restart_submission();
     }
 
@@ -139,30 +135,6 @@ impl Participant {
         };
         self.heard_at = context.now;
         uplink.handle_datagram(context, header, body)
-    }
-
-    pub fn handle_bundle_fragment(
-        &mut self,
-        context: &Context,
-        source: SocketAddr,
-        header: &BundleHeader,
-        fragment: &[u8],
-    ) -> Result<(), Malformed> {
-        if self.get_upstream_address() != Some(source) {
-            return Ok(());
-        }
-        self.relay.add_fragment(context, header, fragment)
-    }
-
-    fn forward_bundles(&mut self, context: &mut Context) {
-        let Some(uplink) = &mut self.uplink else { return };
-        self.relay.forward_bundles(context, |context, header, body| {
-            if !uplink.is_addressed_by(header) {
-                return Ok(());
-            }
-            self.heard_at = context.now;
-            uplink.handle_datagram(context, header, body)
-        });
     }
 
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
@@ -211,7 +183,6 @@ impl Participant {
     }
 
     pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
-        self.forward_bundles(context);
         self.submit_records(context, clients);
         self.replica.poll_output(context);
         self.exchange_locally(context, clients);

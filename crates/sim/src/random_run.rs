@@ -165,7 +165,6 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
         max_membership_count: draw_limit(default.max_membership_count, 64),
         receive_buffer_bytes: draw_limit(default.receive_buffer_bytes, 100 << 10),
         stream_batch_spacing: default.stream_batch_spacing * draw_element(rng, &[0, 1, 1, 8]),
-        relay_group_size: default.relay_group_size,
         is_accelerated: draw_chance(rng, 0.8),
         multicast_address: draw_chance(rng, 0.2).then_some(MULTICAST_ADDRESS),
     }

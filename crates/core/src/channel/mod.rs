@@ -47,8 +47,6 @@ pub(crate) struct Channel {
     pub receiver: Receiver,
     /// The kind of the datagrams that this end sends.
     kind: Kind,
-    /// Whether batches go through a relay. A direct datagram can overtake them, and must not announce their bytes.
-    is_relayed: bool,
     ack_at: Time,
     /// The consumed offset that the peer was last told.
     advertised_offset: u64,
@@ -72,7 +70,6 @@ impl Channel {
             sender: Sender::new(window_bytes),
             receiver: Receiver::default(),
             kind,
-            is_relayed: false,
             ack_at: Time::NEVER,
             advertised_offset: 0,
             acked_offset: 0,
@@ -156,18 +153,6 @@ impl Channel {
         }
     }
 
-    /// Like [`Self::send_data`], but the caller transmits the range. The header is that of its first segment.
-    pub fn take_batch(&mut self, context: &mut Context) -> Option<(ChannelHeader, Range<u64>)> {
-        // A probe overtakes a late relay, and a spurious one then causes the retransmission of the whole batch.
-        self.sender.peer_ack_delay = self.sender.round_trip.get_timeout(0, context.get_max_retry_interval() / 2);
-        let range = self.sender.take_unsent_range(context)?;
-        self.is_relayed = true;
-        let mut header = self.build_header(ChannelBody::Data);
-        header.offset = range.start.into();
-        header.sent_bytes = ((range.end - range.start) as u32).into();
-        Some((header, range))
-    }
-
     pub fn send_heartbeat(&mut self, context: &mut Context) {
         self.send_without_data(context, ChannelBody::Heartbeat, &[]);
     }
@@ -219,13 +204,12 @@ impl Channel {
         let segment_bytes = get_segment_bytes(context);
         let mut header = self.build_header(ChannelBody::Data);
         let mut offset = range.start;
-        let announced_offset = if self.is_relayed { range.end } else { self.sender.sent_offset };
         let segments = self.sender.get_bytes(range).chunks(segment_bytes);
         let segment_count = segments.len() as u64;
         context.output.begin_datagrams(&[self.peer]);
         for segment in segments {
             header.offset = offset.into();
-            header.sent_bytes = ((announced_offset - offset) as u32).into();
+            header.sent_bytes = ((self.sender.sent_offset - offset) as u32).into();
             context.output.push_datagram(header.as_bytes(), segment);
             offset += segment.len() as u64;
         }
@@ -248,7 +232,7 @@ impl Channel {
             body,
             incarnation: self.incarnation.into(),
             number: self.number.into(),
-            offset: if self.is_relayed { self.sender.acked_offset } else { self.sender.sent_offset }.into(),
+            offset: self.sender.sent_offset.into(),
             sent_bytes: 0.into(),
             lease_round: self.lease_round.into(),
             received_offset: self.receiver.received_offset.into(),
@@ -259,6 +243,6 @@ impl Channel {
     }
 }
 
-pub(crate) fn get_segment_bytes(context: &Context) -> usize {
+fn get_segment_bytes(context: &Context) -> usize {
     context.config.settings.max_datagram_bytes - size_of::<ChannelHeader>()
 }

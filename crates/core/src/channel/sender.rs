@@ -32,7 +32,7 @@ pub(crate) struct Sender {
     /// How much longer than the estimated round trip the peer may currently hold an acknowledgement.
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
-    pub timeout_count: u32,
+    timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
 }
@@ -83,7 +83,7 @@ impl Sender {
         if free_bytes < MIN_WINDOW_OPENING_BYTES { 0 } else { unsent_bytes.min(free_bytes) }
     }
 
-    pub fn get_bytes(&self, range: Range<u64>) -> &[u8] {
+    pub(super) fn get_bytes(&self, range: Range<u64>) -> &[u8] {
         &self.queue.as_slice()[(range.start - self.acked_offset) as usize..(range.end - self.acked_offset) as usize]
     }
 

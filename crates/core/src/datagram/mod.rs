@@ -29,17 +29,6 @@ pub(crate) enum Kind {
     TransferDown = 5,
     /// A learner's acknowledgements.
     TransferUp = 6,
-    /// Part of the batches of several leaves, from their upstream to their relay.
-    Bundle = 7,
-}
-
-#[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
-#[repr(C)]
-pub(crate) struct BundleHeader {
-    pub kind: Kind,
-    pub number: U32,
-    pub index: U16,
-    pub count: U16,
 }
 
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -136,7 +125,6 @@ pub(crate) enum Datagram<'a> {
     ControlFragment(&'a FragmentHeader, &'a [u8]),
     Entry(&'a EntryHeader, &'a [u8]),
     Channel(&'a ChannelHeader, &'a [u8]),
-    Bundle(&'a BundleHeader, &'a [u8]),
 }
 
 impl<'a> Datagram<'a> {
@@ -149,7 +137,6 @@ impl<'a> Datagram<'a> {
             (Kind::Control, body) => Ok(Self::Control(body)),
             (Kind::ControlFragment, _) => split_header(bytes).map(|(header, body)| Self::ControlFragment(header, body)),
             (Kind::Entry, _) => split_header(bytes).map(|(header, body)| Self::Entry(header, body)),
-            (Kind::Bundle, _) => split_header(bytes).map(|(header, body)| Self::Bundle(header, body)),
             _ => split_header(bytes).map(|(header, body)| Self::Channel(header, body)),
         }
     }

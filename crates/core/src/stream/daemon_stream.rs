@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ItemStore;
-use super::spans::SharedSpans;
 use crate::Time;
 use crate::channel::Channel;
 use crate::datagram::Kind;
@@ -37,7 +36,6 @@ pub(crate) struct DaemonStream {
     /// Whether the daemon is this ring member itself.
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
-    pub(super) shared_spans: SharedSpans,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
     pub acked_position: u64,
@@ -67,7 +65,6 @@ impl DaemonStream {
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog { position, since: now }),
-            shared_spans: SharedSpans::default(),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,

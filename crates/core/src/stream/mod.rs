@@ -1,8 +1,6 @@
 //! The streams from one ring member to the daemons that it serves: fan-out, batching and the intake of records.
 
 mod daemon_stream;
-mod relay_groups;
-mod spans;
 mod store;
 
 use std::time::Duration;
@@ -13,11 +11,9 @@ use crate::Time;
 use crate::context::Context;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, split_origin_record};
-use crate::relay::BundleWriter;
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
-use relay_groups::{RelayGroup, build_relay_groups};
 pub(crate) use store::ItemStore;
 
 /// Batches sent in one poll, so that the token waits little.
@@ -57,11 +53,6 @@ pub(crate) struct Streams {
     adaptive_spacing: Duration,
     backlog_interval: Duration,
     spacing_expires_at: Time,
-    /// Empty after a change of `streams`.
-    relay_groups: Vec<RelayGroup>,
-    bundle_writer: BundleWriter,
-    /// The key of the last shared item.
-    shared_item_count: u64,
 }
 
 impl Streams {
@@ -85,7 +76,6 @@ impl Streams {
         self.indexes[usize::from(slot)] = self.streams.len() as u16;
         self.served.insert(slot);
         self.streams.push(stream);
-        self.relay_groups.clear();
     }
 
     /// Returns whether there was a stream.
@@ -95,7 +85,6 @@ impl Streams {
         }
         let index = self.indexes[usize::from(slot)];
         self.served.remove(slot);
-        self.relay_groups.clear();
         self.streams.swap_remove(index.into());
         if let Some(moved) = self.streams.get(usize::from(index)) {
             self.indexes[usize::from(moved.attachment.slot)] = index;
@@ -106,20 +95,11 @@ impl Streams {
     /// Appends a new item to the streams of its destinations.
     #[inline]
     pub fn fan_out_item(&mut self, now: Time, item: &Item) {
-        let is_shared = item.destinations.iterate_intersection(&self.served).nth(1).is_some();
-        self.shared_item_count += u64::from(is_shared);
         for slot in item.destinations.iterate_intersection(&self.served) {
             let stream = &mut self.streams[usize::from(self.indexes[usize::from(slot)])];
             if stream.backlog.is_none() {
-                let offset = stream.channel.sender.get_end_offset();
                 match stream.channel.sender.reserve_frame() {
-                    Some(output) => {
-                        item.write(output);
-                        if is_shared && !stream.is_local {
-                            let range = offset..stream.channel.sender.get_end_offset();
-                            stream.shared_spans.push_span(range, self.shared_item_count);
-                        }
-                    }
+                    Some(output) => item.write(output),
                     None => stream.backlog = Some(Backlog { position: item.position - 1, since: now }),
                 }
             }
@@ -166,41 +146,31 @@ impl Streams {
         let is_paced = self.batch_clock + burst / 4 > now;
         let batch_interval_us =
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
-        if self.relay_groups.is_empty() {
-            self.relay_groups = build_relay_groups(context, &self.streams);
-        }
-        let (group_count, mut batch_count) = (self.relay_groups.len(), 0);
-        let cursor = self.batch_cursor.min(group_count);
-        for group_index in (cursor..group_count).chain(0..cursor) {
-            let group = &mut self.relay_groups[group_index];
-            let (mut ready_count, mut is_full) = (0, false);
-            for &index in &group.indexes {
-                let channel = &mut self.streams[index].channel;
-                channel.pacing_us = batch_interval_us;
-                let sendable_bytes = channel.sender.get_sendable_bytes();
-                ready_count += u32::from(sendable_bytes > 0);
-                is_full |= sendable_bytes >= FULL_BATCH_BYTES
-                    || (sendable_bytes > 0 && channel.sender.get_unconsumed_bytes() as u64 >= 2 * FULL_BATCH_BYTES);
+        let mut batch_count = 0;
+        for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
+            let stream = &mut self.streams[index];
+            if stream.is_local {
+                continue;
             }
-            if ready_count > 0 {
-                if batch_count >= MAX_BATCHES_PER_POLL {
+            stream.channel.pacing_us = batch_interval_us;
+            let sendable_bytes = stream.channel.sender.get_sendable_bytes();
+            if sendable_bytes > 0 {
+                if batch_count == MAX_BATCHES_PER_POLL {
                     context.wake_now();
-                } else if self.batch_clock <= now || is_full {
-                    group.send_batches(context, &mut self.streams, &mut self.bundle_writer);
-                    batch_count += ready_count;
-                    if self.batch_clock <= now {
-                        (self.batch_clock, self.batch_cursor) =
-                            (self.batch_clock + spacing * ready_count, group_index + 1);
-                    }
+                } else if self.batch_clock <= now {
+                    stream.channel.send_data(context);
+                    (self.batch_clock, self.batch_cursor) = (self.batch_clock + spacing, index + 1);
+                    batch_count += 1;
+                } else if sendable_bytes >= FULL_BATCH_BYTES
+                    || stream.channel.sender.get_unconsumed_bytes() as u64 >= 2 * FULL_BATCH_BYTES
+                {
+                    stream.channel.send_data(context);
+                    batch_count += 1;
                 } else {
                     context.wake_at(self.batch_clock + spacing * (stream_count as u32 / 16));
                 }
             }
-            for &index in &group.indexes {
-                let stream = &mut self.streams[index];
-                stream.channel.poll_timers(context);
-                stream.shared_spans.discard_before(stream.channel.sender.sent_offset);
-            }
+            stream.channel.poll_timers(context);
         }
     }
 

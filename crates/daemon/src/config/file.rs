@@ -130,7 +130,6 @@ pub struct TuningSection {
     /// The size to request for each of the UDP socket's two buffers.
     pub socket_buffer_bytes: usize,
     pub stream_batch_spacing_us: u64,
-    pub relay_group_size: usize,
     pub accelerated: bool,
     /// Whether to use UDP GSO and GRO where the kernel has them.
     pub segmentation_offload: bool,
@@ -145,7 +144,6 @@ impl Default for TuningSection {
         Self {
             socket_buffer_bytes: 16 << 20,
             stream_batch_spacing_us: tuning.stream_batch_spacing.as_micros() as u64,
-            relay_group_size: tuning.relay_group_size,
             accelerated: tuning.is_accelerated,
             segmentation_offload: true,
             ring_member_nice: -10,
