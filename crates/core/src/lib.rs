@@ -11,6 +11,7 @@ mod context;
 mod datagram;
 mod delivery;
 mod discovery;
+mod feed;
 mod host_list;
 mod item;
 mod lifecycle;
