@@ -1,6 +1,6 @@
 //! The parameters of one node.
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,6 @@ pub struct Tuning {
     pub is_accelerated: bool,
     /// Where a token holder sends its entries instead of to each member. Repair always uses unicast.
     pub multicast_address: Option<SocketAddr>,
-    /// The port and the /16 prefix of the groups to which ring members send the items that most of their leaves need.
-    pub stream_multicast_address: Option<SocketAddrV4>,
 }
 
 impl Default for Tuning {
@@ -68,7 +66,6 @@ impl Default for Tuning {
             stream_batch_spacing: Duration::from_micros(20),
             is_accelerated: true,
             multicast_address: None,
-            stream_multicast_address: None,
         }
     }
 }

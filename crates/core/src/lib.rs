@@ -11,7 +11,6 @@ mod context;
 mod datagram;
 mod delivery;
 mod discovery;
-mod feed;
 mod host_list;
 mod item;
 mod lifecycle;

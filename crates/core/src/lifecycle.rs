@@ -71,11 +71,6 @@ impl Lifecycle {
             (Datagram::Entry(header, data), Phase::Participating(participant)) => {
                 participant.replica.handle_entry(context, source, header, data)?
             }
-            (Datagram::Feed(header, data), Phase::Participating(participant))
-                if participant.get_upstream_address() == Some(source) =>
-            {
-                participant.feed.add_segment(header, data)?
-            }
             (Datagram::Channel(header, body), Phase::Participating(participant)) => {
                 match (header.kind, participant.replica.get_member_mut()) {
                     (Kind::StreamDown, _) => {

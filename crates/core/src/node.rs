@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::datagram::Reassembly;
 use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError};
 use crate::discovery::Discovery;
-use crate::feed::derive_feed_address;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::status::{Counters, DaemonStatus, GroupStatus, Role, State, Status};
@@ -174,15 +173,6 @@ impl Node {
             *discovery = Discovery::new(Time(0), hosts.len());
         }
         self.config.hosts = hosts;
-    }
-
-    pub fn get_upstream_address(&self) -> Option<SocketAddr> {
-        self.lifecycle.get_participant()?.get_upstream_address()
-    }
-
-    /// The multicast group to join, which changes with the upstream. Its datagrams need not wake the node.
-    pub fn get_feed_address(&self) -> Option<SocketAddr> {
-        derive_feed_address(&self.config.tuning, self.get_upstream_address()?)
     }
 
     pub fn get_role(&self) -> Role {

@@ -6,9 +6,8 @@ use std::time::Duration;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::datagram::{ChannelBody, ChannelHeader, Control, Identity, Kind, Malformed};
+use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::{Clients, Delivery};
-use crate::feed::FeedReader;
 use crate::host_list::HostList;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
@@ -21,7 +20,6 @@ pub(crate) struct Participant {
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
-    pub feed: FeedReader,
     /// The ring member whose offer this incarnation answers.
     contact: SocketAddr,
     started_at: Time,
@@ -62,7 +60,6 @@ impl Participant {
             delivery: Delivery::default(),
             uplink: None,
             is_uplink_local: false,
-            feed: FeedReader::default(),
             contact,
             started_at: context.now,
             progress_at: context.now,
@@ -116,7 +113,6 @@ impl Participant {
         }
         self.uplink = Some(Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number));
         self.is_uplink_local = is_local;
-        self.feed = FeedReader::default();
         clients.origin.restart_submission();
     }
 
@@ -138,10 +134,6 @@ impl Participant {
             return Ok(());
         };
         self.heard_at = context.now;
-        if header.body == ChannelBody::Packed {
-            self.feed.add_datagram(context.now, header, body);
-            return Ok(());
-        }
         uplink.handle_datagram(context, header, body)
     }
 
@@ -191,9 +183,6 @@ impl Participant {
     }
 
     pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
-        if self.uplink.as_mut().is_some_and(|uplink| self.feed.expand_datagrams(context, uplink).is_err()) {
-            context.counters.malformed_datagram_count += 1;
-        }
         self.submit_records(context, clients);
         self.replica.poll_output(context);
         self.exchange_locally(context, clients);

@@ -167,7 +167,6 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
         stream_batch_spacing: default.stream_batch_spacing * draw_element(rng, &[0, 1, 1, 8]),
         is_accelerated: draw_chance(rng, 0.8),
         multicast_address: draw_chance(rng, 0.2).then_some(MULTICAST_ADDRESS),
-        stream_multicast_address: None,
     }
 }
 

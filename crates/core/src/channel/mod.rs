@@ -107,7 +107,6 @@ impl Channel {
         match header.body {
             ChannelBody::Data if data.is_empty() => {}
             ChannelBody::Data => self.schedule_ack(now),
-            ChannelBody::Packed => return Err(Malformed),
             ChannelBody::Heartbeat => self.ack_at = now,
             ChannelBody::MissingRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
@@ -152,15 +151,6 @@ impl Channel {
         if let Some(range) = self.sender.take_unsent_range(context) {
             self.send_range(context, range);
         }
-    }
-
-    /// Like [`Self::send_data`], but the caller transmits the range. The header is that of its first segment.
-    pub fn take_batch(&mut self, context: &mut Context) -> Option<(ChannelHeader, Range<u64>)> {
-        let range = self.sender.take_unsent_range(context)?;
-        let mut header = self.build_header(ChannelBody::Data);
-        header.offset = range.start.into();
-        header.sent_bytes = ((range.end - range.start) as u32).into();
-        Some((header, range))
     }
 
     pub fn send_heartbeat(&mut self, context: &mut Context) {

@@ -23,7 +23,6 @@ pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
             Kind::TransferDown => "TransferDown",
             _ => "TransferUp",
         },
-        Ok(Datagram::Feed(..)) => "StreamDown",
         Err(Malformed) => "Malformed",
     }
 }
@@ -61,7 +60,6 @@ pub fn describe_datagram(bytes: &[u8]) -> String {
         Ok(Datagram::ControlFragment(header, _)) => format!("{header:?}"),
         Ok(Datagram::Entry(header, _)) => format!("{header:?}"),
         Ok(Datagram::Channel(header, body)) => format!("{header:?} + {} bytes", body.len()),
-        Ok(Datagram::Feed(header, _)) => format!("{header:?}"),
         Err(Malformed) => "Malformed".into(),
     }
 }

@@ -29,15 +29,6 @@ pub(crate) enum Kind {
     TransferDown = 5,
     /// A learner's acknowledgements.
     TransferUp = 6,
-    /// Items that most leaves of the sender need, by multicast.
-    Feed = 7,
-}
-
-#[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
-#[repr(C)]
-pub(crate) struct FeedHeader {
-    pub kind: Kind,
-    pub offset: U64,
 }
 
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -103,8 +94,6 @@ pub(crate) enum ChannelBody {
     Heartbeat = 1,
     /// [`MissingRange`]s that the receiver must send again.
     MissingRanges = 2,
-    /// Stream bytes as literals and references to the feed.
-    Packed = 3,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -136,7 +125,6 @@ pub(crate) enum Datagram<'a> {
     ControlFragment(&'a FragmentHeader, &'a [u8]),
     Entry(&'a EntryHeader, &'a [u8]),
     Channel(&'a ChannelHeader, &'a [u8]),
-    Feed(&'a FeedHeader, &'a [u8]),
 }
 
 impl<'a> Datagram<'a> {
@@ -149,7 +137,6 @@ impl<'a> Datagram<'a> {
             (Kind::Control, body) => Ok(Self::Control(body)),
             (Kind::ControlFragment, _) => split_header(bytes).map(|(header, body)| Self::ControlFragment(header, body)),
             (Kind::Entry, _) => split_header(bytes).map(|(header, body)| Self::Entry(header, body)),
-            (Kind::Feed, _) => split_header(bytes).map(|(header, body)| Self::Feed(header, body)),
             _ => split_header(bytes).map(|(header, body)| Self::Channel(header, body)),
         }
     }

@@ -48,7 +48,7 @@ impl Member {
             incarnation: ring.config.members[index].incarnation,
             circulation: Circulation::new(context.now, &ring, index, None),
             reformation: Reformation::new(context, index),
-            streams: Streams::new(context),
+            streams: Streams::default(),
             monitor: Monitor::new(context.now),
             lease: QuorumLease::new(context),
             planner: Planner::default(),

@@ -4,12 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ItemStore;
-use super::spans::SharedSpans;
 use crate::Time;
 use crate::channel::Channel;
-use crate::context::Context;
 use crate::datagram::Kind;
-use crate::feed::FeedWriter;
 use crate::record::Attachment;
 use crate::sequencer::{Sequencer, Slot};
 
@@ -39,7 +36,6 @@ pub(crate) struct DaemonStream {
     /// Whether the daemon is this ring member itself.
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
-    pub(super) shared_spans: SharedSpans,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
     pub acked_position: u64,
@@ -69,7 +65,6 @@ impl DaemonStream {
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog { position, since: now }),
-            shared_spans: SharedSpans::default(),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,
@@ -95,19 +90,6 @@ impl DaemonStream {
         }
         self.backlog = None;
         false
-    }
-
-    /// A leaf joins the feed's group when it first hears from this member, so the first batch has no references.
-    pub(super) fn send_batch(&mut self, context: &mut Context, feed: Option<&mut FeedWriter>) {
-        let Some(feed) = feed.filter(|_| self.channel.heard_at.is_some()) else {
-            return self.channel.send_data(context);
-        };
-        let Some((header, range)) = self.channel.take_batch(context) else { return };
-        feed.send_items(context);
-        let mut packer = feed.begin_batch(context, self.channel.peer, header);
-        let bytes = self.channel.sender.get_bytes(range.clone());
-        self.shared_spans.split_pieces(range.start, bytes, |feed_offset, piece| packer.push_piece(feed_offset, piece));
-        packer.send_datagram();
     }
 
     /// Translates the channel's consumed offset into a position. `last_position` is the sequencer's.

@@ -1,7 +1,6 @@
 //! The streams from one ring member to the daemons that it serves: fan-out, batching and the intake of records.
 
 mod daemon_stream;
-mod spans;
 mod store;
 
 use std::time::Duration;
@@ -10,7 +9,6 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::Time;
 use crate::context::Context;
-use crate::feed::FeedWriter;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, split_origin_record};
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
@@ -55,14 +53,9 @@ pub(crate) struct Streams {
     adaptive_spacing: Duration,
     backlog_interval: Duration,
     spacing_expires_at: Time,
-    feed: Option<FeedWriter>,
 }
 
 impl Streams {
-    pub fn new(context: &mut Context) -> Self {
-        Self { feed: FeedWriter::new(context), ..Self::default() }
-    }
-
     pub fn as_slice(&self) -> &[DaemonStream] {
         &self.streams
     }
@@ -102,25 +95,11 @@ impl Streams {
     /// Appends a new item to the streams of its destinations.
     #[inline]
     pub fn fan_out_item(&mut self, now: Time, item: &Item) {
-        // Every leaf receives and decrypts the feed, so it carries only what more than half of them need.
-        let min_count = (self.streams.len() / 2).max(2);
-        let feed = (self.feed.as_mut())
-            .filter(|_| item.destinations.iterate_intersection(&self.served).nth(min_count).is_some());
-        let feed_offset = feed.and_then(FeedWriter::reserve_item).map(|(offset, output)| {
-            item.write(output);
-            offset
-        });
         for slot in item.destinations.iterate_intersection(&self.served) {
             let stream = &mut self.streams[usize::from(self.indexes[usize::from(slot)])];
             if stream.backlog.is_none() {
-                let offset = stream.channel.sender.get_end_offset();
                 match stream.channel.sender.reserve_frame() {
-                    Some(output) => {
-                        item.write(output);
-                        if let Some(feed_offset) = feed_offset.filter(|_| !stream.is_local) {
-                            stream.shared_spans.push_span(offset..stream.channel.sender.get_end_offset(), feed_offset);
-                        }
-                    }
+                    Some(output) => item.write(output),
                     None => stream.backlog = Some(Backlog { position: item.position - 1, since: now }),
                 }
             }
@@ -179,20 +158,19 @@ impl Streams {
                 if batch_count == MAX_BATCHES_PER_POLL {
                     context.wake_now();
                 } else if self.batch_clock <= now {
-                    stream.send_batch(context, self.feed.as_mut());
+                    stream.channel.send_data(context);
                     (self.batch_clock, self.batch_cursor) = (self.batch_clock + spacing, index + 1);
                     batch_count += 1;
                 } else if sendable_bytes >= FULL_BATCH_BYTES
                     || stream.channel.sender.get_unconsumed_bytes() as u64 >= 2 * FULL_BATCH_BYTES
                 {
-                    stream.send_batch(context, self.feed.as_mut());
+                    stream.channel.send_data(context);
                     batch_count += 1;
                 } else {
                     context.wake_at(self.batch_clock + spacing * (stream_count as u32 / 16));
                 }
             }
             stream.channel.poll_timers(context);
-            stream.shared_spans.discard_before(stream.channel.sender.sent_offset);
         }
     }
 

@@ -136,7 +136,6 @@ pub struct TuningSection {
     /// The nice value of the event loop while the daemon is a ring member, where permitted. 0 leaves it unchanged.
     pub ring_member_nice: i32,
     pub multicast_ttl: u8,
-    pub stream_multicast_address: Option<std::net::SocketAddrV4>,
 }
 
 impl Default for TuningSection {
@@ -149,7 +148,6 @@ impl Default for TuningSection {
             segmentation_offload: true,
             ring_member_nice: -10,
             multicast_ttl: 1,
-            stream_multicast_address: None,
         }
     }
 }

@@ -225,7 +225,6 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         retention_bytes: file.limits.retention_bytes,
         max_membership_count: file.limits.max_membership_count,
         stream_batch_spacing: Duration::from_micros(file.tuning.stream_batch_spacing_us),
-        stream_multicast_address: file.tuning.stream_multicast_address,
         is_accelerated: file.tuning.accelerated,
         multicast_address: file.multicast_address,
         ..Tuning::default()

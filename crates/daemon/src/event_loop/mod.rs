@@ -53,7 +53,6 @@ pub struct EventLoop {
     history: History,
     priority: Priority,
     role: Role,
-    upstream_address: Option<SocketAddr>,
     node_deadline: Time,
     clients_deadline: Time,
     max_check_age: Duration,
@@ -100,7 +99,6 @@ impl EventLoop {
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
             role: Role::Leaf,
-            upstream_address: None,
             node_deadline: now,
             clients_deadline: now,
             max_check_age: node_config.settings.suspicion_timeout / CHECK_AGE_DIVISOR,
@@ -224,10 +222,6 @@ impl EventLoop {
             self.role = role;
             tracing::info!(?role, "role changed");
             self.network.set_multicast_membership(role == Role::RingMember);
-        }
-        let upstream_address = self.node.get_upstream_address();
-        if std::mem::replace(&mut self.upstream_address, upstream_address) != upstream_address {
-            self.network.set_feed_group(self.node.get_feed_address());
         }
         self.priority.set_raised(role == Role::RingMember && !self.node.get_input_deferral().is_token_distant);
     }

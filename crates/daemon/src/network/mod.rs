@@ -28,15 +28,10 @@ use crate::envelope::{Opener, Sealer};
 /// A receive buffer of less than this limits the ring's window, and so its throughput.
 const RECOMMENDED_BUFFER_BYTES: usize = 4 << 20;
 
-/// Reads of the feed's socket after each read of the unicast one.
-const MAX_FEED_READ_COUNT: usize = 8;
-
 pub struct Sockets {
     pub unicast: Rc<Socket>,
     /// Open only on a ring member, so that a leaf's link carries no entries.
     pub multicast: Option<Socket>,
-    /// A leaf's socket for its upstream's feed. It wakes nobody, because a unicast batch follows its datagrams.
-    feed: Option<Socket>,
 }
 
 /// A set of the [`Sockets`] that may have datagrams.
@@ -82,13 +77,6 @@ impl Network {
                 .and_then(|()| socket::bind_multicast_socket(group, address.ip(), options))
                 .with_context(|| format!("multicast_address = \"{group}\": cannot join the group"))?;
         }
-        if let Some(group) = file.tuning.stream_multicast_address {
-            ensure!(
-                group.ip().is_multicast() && address.is_ipv4(),
-                "stream_multicast_address = \"{group}\": expected a multicast address, and an IPv4 daemon address"
-            );
-            socket::enable_multicast_sends(&unicast, address.ip(), file.tuning.multicast_ttl)?;
-        }
         let kernel_buffer_bytes = unicast.recv_buffer_size()?;
         if kernel_buffer_bytes / 2 < options.buffer_bytes.min(RECOMMENDED_BUFFER_BYTES) {
             tracing::warn!(
@@ -107,7 +95,7 @@ impl Network {
             Shaper::new(section, seed)
         });
         Ok(Self {
-            sockets: Sockets { unicast, multicast: None, feed: None },
+            sockets: Sockets { unicast, multicast: None },
             sender,
             receiver: Receiver::new(Opener::new(config.keys.clone(), address), shaper),
             address,
@@ -141,26 +129,7 @@ impl Network {
         let multicast = (sockets.multicast.as_ref().filter(|_| readable.multicast))
             .is_some_and(|socket| receiver.receive_datagrams(Some(socket.as_fd()), Some(self.address), &mut handle));
         let unicast = receiver.receive_datagrams(readable.unicast.then(|| sockets.unicast.as_fd()), None, &mut handle);
-        if let Some(socket) = sockets.feed.as_ref().filter(|_| readable.unicast) {
-            // These datagrams wait by design, so their delay says nothing about CPU time.
-            let read_delay = receiver.read_delay;
-            for _ in 0..MAX_FEED_READ_COUNT {
-                if !receiver.receive_datagrams(Some(socket.as_fd()), None, &mut handle) {
-                    break;
-                }
-            }
-            receiver.read_delay = read_delay;
-        }
         Readable { unicast, multicast }
-    }
-
-    /// Leaves the previous feed's group, and joins `group`.
-    pub fn set_feed_group(&mut self, group: Option<SocketAddr>) {
-        self.sockets.feed = group.and_then(|group| {
-            socket::bind_multicast_socket(group, self.address.ip(), self.options)
-                .inspect_err(|error| tracing::error!(%group, %error, "cannot join the multicast group"))
-                .ok()
-        });
     }
 
     /// Returns how long the oldest datagram since the previous call had waited in its socket.
