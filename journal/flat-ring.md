@@ -10,7 +10,7 @@ Both topologies were written together, as one code path, so the two tags are not
 Against `baseline`, in three alternating 5 s runs of `torvane.toml` each on a quiet machine, fc4cb76 had an agreed p99 of 10.3 to 10.8 ms instead of 13.6 to 14.7, and a safe p99 of 19.2 to 20.2 instead of 23.3 to 28.9.
 It used 11% more CPU time, because it sends smaller batches while CPU time is available.
 
-The flat ring of 400 holds 15,000 sends/s with 25 of the 32 cores busy, which is all that this machine's scheduler uses. That is about its highest rate. No higher one was tried.
+The flat ring of 400 holds 15,000 sends/s with 25 of the 32 cores busy, which is all that this machine's scheduler uses. [Highest rate](#highest-rate) has the runs above that.
 
 ## Problem
 
@@ -33,6 +33,26 @@ The first seconds of a run are the worst, because the daemons are still touching
 
 The last step needs `CAP_SYS_NICE`. Without it, expect the figures of the rows before.
 
+## Highest rate
+
+400 daemons at 4a72279, in a network namespace, for 3 s after a warm-up of 3 s. The workload is `torvane-light.toml` with a tenth of the clients and groups, which shortens the initial joins from 21 to 5 s.
+Each row is one run. "Disturbed" means that about 5 cores were busy with other work or stolen by the host, or that the daemons got under 16 cores while they fell behind.
+
+| Entries by | Sends/s | Result |
+| --- | --- | --- |
+| Unicast | 15,000 | Held. Agreed p50 / p99 134 / 264 ms, safe 354 / 498, rotation 232, 22 cores. Mean latency 161 to 173 ms in each second |
+| Unicast | 15,000 | Disturbed. No refusal, but agreed 2,916 / 3,818 ms |
+| Unicast | 18,000 | No refusal. The mean fell from 547 to 325 ms. Stopped before the check |
+| Unicast | 18,000 | Disturbed. Refusals, and a mean of 3,904 ms. Stopped before the check |
+| Unicast | 22,000 | Disturbed. 20,800 accepted, agreed p50 2,523 ms |
+| Multicast | 15,000 | No refusal, but a mean of 1,176 to 1,486 ms. Stopped before the check |
+| Multicast | 15,000 | Disturbed. Refusals, and a mean of 3,640 ms. Stopped before the check |
+
+The unchanged `torvane-light.toml` had 107 / 215 ms in one run at a500f2f. The highest rate that passed the checker without refusals is 15,000 sends/s. 18,000 appears to be within reach of an undisturbed machine,
+and no undisturbed run shows the limit. These runs also found that a suspended daemon was reattached before a slow ring could resume it, which 175ce59 fixes.
+
 ## Multicast
 
-IP multicast works, in network namespaces and in the simulator, and falls back to unicast when a member stops receiving it. Its speed with 400 daemons was not measured. On one host it would save the sender's 399 sends, but no receiver's work.
+IP multicast works, in network namespaces and in the simulator, and falls back to unicast when a member stops receiving it. With 400 daemons on one host it is slower than unicast, by a factor of about 8 in the mean latency above.
+A run beside other load passed the checker, and had a token hold of 1.7 ms at the median, where unicast has 0.1 to 0.3 ms. The likely cause is that on loopback the one send makes all 399 copies and wake-ups before the token leaves.
+With unicast, all but one follow the token. A switch would make the copies instead, and that case was not measured.
