@@ -62,9 +62,9 @@ impl Output for Network {
         self.destinations = destinations.to_vec();
     }
 
-    fn push_datagram(&mut self, parts: &[&[u8]]) {
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
         for &destination in &self.destinations {
-            self.datagrams.push_back((self.source_index, destination, parts.concat()));
+            self.datagrams.push_back((self.source_index, destination, [header, body].concat()));
         }
         self.datagrams.truncate(MAX_QUEUED_DATAGRAM_COUNT);
     }

@@ -9,7 +9,6 @@ use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::channel::SendQueue;
 use crate::sequencer::DaemonSet;
 use crate::status::{Event, ReformationReason};
 
@@ -78,16 +77,6 @@ impl Item {
     pub fn write(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.head);
         output.extend_from_slice(&self.body);
-    }
-
-    /// Like [`Item::write`], but refers to a large body.
-    #[inline]
-    pub fn write_shared(&self, queue: &mut SendQueue) {
-        if (self.body.len() as u64) < knob!("X_SHARE", 128) {
-            return self.write(queue.get_tail());
-        }
-        queue.get_tail().extend_from_slice(&self.head);
-        queue.push_shared(self.body.clone());
     }
 
     #[inline]

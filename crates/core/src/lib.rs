@@ -4,8 +4,6 @@
 //! `delivery` (origin) → `channel` → `stream` (intake) → `ring` → `sequencer` → `stream` → `channel` → `delivery`.
 //! `replica` connects the middle stages on a ring member, and `participant` the outer ones on every daemon.
 
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }
 mod channel;
 mod config;
 mod context;
@@ -30,7 +28,6 @@ pub mod status;
 mod stream;
 mod time;
 
-pub use channel::Batch;
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use delivery::{ConnectError, GroupCursor, JoinError};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
-use crate::{Batch, Time};
+use crate::Time;
 use crate::status::Event;
 
 /// The caller's handle for a client connection: a small index, which it may reuse once the connection has ended.
@@ -28,15 +28,8 @@ pub trait Output {
     /// The datagrams up to the next call form a batch. Usually all but its last have the maximum size, which suits GSO.
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]);
 
-    /// Sends the concatenation of `parts` as one datagram to each current destination.
-    fn push_datagram(&mut self, parts: &[&[u8]]);
-
-    /// Sends a batch of a channel. Another thread may send the batches, in order, while other
-    /// datagrams overtake them. This ends the current destinations.
-    fn send_batch(&mut self, batch: Batch<'_>) {
-        self.begin_datagrams(&[batch.destination]);
-        batch.write_datagrams(|parts| self.push_datagram(parts));
-    }
+    /// Sends the concatenation of `header` and `body` as one datagram to each current destination.
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]);
 
     /// Asks that the datagrams pushed so far leave now, because they include the token.
     fn flush_datagrams(&mut self);

@@ -40,8 +40,8 @@ impl Output for HostOutput<'_> {
         }));
     }
 
-    fn push_datagram(&mut self, parts: &[&[u8]]) {
-        let datagram = Datagram::new(self.host, parts.concat());
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        let datagram = Datagram::new(self.host, [header, body].concat());
         let (kind, byte_count, limit) = (datagram.kind, datagram.bytes.len(), self.max_datagram_bytes);
         assert!(byte_count <= limit, "a {kind} datagram has {byte_count} bytes, above max_datagram_bytes = {limit}");
         for &destination in self.destinations.iter() {

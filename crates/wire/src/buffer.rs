@@ -6,7 +6,7 @@ use std::io::{self, Read};
 const MAX_IDLE_CAPACITY_BYTES: usize = 4 << 20;
 
 /// Bytes that were appended and not yet consumed.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct ByteQueue {
     bytes: Vec<u8>,
     start: usize,

@@ -3,12 +3,9 @@
 //! The receiver requests missing ranges as soon as reordering cannot explain them. The sender's timer only covers the
 //! loss of a whole batch or of its acknowledgement.
 
-mod batch;
 mod receiver;
-mod send_queue;
 mod sender;
 
-use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -18,9 +15,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelBody, ChannelHeader, Kind, Malformed, MissingRange};
-pub use batch::Batch;
 use receiver::Receiver;
-pub(crate) use send_queue::SendQueue;
 use sender::Sender;
 
 /// The unconsumed bytes at which an upstream stops appending items, or a leader stops appending to a transfer.
@@ -206,17 +201,25 @@ impl Channel {
 
     /// Returns the number of datagrams sent.
     fn send_range(&mut self, context: &mut Context, range: Range<u64>) -> u64 {
-        let (header, segment_bytes) = (self.build_header(ChannelBody::Data), get_segment_bytes(context));
-        let segment_count = (range.end - range.start).div_ceil(segment_bytes as u64);
-        let queue = Cow::Borrowed(self.sender.get_queue());
-        context.output.send_batch(Batch { destination: self.peer, header, segment_bytes, range, queue });
+        let segment_bytes = get_segment_bytes(context);
+        let mut header = self.build_header(ChannelBody::Data);
+        let mut offset = range.start;
+        let segments = self.sender.get_bytes(range).chunks(segment_bytes);
+        let segment_count = segments.len() as u64;
+        context.output.begin_datagrams(&[self.peer]);
+        for segment in segments {
+            header.offset = offset.into();
+            header.sent_bytes = ((self.sender.sent_offset - offset) as u32).into();
+            context.output.push_datagram(header.as_bytes(), segment);
+            offset += segment.len() as u64;
+        }
         segment_count
     }
 
     fn send_without_data(&mut self, context: &mut Context, body_kind: ChannelBody, body: &[u8]) {
         let header = self.build_header(body_kind);
         context.output.begin_datagrams(&[self.peer]);
-        context.output.push_datagram(&[header.as_bytes(), body]);
+        context.output.push_datagram(header.as_bytes(), body);
     }
 
     /// Builds a header without data. Every header acknowledges, so this also cancels the acknowledgement timer.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use ordercast_wire::buffer::ByteQueue;
 use smallvec::SmallVec;
 
-use super::SendQueue;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Malformed, MissingRange};
@@ -81,9 +80,9 @@ impl Receiver {
         self.queue.discard(byte_count);
     }
 
-    pub(super) fn append_queue(&mut self, queue: &mut SendQueue) {
-        queue.move_bytes(&mut self.queue);
-        self.received_offset = queue.get_end_offset();
+    pub(super) fn append_queue(&mut self, queue: &mut ByteQueue) {
+        self.received_offset += queue.get_size() as u64;
+        self.queue.append_queue(queue);
     }
 
     /// Whether there is a gap, and reordering can still explain every gap.

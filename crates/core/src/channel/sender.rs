@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::SendQueue;
+use ordercast_wire::buffer::ByteQueue;
+
 use super::receiver::Receiver;
 use crate::Time;
 use crate::context::Context;
@@ -19,7 +20,7 @@ const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 /// Offsets satisfy `consumed_offset <= acked_offset <= sent_offset <= get_end_offset()`.
 pub(crate) struct Sender {
     /// The bytes from `acked_offset`.
-    queue: SendQueue,
+    queue: ByteQueue,
     window_bytes: usize,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
@@ -44,7 +45,7 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(window_bytes: usize) -> Self {
         Self {
-            queue: SendQueue::default(),
+            queue: ByteQueue::default(),
             window_bytes,
             consumed_offset: 0,
             acked_offset: 0,
@@ -63,7 +64,7 @@ impl Sender {
 
     #[inline]
     pub fn get_end_offset(&self) -> u64 {
-        self.queue.get_end_offset()
+        self.acked_offset + self.queue.get_size() as u64
     }
 
     #[inline]
@@ -76,10 +77,10 @@ impl Sender {
         self.get_unconsumed_bytes() >= self.window_bytes
     }
 
-    /// Returns the queue to which the caller may append one frame, or `None` while the window is full.
+    /// Returns the buffer to which the caller may append one frame, or `None` while the window is full.
     #[inline]
-    pub fn reserve_frame(&mut self) -> Option<&mut SendQueue> {
-        (!self.is_window_full()).then_some(&mut self.queue)
+    pub fn reserve_frame(&mut self) -> Option<&mut Vec<u8>> {
+        (!self.is_window_full()).then(|| self.queue.get_tail())
     }
 
     #[inline]
@@ -94,8 +95,8 @@ impl Sender {
         (self.acked_offset < self.sent_offset).then(|| self.advanced_at.max(self.loss_reported_at.unwrap_or_default()))
     }
 
-    pub(super) fn get_queue(&self) -> &SendQueue {
-        &self.queue
+    pub(super) fn get_bytes(&self, range: Range<u64>) -> &[u8] {
+        &self.queue.get_bytes()[(range.start - self.acked_offset) as usize..(range.end - self.acked_offset) as usize]
     }
 
     pub(super) fn take_unsent_range(&mut self, context: &mut Context) -> Option<Range<u64>> {
@@ -127,11 +128,11 @@ impl Sender {
         }
         if received_offset > self.acked_offset {
             let acked_bytes = received_offset - self.acked_offset;
-            if self.get_end_offset() - self.acked_offset > self.congestion_window_bytes {
+            if self.queue.get_size() as u64 > self.congestion_window_bytes {
                 self.congestion_window_bytes =
                     (self.congestion_window_bytes + acked_bytes / 2).min(MAX_CONGESTION_WINDOW_BYTES);
             }
-            self.queue.discard_before(received_offset);
+            self.queue.discard(acked_bytes as usize);
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(end_offset, _)| *end_offset <= received_offset) {

@@ -16,14 +16,14 @@ pub(crate) fn write_control(message: &Control, max_datagram_bytes: usize, output
     let mut encoded = Vec::with_capacity(256);
     append_encoded(&mut encoded, message);
     if encoded.len() < max_datagram_bytes {
-        return output.push_datagram(&[Kind::Control.as_bytes(), &encoded]);
+        return output.push_datagram(Kind::Control.as_bytes(), &encoded);
     }
     let digest = compute_digest(encoded.iter().copied()).into();
     let fragments = encoded.chunks(max_datagram_bytes - size_of::<FragmentHeader>());
     let count = (fragments.len() as u16).into();
     for (index, fragment) in (0..).zip(fragments) {
         let header = FragmentHeader { kind: Kind::ControlFragment, digest, index: index.into(), count };
-        output.push_datagram(&[header.as_bytes(), fragment]);
+        output.push_datagram(header.as_bytes(), fragment);
     }
 }
 

@@ -7,7 +7,7 @@ use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::peek_frame;
 
 use crate::Time;
-use crate::channel::{Channel, SendQueue};
+use crate::channel::Channel;
 use crate::context::Context;
 use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, write_origin_record};
 
@@ -88,7 +88,7 @@ impl Origin {
     pub fn submit_records(&mut self, uplink: &mut Channel) {
         let incarnation = uplink.incarnation.to_le_bytes();
         while let Some(record) = peek_frame(&self.records.get_bytes()[self.submitted_bytes..])
-            && let Some(output) = uplink.sender.reserve_frame().map(SendQueue::get_tail)
+            && let Some(output) = uplink.sender.reserve_frame()
         {
             let start = output.len();
             output.extend_from_slice(record);

@@ -257,7 +257,7 @@ impl Member {
 
     fn apply_entries(&mut self, context: &mut Context) {
         let now = context.now;
-        self.machine.apply_entries(context, &self.ring, (knob!("X_APPLY", 256) << 10) as usize, |item| {
+        self.machine.apply_entries(context, &self.ring, MAX_APPLIED_BYTES_PER_POLL, |item| {
             self.streams.fan_out_item(now, item)
         });
         let (applied_seq, deliverable_seq) = (self.machine.applied_seq, self.ring.get_deliverable_seq());

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Machine;
 use super::garbage::Garbage;
 use crate::Time;
-use crate::channel::{Channel, SendQueue};
+use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, append_encoded};
 use crate::item::Item;
@@ -167,7 +167,7 @@ impl Transfer {
         let mut items = store.iterate_after(positions.start).take_while(|item| item.position <= end_position);
         while sender.get_end_offset() - sender.sent_offset < MAX_STEP_BYTES as u64
             && !(self.awaits_groups && self.parts.len() == 1)
-            && let Some(output) = sender.reserve_frame().map(SendQueue::get_tail)
+            && let Some(output) = sender.reserve_frame()
         {
             if let Some(part) = self.parts.pop_front() {
                 write_part(output, &part);
@@ -192,7 +192,7 @@ impl Transfer {
         if self.parts.is_empty()
             && self.checkpoint.is_none()
             && context.check_deadline(self.next_checkpoint_at)
-            && let Some(output) = sender.reserve_frame().map(SendQueue::get_tail)
+            && let Some(output) = sender.reserve_frame()
         {
             let (seq, follows_snapshot) = (ring.commit_seq, self.item_positions.is_none());
             write_part(output, &Part::Checkpoint(seq));

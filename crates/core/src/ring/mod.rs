@@ -220,7 +220,7 @@ impl Ring {
         for (index, data) in (0..FragmentSet::BITS as u8).zip(entry.chunks(get_fragment_bytes(context))) {
             if fragments & (1 << index) != 0 {
                 header.fragment_index = index;
-                context.output.push_datagram(&[header.as_bytes(), data]);
+                context.output.push_datagram(header.as_bytes(), data);
                 datagram_count += 1;
             }
         }

@@ -77,7 +77,7 @@ fn compute_window_bytes(context: &Context, token: &Token, member_count: usize, g
         token.summary.or(token.partial_summary).map_or(own_buffer_bytes, |summary| summary.min_receive_buffer_bytes);
     let path_delay_us =
         token.summary.map_or(0, |summary| summary.path_delay_us.saturating_sub(LOCAL_PATH_DELAY_US) as usize);
-    ((knob!("X_WIN", 1024) << 10) as usize + growth_bytes + member_count * WINDOW_BYTES_PER_MEMBER)
+    (BASE_WINDOW_BYTES + growth_bytes + member_count * WINDOW_BYTES_PER_MEMBER)
         .saturating_add(path_delay_us.saturating_mul(WINDOW_BYTES_PER_PATH_DELAY_US))
         .min(buffer_bytes / 4 * 3)
 }

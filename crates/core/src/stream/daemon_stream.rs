@@ -7,15 +7,11 @@ use super::ItemStore;
 use crate::Time;
 use crate::channel::Channel;
 use crate::datagram::Kind;
-use crate::item::Item;
 use crate::record::Attachment;
 use crate::sequencer::{Sequencer, Slot};
 
 /// Stored items that one catch-up step examines.
 const MAX_SCANNED_ITEM_COUNT: usize = 4096;
-
-/// A stream that lags more copies its items, because each reference keeps a whole log entry allocated.
-const MAX_SHARING_LAG: Duration = Duration::from_millis(50);
 
 const PEAK_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -28,10 +24,10 @@ struct Checkpoint {
 
 /// A stream that takes its items from the store, because it is new or its window was full.
 #[derive(Clone, Copy)]
-struct Backlog {
+pub(super) struct Backlog {
     /// The channel has every item up to this position.
-    position: u64,
-    since: Time,
+    pub position: u64,
+    pub since: Time,
 }
 
 pub(crate) struct DaemonStream {
@@ -39,11 +35,9 @@ pub(crate) struct DaemonStream {
     pub attachment: Attachment,
     /// Whether the daemon is this ring member itself.
     pub is_local: bool,
-    backlog: Option<Backlog>,
+    pub(super) backlog: Option<Backlog>,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
-    /// See [`MAX_SHARING_LAG`].
-    shares_until: Time,
     pub acked_position: u64,
     /// The last position that this member has put into the log, or found there.
     pub reported_position: u64,
@@ -72,26 +66,12 @@ impl DaemonStream {
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog { position, since: now }),
             checkpoints: VecDeque::new(),
-            shares_until: now,
             acked_position: position,
             reported_position: position,
             progress_at: now,
             timers_started_at: now,
             peak_delay: (Duration::ZERO, now),
             healthy_since: None,
-        }
-    }
-
-    /// Appends an item that the sequencer has just produced.
-    #[inline]
-    pub(super) fn push_item(&mut self, now: Time, item: &Item) {
-        if self.backlog.is_some() {
-            return;
-        }
-        match self.channel.sender.reserve_frame() {
-            Some(queue) if now < self.shares_until => item.write_shared(queue),
-            Some(queue) => item.write(queue.get_tail()),
-            None => self.backlog = Some(Backlog { position: item.position - 1, since: now }),
         }
     }
 
@@ -103,8 +83,8 @@ impl DaemonStream {
                 return true;
             }
             if item.destinations.contains(self.attachment.slot) {
-                let Some(queue) = self.channel.sender.reserve_frame() else { return false };
-                item.write(queue.get_tail());
+                let Some(output) = self.channel.sender.reserve_frame() else { return false };
+                item.write(output);
             }
             backlog.position = item.position;
         }
@@ -135,9 +115,6 @@ impl DaemonStream {
             }
             self.progress_at = now;
             self.checkpoints.pop_front();
-        }
-        if !self.is_local {
-            self.shares_until = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at) + MAX_SHARING_LAG;
         }
     }
 

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, split_origin_record};
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
+use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
 pub(crate) use store::ItemStore;
 
@@ -95,7 +96,13 @@ impl Streams {
     #[inline]
     pub fn fan_out_item(&mut self, now: Time, item: &Item) {
         for slot in item.destinations.iterate_intersection(&self.served) {
-            self.streams[usize::from(self.indexes[usize::from(slot)])].push_item(now, item);
+            let stream = &mut self.streams[usize::from(self.indexes[usize::from(slot)])];
+            if stream.backlog.is_none() {
+                match stream.channel.sender.reserve_frame() {
+                    Some(output) => item.write(output),
+                    None => stream.backlog = Some(Backlog { position: item.position - 1, since: now }),
+                }
+            }
         }
     }
 
@@ -118,13 +125,13 @@ impl Streams {
             let total_leaf_delay_us: u32 =
                 self.streams.iter().map(|stream| u32::from(stream.channel.received_pacing_us)).sum();
             let delay = Duration::from_micros((total_leaf_delay_us / stream_count).into()) + context.read_delay;
-            let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * knob!("X_FAC", 24) as u32)
-                .min(Duration::from_micros(knob!("X_CAP", 6250)));
+            let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY)
+                .min(context.get_suspicion_timeout() / 16);
             // A backlog comes in waves, so its effect decays slowly.
             self.backlog_interval = (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG))
                 .max(self.backlog_interval * 31 / 32)
-                .min(Duration::from_micros(knob!("X_BCAP", 12500)));
-            self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(Duration::from_micros(500));
+                .min(context.get_suspicion_timeout() / 8);
+            self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
         context.config.tuning.stream_batch_spacing.max(self.adaptive_spacing)
     }
@@ -148,14 +155,14 @@ impl Streams {
             stream.channel.pacing_us = batch_interval_us;
             let sendable_bytes = stream.channel.sender.get_sendable_bytes();
             if sendable_bytes > 0 {
-                if batch_count == knob!("X_BPP", 6) as u32 {
+                if batch_count == MAX_BATCHES_PER_POLL {
                     context.wake_now();
                 } else if self.batch_clock <= now {
                     stream.channel.send_data(context);
                     (self.batch_clock, self.batch_cursor) = (self.batch_clock + spacing, index + 1);
                     batch_count += 1;
-                } else if sendable_bytes >= knob!("X_FULL", 60) << 10
-                    || stream.channel.sender.get_unconsumed_bytes() as u64 >= 2 * (knob!("X_FULL", 60) << 10)
+                } else if sendable_bytes >= FULL_BATCH_BYTES
+                    || stream.channel.sender.get_unconsumed_bytes() as u64 >= 2 * FULL_BATCH_BYTES
                 {
                     stream.channel.send_data(context);
                     batch_count += 1;

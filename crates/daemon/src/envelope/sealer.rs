@@ -38,7 +38,7 @@ impl Sealer {
 
     /// Appends to `output` one datagram whose plaintext is the concatenation of `parts`.
     /// With a `recipient`, only the daemon at that address can open it.
-    pub fn seal_datagram(&mut self, recipient: Option<SocketAddr>, parts: &[&[u8]], output: &mut Vec<u8>) {
+    pub fn seal_datagram(&mut self, recipient: Option<SocketAddr>, parts: [&[u8]; 2], output: &mut Vec<u8>) {
         if self.next_counter == RECIPIENT_FLAG || self.sealed_bytes >= MAX_SESSION_BYTES {
             *self = Self::new(self.cluster_key, self.address);
         }
@@ -46,7 +46,8 @@ impl Sealer {
         let header = Header { version: VERSION, session_id: self.session_id, nonce: nonce.into() };
         output.extend_from_slice(header.as_bytes());
         let start = output.len();
-        parts.iter().for_each(|part| output.extend_from_slice(part));
+        output.extend_from_slice(parts[0]);
+        output.extend_from_slice(parts[1]);
         self.next_counter += 1;
         self.sealed_bytes += (output.len() - start) as u64 + DATAGRAM_COST_BYTES;
         let recipient = recipient.map(encode_address);

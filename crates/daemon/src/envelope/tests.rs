@@ -14,7 +14,7 @@ const fn make_address(port: u16) -> SocketAddr {
 
 fn seal_text(sealer: &mut Sealer, recipient: Option<SocketAddr>) -> Vec<u8> {
     let mut datagram = Vec::new();
-    sealer.seal_datagram(recipient, &[b"plain", b"text"], &mut datagram);
+    sealer.seal_datagram(recipient, [b"plain", b"text"], &mut datagram);
     datagram
 }
 
@@ -33,7 +33,7 @@ proptest! {
             open_text(&mut opener, SENDER, &seal_text(&mut sealer, None)).unwrap();
         }
         let mut datagram = Vec::new();
-        sealer.seal_datagram(has_recipient.then_some(RECEIVER), &[&header, &body], &mut datagram);
+        sealer.seal_datagram(has_recipient.then_some(RECEIVER), [&header, &body], &mut datagram);
         prop_assert_eq!(datagram.len(), header.len() + body.len() + size_of::<Header>() + TAG_BYTES);
         let mut modified = datagram.clone();
         modified[byte_index.index(datagram.len())] ^= 1u8 << bit_index;

@@ -4,31 +4,27 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_core::status::Event;
-use ordercast_core::{Batch, ClientKey, CopyBacklog, Output, Time};
+use ordercast_core::{ClientKey, CopyBacklog, Output, Time};
 use ordercast_wire::event::NoticeReason;
 
 use crate::clients::Clients;
 use crate::clock::read_clock;
 use crate::monitoring::History;
-use crate::network::Outbound;
+use crate::network::Sender;
 
 pub struct NodeOutput<'a> {
-    pub sender: &'a mut Outbound,
+    pub sender: &'a mut Sender,
     pub clients: &'a mut Clients,
     pub history: &'a mut History,
 }
 
 impl Output for NodeOutput<'_> {
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
-        self.sender.direct.begin_datagrams(destinations);
+        self.sender.begin_datagrams(destinations);
     }
 
-    fn send_batch(&mut self, batch: Batch<'_>) {
-        self.sender.send_batch(batch);
-    }
-
-    fn push_datagram(&mut self, parts: &[&[u8]]) {
-        self.sender.direct.push_datagram(parts);
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        self.sender.push_datagram(header, body);
     }
 
     fn flush_datagrams(&mut self) {

@@ -1,7 +1,5 @@
 //! The UDP transport between daemons. See `journal/udp-transport.md`.
 
-mod fan_out;
-mod outbound;
 mod receiver;
 mod send_socket;
 mod sender;
@@ -20,10 +18,9 @@ use anyhow::{Context, bail, ensure};
 use ordercast_core::Time;
 use socket2::Socket;
 
-pub use self::outbound::Outbound;
 use self::receiver::Receiver;
 use self::send_socket::SendSocket;
-use self::sender::Sender;
+pub use self::sender::Sender;
 use self::shaper::{LossRules, Shaper};
 use self::socket::{SocketOptions, get_drop_count};
 use crate::admin::{Direction, NetworkCounters, ShaperRule};
@@ -53,7 +50,7 @@ impl Readable {
 
 pub struct Network {
     pub sockets: Sockets,
-    pub sender: Outbound,
+    pub sender: Sender,
     receiver: Receiver,
     address: SocketAddr,
     multicast_address: Option<SocketAddr>,
@@ -92,17 +89,13 @@ impl Network {
         }
         let uses_gso = options.uses_offload && socket::is_gso_supported(&unicast);
         let multicast_ttl = file.multicast_address.map(|_| file.tuning.multicast_ttl);
-        let create_sender = || {
-            let socket = SendSocket::new(Arc::clone(&unicast), options, multicast_ttl);
-            Sender::new(socket, Sealer::new(config.keys[0], address), uses_gso)
-        };
-        let mut sender = Outbound::new(create_sender);
+        let send_socket = SendSocket::new(Arc::clone(&unicast), options, multicast_ttl);
+        let mut sender = Sender::new(send_socket, Sealer::new(config.keys[0], address), uses_gso);
         let shaper = file.shaper.as_ref().map(|section| {
             tracing::warn!(shaper = ?section, "the test shaper is on and impairs traffic between daemons");
             let seed = (config.node.name.bytes())
                 .fold(section.seed, |seed, byte| fastrand::Rng::with_seed(seed ^ u64::from(byte)).u64(..));
-            let mut seeds = fastrand::Rng::with_seed(!seed);
-            sender.update_senders(|sender| sender.loss_rules = Some(LossRules::new(0.0, seeds.u64(..))));
+            sender.loss_rules = Some(LossRules::new(0.0, !seed));
             Shaper::new(section, seed)
         });
         Ok(Self {
@@ -132,7 +125,7 @@ impl Network {
     pub fn receive_datagrams(
         &mut self,
         readable: Readable,
-        mut handle: impl FnMut(Time, SocketAddr, &[u8], &mut Outbound),
+        mut handle: impl FnMut(Time, SocketAddr, &[u8], &mut Sender),
     ) -> Readable {
         let Self { sockets, sender, receiver, .. } = self;
         let mut handle = |now, source, datagram: &[u8]| handle(now, source, datagram, sender);
@@ -165,33 +158,32 @@ impl Network {
 
     /// The first key encrypts.
     pub fn set_cluster_keys(&mut self, keys: Vec<ClusterKey>) {
-        self.sender.update_senders(|sender| sender.sealer.set_cluster_key(keys[0]));
+        self.sender.sealer.set_cluster_key(keys[0]);
         self.receiver.opener.set_cluster_keys(keys);
     }
 
     pub fn set_shaper_rules(&mut self, rules: &[ShaperRule]) -> anyhow::Result<()> {
-        let Some(shaper) = &mut self.receiver.shaper else {
+        let (Some(shaper), Some(outbound_rules)) = (&mut self.receiver.shaper, &mut self.sender.loss_rules) else {
             bail!("the configuration has no [shaper] table, so the shaper's rules cannot be set");
         };
         for ShaperRule { loss_percent, .. } in rules {
             ensure!((0.0..=100.0).contains(loss_percent), "loss_percent = {loss_percent}: expected 0 to 100");
         }
         shaper.loss_rules.set_rules(rules, Direction::Inbound);
-        self.sender.update_senders(|sender| {
-            sender.loss_rules.iter_mut().for_each(|loss_rules| loss_rules.set_rules(rules, Direction::Outbound))
-        });
+        outbound_rules.set_rules(rules, Direction::Outbound);
         tracing::warn!(rule_count = rules.len(), "the test shaper's rules changed");
         Ok(())
     }
 
     pub fn get_counters(&self) -> NetworkCounters {
+        let sent = &self.sender.counters;
         let sockets = self.sockets.multicast.iter().chain([&*self.sockets.unicast]);
         NetworkCounters {
-            sent_datagram_count: self.sender.sum_counter(|sender| sender.counters.sent_datagram_count),
-            sent_bytes: self.sender.sum_counter(|sender| sender.counters.sent_bytes),
-            send_failure_count: self.sender.sum_counter(|sender| sender.counters.send_failure_count),
+            sent_datagram_count: sent.sent_datagram_count,
+            sent_bytes: sent.sent_bytes,
+            send_failure_count: sent.send_failure_count,
             kernel_drop_count: self.earlier_drop_count + sockets.map(get_drop_count).sum::<u64>(),
-            shaper_drop_count: self.sender.sum_counter(|sender| sender.counters.shaper_drop_count)
+            shaper_drop_count: sent.shaper_drop_count
                 + self.receiver.shaper.as_ref().map_or(0, |shaper| shaper.drop_count),
             receive_buffer_bytes: self.kernel_buffer_bytes as u64 / 2,
             ..self.receiver.counters.clone()

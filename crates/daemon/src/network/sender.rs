@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 
 use nix::errno::Errno;
-use ordercast_core::Batch;
 
 use super::send_socket::SendSocket;
 use super::shaper::LossRules;
@@ -74,14 +73,14 @@ impl Sender {
         self.destinations.extend_from_slice(destinations);
     }
 
-    pub fn push_datagram(&mut self, parts: &[&[u8]]) {
+    pub fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
         let recipient = match self.destinations[..] {
             [] => return,
             [destination] if !destination.ip().is_multicast() => Some(destination),
             _ => None,
         };
         let start = self.buffer.len();
-        self.sealer.seal_datagram(recipient, parts, &mut self.buffer);
+        self.sealer.seal_datagram(recipient, [header, body], &mut self.buffer);
         let end = self.buffer.len();
         match self.runs.last_mut() {
             Some(run) if self.uses_gso && run.can_append(end - start) => run.range.end = end,
@@ -90,11 +89,6 @@ impl Sender {
         if end >= FLUSH_THRESHOLD_BYTES {
             self.flush_datagrams();
         }
-    }
-
-    pub fn push_batch(&mut self, batch: &Batch<'_>) {
-        self.begin_datagrams(&[batch.destination]);
-        batch.write_datagrams(|parts| self.push_datagram(parts));
     }
 
     /// Orders the messages by destination, so that each destination wakes up once.

@@ -88,9 +88,6 @@ impl Message {
 
 pub struct SendTable(Box<MessageTable>);
 
-// SAFETY: The pointers are dereferenced only within `send_messages`, which sets each of them first.
-unsafe impl Send for SendTable {}
-
 impl SendTable {
     pub fn new() -> Self {
         Self(MessageTable::new())

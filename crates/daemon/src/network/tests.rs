@@ -23,10 +23,10 @@ fn bind_network(adjust: impl FnOnce(&mut Config)) -> Network {
 }
 
 fn send_batch(network: &mut Network, destinations: &[SocketAddr], datagrams: &[Vec<u8>]) {
-    network.sender.direct.begin_datagrams(destinations);
+    network.sender.begin_datagrams(destinations);
     for datagram in datagrams {
         let (header, body) = datagram.split_at(datagram.len() / 3);
-        network.sender.direct.push_datagram(&[header, body]);
+        network.sender.push_datagram(header, body);
     }
     network.sender.flush_datagrams();
 }
@@ -77,11 +77,11 @@ fn failing_destination_does_not_affect_the_others() {
     let [mut sender, mut first, mut last] = [(); 3].map(|()| bind_network(|_| ()));
     // The kernel refuses port 0 with EINVAL, which is also the error of a route without GSO.
     let destinations = [first.get_address(), "127.0.0.1:0".parse().unwrap(), last.get_address()];
-    let (datagrams, used_gso) = (make_datagrams([1000, 1000, 500, 800]), sender.sender.direct.is_using_gso());
+    let (datagrams, used_gso) = (make_datagrams([1000, 1000, 500, 800]), sender.sender.is_using_gso());
     send_batch(&mut sender, &destinations, &datagrams);
     assert_received(&mut first, &datagrams);
     assert_received(&mut last, &datagrams);
-    assert_eq!((sender.get_counters().send_failure_count, sender.sender.direct.is_using_gso()), (4, used_gso));
+    assert_eq!((sender.get_counters().send_failure_count, sender.sender.is_using_gso()), (4, used_gso));
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn refused_gso_send_is_repeated_without_gso() {
     let datagrams = make_datagrams([1000, 1000, 500]);
     send_batch(&mut sender, &[receiver.get_address()], &datagrams);
     assert_received(&mut receiver, &datagrams);
-    assert_eq!((sender.get_counters().send_failure_count, sender.sender.direct.is_using_gso()), (0, false));
+    assert_eq!((sender.get_counters().send_failure_count, sender.sender.is_using_gso()), (0, false));
 }
 
 #[test]
