@@ -72,5 +72,4 @@ pub struct InputDeferral {
     pub datagrams_until: Time,
     /// Whether this member of a large ring can yield its CPU to those that are about to hold the token.
     pub is_token_distant: bool,
-    pub batch_interval: Duration,
 }

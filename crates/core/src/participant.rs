@@ -206,7 +206,6 @@ impl Participant {
                 context.deferral.requests_until =
                     context.now + (context.get_suspicion_timeout() / 10).max(2 * batch_interval);
             }
-            if uplink.receiver.is_complete() { context.deferral.batch_interval = batch_interval; }
             uplink.send_data(context);
             uplink.poll_timers(context);
         }

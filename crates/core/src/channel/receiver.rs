@@ -66,8 +66,6 @@ impl Receiver {
         &self.queue.as_slice()[..(self.received_offset - self.consumed_offset) as usize]
     }
 
-    pub fn is_complete(&self) -> bool { self.received_offset >= self.sent_offset }
-
     pub(super) fn consume(&mut self, byte_count: usize) {
         self.consumed_offset += byte_count as u64;
         assert!(self.consumed_offset <= self.received_offset);

@@ -172,7 +172,7 @@ impl Member {
             && let Some(idle_time) = self.circulation.get_idle_time(context, &self.ring)
         {
             let until = context.now + idle_time;
-            context.deferral = InputDeferral { requests_until: until, datagrams_until: until, is_token_distant: true, batch_interval: Duration::ZERO };
+            context.deferral = InputDeferral { requests_until: until, datagrams_until: until, is_token_distant: true };
         }
         None
     }

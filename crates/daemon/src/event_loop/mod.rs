@@ -59,9 +59,6 @@ pub struct EventLoop {
     is_stopping: bool,
     is_aborted: bool,
     iteration_count: u64,
-    arrival: Time,
-    slept_until: Time,
-    margin: Option<u32>,
     started_at: Time,
     metrics_address: Option<SocketAddr>,
     hosts: Vec<Host>,
@@ -108,7 +105,6 @@ impl EventLoop {
             is_stopping: false,
             is_aborted: false,
             iteration_count: 0,
- arrival: now, slept_until: now, margin: std::env::var("X_TIMER").ok().map(|v| v.parse().unwrap()),
             started_at: now,
             metrics_address,
             hosts: node_config.hosts.clone(),
@@ -139,11 +135,7 @@ impl EventLoop {
     fn run_iteration(&mut self) -> rustix::io::Result<()> {
         self.iteration_count += 1;
         let wait_start = read_clock();
-        let mut deferral = self.node.get_input_deferral();
-        if let Some(margin) = self.margin && deferral.batch_interval > Duration::from_millis(2) {
-            deferral.datagrams_until = self.arrival + deferral.batch_interval * (100 + margin) / 100;
-            if deferral.datagrams_until > wait_start { self.slept_until = deferral.datagrams_until; }
-        }
+        let deferral = self.node.get_input_deferral();
         let ready = self.wait_for_input(wait_start, deferral)?;
         if ready.calls {
             self.calls.take_calls().into_iter().for_each(|call| call(self));
@@ -202,7 +194,6 @@ impl EventLoop {
     /// them are unread, so this reads again whenever the last check of the sockets, at `checked_at`, is not recent.
     fn read_datagrams(&mut self, mut readable: Readable, mut checked_at: Time) -> (Time, bool) {
         let Self { node, network, clients, history, .. } = self;
-        let start = read_clock();
         let (mut has_datagrams, mut handled_bytes) = (false, 0);
         let mut now = read_clock();
         for _ in 0..MAX_READ_COUNT {
@@ -221,10 +212,7 @@ impl EventLoop {
                 break;
             }
         }
-        if let Some(delay) = network.take_read_delay() {
-            self.arrival = Time(start.0 - delay.as_nanos() as u64);
-            node.record_read_delay(start - self.arrival.max(self.slept_until));
-        }
+        network.take_read_delay().into_iter().for_each(|delay| node.record_read_delay(delay));
         (now, has_datagrams)
     }
 

@@ -27,20 +27,12 @@ impl Priority {
 
     /// On Linux the nice value belongs to the calling thread.
     pub fn set_raised(&mut self, is_raised: bool) {
-        let was = self.is_raised;
         if std::mem::replace(&mut self.is_raised, is_raised) != is_raised
             && let Some(nice) = self.ring_member_nice
             && let Err(error) = setpriority_process(None, if is_raised { nice } else { 0 })
         {
             tracing::info!(nice, %error, "cannot raise a ring member's priority without CAP_SYS_NICE or RLIMIT_NICE");
             self.ring_member_nice = None;
-        }
-        if was != is_raised && let Ok(v) = std::env::var("X_SLICE") {
-            let slice: u64 = if is_raised { v.parse().unwrap() } else { 0 };
-            let attr: [u64; 6] = [48, 0, if is_raised { (-10i32) as u32 as u64 } else { 0 }, slice * 1000, 0, 0];
-            #[allow(unsafe_code)]
-            let r = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, attr.as_ptr(), 0) };
-            assert_eq!(r, 0);
         }
     }
 }
