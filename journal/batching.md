@@ -55,3 +55,22 @@ a backlog, and each acknowledgement took the waiting items along. No interval ab
 
 The acknowledgement delay now grows with the interval, and the leaf adds the interval to its retransmission timeout. The leaves fell to 71,000 iterations/s, and the highest rate rose to 208,000 sends/s.
 Because long intervals now take effect, the read delay's factor went from 32 to 24, and its term is capped at 6 ms.
+
+## Longer batches for twice the load
+
+A leaf's wake-up costs 45 to 145 us, depending on what counts as fixed. At 300,000 sends/s a leaf receives 60 KB, the size at which a batch left at once, every 7 ms, so no longer interval took effect.
+A batch is now full at 256 KB, and both terms of the interval are capped at a sixth of `suspicion_timeout`. Leaves fell from 0.032 to 0.028 cores under overload. `ring-member-threads.md` has the rates.
+At 150,000 sends/s, time slices showed no difference: p50 16.4 against 17.2 ms on a disturbed host.
+
+## Avoiding the wake-up's interrupt
+
+Waking a leaf takes a ring member 14 us, a sixth of its time. Medians of nine 1 s slices of one `torvane.toml` run, on a disturbed host whose slices ranged from 14 to 225 ms:
+
+| Change | Agreed p50 / p99, ms | Daemons' cores |
+| --- | --- | --- |
+| None | 11.9 / 37 | 19.5 |
+| A leaf sleeps until 5% after its next batch is due, without watching its socket ("Try waking leaves by timer, and a short scheduler slice") | 15.9 / 57 | 19.0 |
+| A ring member polls for 300 us before it sleeps | 14.3 / 56 | 22.3 |
+| Both | 16.4 / 53 | 21.7 |
+
+The timer saves a member 0.07 cores, and its margin costs more latency than that returns. A scheduler slice of 100 us for ring members gave a p99 of 47 ms against 21, in single runs. None was kept.

@@ -27,3 +27,21 @@ At 1 million deliveries/s and 100,000 sends/s:
 | Fat LTO with one codegen unit | 167,000/s against 156,000/s, within the spread of those runs. The build takes 117 s instead of 33 | No |
 
 The rates are single 3 s runs. The eventfd write is the largest item, and cannot be shared while each client has its own wake-up descriptor.
+
+## Builds, compared within one run
+
+Leaves of one `torvane.toml` run used different builds (`ring-member-threads.md` has the method). Cores per leaf, each the mean of 55 leaves with a standard error of 0.0002:
+
+| Build | First run | Second run |
+| --- | --- | --- |
+| As released: thin LTO, mimalloc | 0.0358 | 0.0352 |
+| glibc's allocator | 0.0362 | 0.0358 |
+| Fat LTO with one codegen unit | 0.0355 | |
+| Huge pages for heap and code | | 0.0339, with twice the memory |
+| Fat LTO, linked statically at a fixed address | 0.0336 | 0.0328 |
+| The same with huge pages for the heap | | 0.0317 |
+
+The guess was that page walks are half of a wake-up. Removing most of them gains 10%. None was adopted: a static glibc cannot load the name service's modules, and a fixed address gives up ASLR.
+
+Two further changes were read from profiles only. The sequencer's prefetch now finds the buckets from the table's control bytes and then reads them in a loop without branches, which took its lookups and
+parsing from 0.60 to 0.55 cores on the ring. Full datagrams hold whole AES blocks, which spares the cipher its path for a partial block.

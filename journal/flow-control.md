@@ -40,4 +40,8 @@ Its path term uses the minimum round trip, which gave about 1.3 MB, but a loaded
 | --- | --- |
 | A base window of 2.5 MiB | 106,000 and 108,000 sends/s. Not chosen: on a short path it only enlarges the bursts |
 | A steeper path term | Not built. On a long and slow path one rotation would approach the token timeout |
-| A full window grows by up to 2 MiB, while a rotation takes less than 8 path delays and a third of `suspicion_timeout` | Chosen. In the simulator, with hops of 0.5 to 3.5 ms and 126 MB/s, the longest wait fell from 552 ms, and rising, to 119 ms. `several-hosts.md` has the rate |
+| A full window grows by up to 2 MiB, while a rotation takes less than 8 path delays and a third of `suspicion_timeout` | 100,000 sends/s. In the simulator, with hops of 0.5 to 3.5 ms and 126 MB/s, the longest wait fell from 552 ms to 119 ms. It never grew on one machine, where hops wait for a CPU |
+| The same without the condition on the path delay | Chosen. One machine needs it for 300,000 sends/s (`ring-member-threads.md`) |
+
+Each delivery of a view counted as 48 bytes against the window. After a host with 3,000 clients restarted, its joins were worth 71 MB, and the sends behind them were refused for 3.3 s while the members' traffic was below normal.
+A delivery now counts as 16 bytes. Groups with many members on one daemon have their own pacing (`large-fan-out.md`).
