@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
-use ordercast_wire::session::FRAGMENT_BYTES;
+use ordercast_wire::session::{FRAGMENT_BYTES, MAX_REQUEST_FRAME_BYTES};
 
 use super::Clients;
 use super::connection::{Connection, Phase};
@@ -18,6 +18,8 @@ use super::output::Output;
 
 /// A frame up to this size is copied at once, unless it follows a deferred one.
 const SMALL_FRAME_BYTES: usize = 4 << 10;
+/// A request, with room for a position, a sender and the headers of its fragments.
+const MAX_MESSAGE_FRAME_BYTES: usize = MAX_REQUEST_FRAME_BYTES + (4 << 10);
 /// Bytes of larger frames that one iteration copies at once, and bytes of deferred frames that it copies.
 const COPY_BUDGET_BYTES: usize = 1 << 20;
 /// The bytes after which one connection's copy ends.
@@ -164,7 +166,9 @@ impl Clients {
             if is_socket_full && total_bytes > connection.receive_limit_bytes {
                 return Err(QueueError::Full);
             }
-            is_full |= total_bytes > connection.receive_limit_bytes / 2;
+            // A daemon that stops delivering starts to lag, so it does that only if a further message might not fit.
+            let limit_bytes = connection.receive_limit_bytes;
+            is_full |= total_bytes > limit_bytes.saturating_sub(MAX_MESSAGE_FRAME_BYTES).max(limit_bytes / 2);
         }
         let shared_frame = self.shared_frames.share_frame(frame);
         if is_full {
