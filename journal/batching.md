@@ -74,3 +74,17 @@ Waking a leaf takes a ring member 14 us, a sixth of its time. Medians of nine 1 
 | Both | 16.4 / 53 | 21.7 |
 
 The timer saves a member 0.07 cores, and its margin costs more latency than that returns. A scheduler slice of 100 us for ring members gave a p99 of 47 ms against 21, in single runs. None was kept.
+
+## Light load: safe payloads behind other items
+
+A safe payload wakes all 43 leaves of a member, which takes about 1 ms, and agreed items wait behind those batches. Medians of eight 1 s slices of one `torvane-light.toml` run, whose slices ranged from 4.2 to 8.6 ms:
+
+| Change | Agreed p50 / p99, ms | Daemons' cores |
+| --- | --- | --- |
+| None | 2.50 / 6.4 | 18.8 |
+| For 1 ms, a stream with only safe payloads follows the others | 2.42 / 5.5 | 19.1 |
+| Such a stream waits 1.5 ms | 2.57 / 5.7 | 17.9 |
+| 3 batches per iteration instead of 6 | 2.50 / 5.7 | 19.2 |
+| Every batch on the fan-out thread | 2.31 / 5.4 | 20.9 |
+
+No difference exceeds the spread, so none was kept.
