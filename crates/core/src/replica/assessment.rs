@@ -49,10 +49,10 @@ fn compute_silence_limit(
     if circulation.is_link_lossy() {
         limit *= LOSSY_LINK_FACTOR;
     }
-    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was only
-    // moved to balance the ring has given no cause for suspicion.
+    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was moved
+    // by a planned reformation has given no cause for suspicion. After a token timeout it may have failed too.
     if stream.channel.heard_at.is_none()
-        && sequencer.ring.reason == ReformationReason::Promotion
+        && sequencer.ring.reason != ReformationReason::TokenTimeout
         && sequencer.get_daemon(stream.attachment.slot).failure_count == 0
     {
         limit = limit * 5 / 2;

@@ -1,5 +1,7 @@
 //! The leader's search for a member that is lossy or slow, in the reports that the token collects.
 
+use std::time::Duration;
+
 use crate::Time;
 use crate::context::Context;
 use crate::ring::{Circulation, Ring};
@@ -30,16 +32,21 @@ fn get_fresh_summary_hop(ring: &Ring) -> u64 {
 }
 
 impl Health {
-    /// Returns the index of a member to exclude, and the reason.
+    /// Returns the index of a member to exclude, and the reason. `is_transferring` is whether the ring has learners.
     pub fn find_fault(
         &mut self,
         context: &mut Context,
         ring: &Ring,
         circulation: &mut Circulation,
+        is_transferring: bool,
     ) -> Option<(usize, ReformationReason)> {
         let lossy =
             self.find_lossy_index(context, ring, circulation).map(|index| (index, ReformationReason::PacketLoss));
-        lossy.or_else(|| Some((self.find_slow_index(context, ring, circulation)?, ReformationReason::SlowMember)))
+        // An incomplete ring has the most work and the least tolerance, and a reformation would end its transfers.
+        let allowance = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
+        lossy.or_else(|| {
+            Some((self.find_slow_index(context, ring, circulation, allowance)?, ReformationReason::SlowMember))
+        })
     }
 
     /// Finds a member that loses datagrams, unless a failure of multicast explains the loss.
@@ -57,8 +64,14 @@ impl Health {
         loss.find_lossy_index(ring.get_member_count())
     }
 
-    /// Finds a member that has not reached, after two token timeouts, an entry that another one had.
-    fn find_slow_index(&mut self, context: &Context, ring: &Ring, circulation: &Circulation) -> Option<usize> {
+    /// Finds a member that has not reached, after two token timeouts and `allowance`, an entry that another one had.
+    fn find_slow_index(
+        &mut self,
+        context: &Context,
+        ring: &Ring,
+        circulation: &Circulation,
+        allowance: Duration,
+    ) -> Option<usize> {
         let (now, summary) = (context.now, circulation.summary?);
         let (min_seq, slow_index) = summary.min_progress;
         self.target.take_if(|target| min_seq >= target.seq);
@@ -68,6 +81,6 @@ impl Health {
             due_at: now + 2 * circulation.get_token_timeout(context),
             due_hop: get_fresh_summary_hop(ring),
         });
-        (now >= target.due_at && ring.known_hop >= target.due_hop).then_some(slow_index.into())
+        (now >= target.due_at + allowance && ring.known_hop >= target.due_hop).then_some(slow_index.into())
     }
 }

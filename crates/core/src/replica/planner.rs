@@ -149,7 +149,7 @@ impl Planner {
         };
         let mut members: Vec<_> = ring.config.members.iter().copied().filter(is_staying).collect();
         let mut reason = (members.len() < ring.get_member_count()).then_some(ReformationReason::GracefulStop);
-        let fault = self.health.find_fault(context, ring, circulation);
+        let fault = self.health.find_fault(context, ring, circulation, !self.transfers.is_empty());
         if let Some((index, fault_reason)) = fault.filter(|_| members.len() > 1) {
             members.retain(|peer| Some(peer) != ring.config.members.get(index));
             reason = Some(fault_reason);

@@ -1,6 +1,6 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
@@ -48,6 +48,25 @@ fn busy_ring_replaces_its_members_within_2_s() {
         outcome.assert_only_affected(&hosts);
         outcome.assert_max_reformations(2);
     }
+}
+
+#[test]
+fn member_that_is_slow_during_a_transfer_stays() {
+    let mut loaded = start_busy_cluster(0);
+    let hosts = loaded.ring[5..].to_vec();
+    loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+    // The member misses a few entries, and cannot request them for longer than two token timeouts.
+    let (member, blocked) = ([loaded.ring[2]], Impairment::Loss(1.0));
+    let request_rule = LinkRule::impair_outbound(&member, Filter::Kind("RepairRequest"), blocked);
+    let request_fault = loaded.simulation.cluster.inject_fault(Fault::Links(vec![request_rule]));
+    let transfer_rule = LinkRule::impair_all(Filter::Kind("TransferDown"), blocked);
+    let transfer_fault = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
+    let entry_rule = LinkRule::impair_inbound(&member, Filter::Kind("Entry"), blocked);
+    loaded.run_fault(Fault::Links(vec![entry_rule]), 10 * MILLISECOND);
+    loaded.simulation.run_for(450 * MILLISECOND);
+    [request_fault, transfer_fault].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
+    loaded.finish_run().assert_only_affected(&hosts);
 }
 
 #[test]

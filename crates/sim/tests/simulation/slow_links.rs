@@ -99,6 +99,20 @@ fn streams_that_catch_up_leave_short_queues() {
 }
 
 #[test]
+fn late_fragments_count_as_no_loss() {
+    for (seed, is_inbound) in [(0, true), (1, false), (2, true), (3, false)] {
+        let mut parameters = Parameters { seed, ..build_parameters(12) };
+        parameters.network.delay = 2 * MILLISECOND;
+        let workload = WorkloadParameters { mean_interval: SECOND / 7000, ..WorkloadParameters::new(24) };
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let delay = Impairment::Delay { probability: 0.3, min: 5 * MILLISECOND, max: 50 * MILLISECOND };
+        let rule = LinkRule::impair_inbound(&[loaded.ring[4]], Filter::All, delay);
+        loaded.run_fault(Fault::Noise(vec![if is_inbound { rule } else { rule.reverse_direction() }]), 5 * SECOND);
+        loaded.finish_run().assert_max_reformations(0);
+    }
+}
+
+#[test]
 fn leaves_follow_an_upstream_in_their_failure_domain() {
     let (host_count, failure_domain_count) = (36, 3);
     let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count, ..build_parameters(host_count) });
