@@ -90,6 +90,7 @@ pub struct Usage {
     pub generator_peak_rss_kib: Vec<u64>,
     /// Of all processes on the host, unrelated ones included.
     pub busy_cpu_cores: f64,
+    pub steal_cpu_cores: f64,
     pub token_rotation: DurationHistogram,
     pub token_hold: DurationHistogram,
     pub series: Vec<ResourceSample>,

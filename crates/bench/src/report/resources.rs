@@ -19,6 +19,8 @@ pub struct Resources {
     pub generator_cpu_cores: f64,
     /// Of every process on the hosts. The rest of it is the coordinator, the kernel and unrelated processes.
     pub host_cpu_cores: f64,
+    /// The part of `host_cpu_cores` that a hypervisor withheld.
+    pub steal_cpu_cores: f64,
     pub max_daemon_rss_mib: f64,
     pub roles: Roles,
     pub counters: BTreeMap<String, u64>,
@@ -91,6 +93,7 @@ impl Resources {
             daemon_cpu_cores: daemons.iter().map(|daemon| daemon.cpu_cores).sum(),
             generator_cpu_cores: generator.cpu_cores.total,
             host_cpu_cores: usages().map(|usage| usage.busy_cpu_cores).sum(),
+            steal_cpu_cores: usages().map(|usage| usage.steal_cpu_cores).sum(),
             max_daemon_rss_mib: convert_to_mib(
                 daemons.iter().map(|daemon| daemon.memory.peak_rss_kib).max().unwrap_or(0),
             ),

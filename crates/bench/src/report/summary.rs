@@ -91,8 +91,11 @@ impl Report {
         }
         writeln!(
             output,
-            "cores: daemons {:.2}, generators {:.2}, all processes {:.2}",
-            resources.daemon_cpu_cores, resources.generator_cpu_cores, resources.host_cpu_cores
+            "cores: daemons {:.2}, generators {:.2}, all processes {:.2}, steal {:.2}",
+            resources.daemon_cpu_cores,
+            resources.generator_cpu_cores,
+            resources.host_cpu_cores,
+            resources.steal_cpu_cores
         )?;
         if let [first, .., last] = &resources.resource_series[..] {
             writeln!(

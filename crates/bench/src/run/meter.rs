@@ -38,7 +38,7 @@ struct Snapshot {
     time: Instant,
     daemons: BTreeMap<usize, Totals>,
     generator_cpu_times: Vec<Duration>,
-    busy_cpu_time: Duration,
+    host_cpu_times: HostCpuTimes,
     metrics: MetricsQueries,
 }
 
@@ -116,11 +116,11 @@ impl Meter {
         self.read_total_cpu_time(cluster);
         let generator_cpu_times =
             generators.iter().map(|process| process.read_cpu_time().unwrap_or_default()).collect();
-        let busy_cpu_time = read_busy_cpu_time()?;
+        let host_cpu_times = read_host_cpu_times()?;
         let indices = cluster.get_local_indices().into_iter().filter(|index| !unresponsive_daemons.contains(index));
         let socket_paths: Vec<_> = indices.map(|index| (index, cluster.get_socket_path(index))).collect();
         let metrics = MetricsQueries::start(&socket_paths);
-        Ok(Snapshot { time, daemons: self.daemons.clone(), generator_cpu_times, busy_cpu_time, metrics })
+        Ok(Snapshot { time, daemons: self.daemons.clone(), generator_cpu_times, host_cpu_times, metrics })
     }
 
     pub fn start_interval(&mut self, cluster: &LocalCluster, generators: &[Process]) -> Result<()> {
@@ -146,7 +146,8 @@ impl Meter {
                 .iter()
                 .filter_map(|process| Some(process.read_memory()?.peak_rss_kib))
                 .collect(),
-            busy_cpu_cores: convert_to_cores(start.busy_cpu_time, end.busy_cpu_time),
+            busy_cpu_cores: convert_to_cores(start.host_cpu_times.busy, end.host_cpu_times.busy),
+            steal_cpu_cores: convert_to_cores(start.host_cpu_times.steal, end.host_cpu_times.steal),
             series: std::mem::take(&mut self.series),
             ..Usage::default()
         };
@@ -189,13 +190,20 @@ fn flatten_counters(metrics: &Metrics) -> Result<BTreeMap<String, u64>> {
     Ok(counters)
 }
 
-/// Returns the time since boot that all CPUs together were not idle.
-fn read_busy_cpu_time() -> Result<Duration> {
+/// Totals of all CPUs since boot.
+struct HostCpuTimes {
+    /// Not idle.
+    busy: Duration,
+    /// The part of `busy` for which a hypervisor ran something else.
+    steal: Duration,
+}
+
+fn read_host_cpu_times() -> Result<HostCpuTimes> {
     let text = fs::read_to_string("/proc/stat")?;
     let fields = text.split_whitespace().skip(1).take(8).map(str::parse).collect::<Result<Vec<u64>, _>>()?;
     let [user, nice, system, _idle, _iowait, irq, softirq, steal] = fields[..] else {
         anyhow::bail!("/proc/stat has too few fields")
     };
-    let tick_count = user + nice + system + irq + softirq + steal;
-    Ok(Duration::from_secs_f64(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64))
+    let convert_ticks = |count| Duration::from_secs_f64(count as f64 / rustix::param::clock_ticks_per_second() as f64);
+    Ok(HostCpuTimes { busy: convert_ticks(user + nice + system + irq + softirq + steal), steal: convert_ticks(steal) })
 }

@@ -63,7 +63,7 @@ mod tests {
 
     const RING: [usize; 5] = [0, 3, 6, 9, 12];
 
-    fn select(keys: &str) -> Result<Vec<usize>> {
+    fn select_indices(keys: &str) -> Result<Vec<usize>> {
         let fault = format!("fault.1={{at_s=11, action='kill', {keys}}}");
         let workload = load_small_workload(&["failure_domain_count=4", &fault])?;
         let candidates = Candidates { ring: &RING, excluded: &[0], previous: &[0] };
@@ -71,25 +71,25 @@ mod tests {
     }
 
     fn count_roles(keys: &str) -> (usize, usize) {
-        let targets = select(keys).unwrap();
+        let targets = select_indices(keys).unwrap();
         let ring_member_count = targets.iter().filter(|index| RING.contains(index)).count();
         (ring_member_count, targets.len() - ring_member_count)
     }
 
     #[test]
     fn each_target_selects_its_roles() {
-        assert_eq!(select("target='token_holder', count=4").unwrap(), [3, 6, 9, 12]);
-        assert_eq!(select("target='previous'").unwrap(), [0]);
+        assert_eq!(select_indices("target='token_holder', count=4").unwrap(), [3, 6, 9, 12]);
+        assert_eq!(select_indices("target='previous'").unwrap(), [0]);
         assert_eq!(count_roles("target='leaf', count=7"), (0, 7));
         assert_eq!(count_roles("target='ring_majority'"), (3, 0));
         assert_eq!(count_roles("count=7, ring_member_count=2"), (2, 5));
-        let domain = select("target='failure_domain'").unwrap();
+        let domain = select_indices("target='failure_domain'").unwrap();
         assert!(domain.len() >= 3 && domain.iter().all(|index| index % 4 == domain[0] % 4), "{domain:?}");
     }
 
     #[test]
     fn too_few_candidates_is_an_error() {
-        let error = select("target='token_holder', count=5").unwrap_err();
+        let error = select_indices("target='token_holder', count=5").unwrap_err();
         assert_eq!(error.to_string(), "it needs 5 ring members, but there are 4");
     }
 }
