@@ -11,6 +11,7 @@
 
 mod clients;
 mod cluster;
+mod crowd;
 mod faults;
 mod invariants;
 mod network;

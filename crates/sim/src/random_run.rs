@@ -33,10 +33,11 @@ pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
     let _hint = ReplayHint(seed);
     let rng = &mut Rng::with_seed(seed);
     let parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
+    let crowd_size = if seed % 16 == 11 { rng.usize(33..=80) } else { 0 };
     if draw_chance(rng, 0.4) {
-        return run_reformations(rng, parameters);
+        return run_reformations(rng, parameters, crowd_size);
     }
-    let workload = draw_workload(rng, &parameters);
+    let workload = draw_workload(rng, &parameters, crowd_size);
     let mut schedule = FaultSchedule::new(&parameters, rng.fork());
     let mut simulation = Simulation::new(parameters);
     schedule.inject_noise(&mut simulation.cluster);
@@ -65,7 +66,7 @@ pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
 }
 
 /// Runs a small ring with spare daemons, under small and frequent messages, so that some entry is always uncommitted.
-fn run_reformations(rng: &mut Rng, mut parameters: Parameters) -> Report {
+fn run_reformations(rng: &mut Rng, mut parameters: Parameters, crowd_size: usize) -> Report {
     let (ring_size, commit_copies) = draw_element(rng, &[(3, 2), (3, 2), (3, 3), (4, 2), (5, 2), (5, 3), (7, 3)]);
     let suspicion_timeout = parameters.settings.suspicion_timeout;
     parameters.host_count = ring_size + rng.usize(..=4);
@@ -79,7 +80,7 @@ fn run_reformations(rng: &mut Rng, mut parameters: Parameters) -> Report {
         max_burst_length: 1,
         max_payload_bytes: 700,
         large_payload_probability: 0.0,
-        ..draw_workload(rng, &parameters)
+        ..draw_workload(rng, &parameters, crowd_size)
     };
     let mut simulation = Simulation::form_cluster(parameters);
     simulation.run_for(4 * suspicion_timeout);
@@ -170,7 +171,7 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
     }
 }
 
-fn draw_workload(rng: &mut Rng, parameters: &Parameters) -> WorkloadParameters {
+fn draw_workload(rng: &mut Rng, parameters: &Parameters, crowd_size: usize) -> WorkloadParameters {
     let host_count = parameters.host_count;
     let client_count = rng.usize(host_count..=host_count + 12);
     let operations_per_timeout = draw_log_uniform(rng, 4, 128) as u32;
@@ -189,5 +190,6 @@ fn draw_workload(rng: &mut Rng, parameters: &Parameters) -> WorkloadParameters {
         min_payload_bytes: 4,
         max_payload_bytes: if is_heavy { 30_000 } else { draw_element(rng, &[100, 3000]) },
         large_payload_probability: if draw_chance(rng, 0.15) && host_count <= 80 { 0.002 } else { 0.0 },
+        crowd_size,
     }
 }
