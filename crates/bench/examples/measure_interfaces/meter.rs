@@ -19,7 +19,7 @@ const RING_SIZE: usize = 3;
 pub const LEAF_INDEX: usize = 0;
 pub const OTHER_LEAF_INDEX: usize = 1;
 pub const MEMBER_INDEX: usize = DAEMON_COUNT - 1;
-const BYSTANDER_INTERVAL: Duration = Duration::from_millis(5);
+const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct Meter {
     pub cluster: LocalCluster,
@@ -38,19 +38,19 @@ pub struct Faults {
 }
 
 pub fn print_header() {
-    println!("| Measurement | Count | Time, ms | Each, µs | Daemon CPU, ms | Bystander, ms | Faults |");
+    println!("| Measurement | Count | Time, ms | Each, µs | Daemon CPU, ms | Unrelated client, ms | Faults |");
     println!("| --- | --- | --- | --- | --- | --- | --- |");
 }
 
 /// Returns the longest round trip of a client that takes no part in the measurement.
-fn time_bystander(mut connection: Connection, is_done: &AtomicBool) -> Result<Duration> {
+fn time_unrelated_client(mut connection: Connection, is_done: &AtomicBool) -> Result<Duration> {
     let (address, mut max_duration) = (connection.get_direct_address(), Duration::ZERO);
     while !is_done.load(Ordering::Relaxed) {
         let start = Instant::now();
         connection.send_blocking(Service::Agreed, &[&address], b"", TIMEOUT)?;
         connection.receive_ref(TIMEOUT)?;
         max_duration = max_duration.max(start.elapsed());
-        thread::sleep(BYSTANDER_INTERVAL);
+        thread::sleep(ROUND_TRIP_INTERVAL);
     }
     Ok(max_duration)
 }
@@ -90,13 +90,13 @@ impl Meter {
         count: usize,
         action: impl FnOnce(&mut Self) -> Result<Duration>,
     ) -> Result<()> {
-        let (bystander, is_done) = (self.connect_client(OTHER_LEAF_INDEX)?, AtomicBool::new(false));
+        let (unrelated_client, is_done) = (self.connect_client(OTHER_LEAF_INDEX)?, AtomicBool::new(false));
         let (initial_faults, initial_cpu_times) = (self.count_faults()?, self.read_cpu_times());
         let (duration, max_round_trip) = thread::scope(|scope| {
-            let bystander = scope.spawn(|| time_bystander(bystander, &is_done));
+            let unrelated_client = scope.spawn(|| time_unrelated_client(unrelated_client, &is_done));
             let duration = action(self);
             is_done.store(true, Ordering::Relaxed);
-            (duration, bystander.join().expect("a panic aborts"))
+            (duration, unrelated_client.join().expect("a panic aborts"))
         });
         let cpu_times = self.read_cpu_times().into_iter().zip(initial_cpu_times);
         let cpu_time: Duration = cpu_times.map(|(time, initial_time)| time.saturating_sub(initial_time)).sum();
@@ -112,9 +112,9 @@ impl Meter {
         let milliseconds =
             duration.map_err(|error| error.context(format!("{name} ({description})")))?.as_secs_f64() * 1e3;
         let (microseconds_each, cpu_ms) = (milliseconds * 1e3 / count as f64, cpu_time.as_millis());
-        let bystander_ms = max_round_trip?.as_millis();
+        let round_trip_ms = max_round_trip?.as_millis();
         println!(
-            "| {name} | {count} | {milliseconds:.1} | {microseconds_each:.2} | {cpu_ms} | {bystander_ms} | {description} |"
+            "| {name} | {count} | {milliseconds:.1} | {microseconds_each:.2} | {cpu_ms} | {round_trip_ms} | {description} |"
         );
         Ok(())
     }

@@ -55,7 +55,7 @@ fn time_step(meter: &mut Meter, name: &str, count: usize, step: impl FnOnce(&mut
     })
 }
 
-/// The sender shares the bystander's daemon.
+/// The sender shares the unrelated client's daemon.
 fn send_to_population(meter: &Meter, population: &mut Population, count: usize, payload_bytes: usize) -> Result<()> {
     let (mut sender, payload) = (meter.connect_client(OTHER_LEAF_INDEX)?, vec![0; payload_bytes]);
     (0..count).try_for_each(|_| sender.send_blocking(Service::Agreed, &[GROUP], &payload, TIMEOUT))?;
@@ -149,7 +149,7 @@ fn measure_many_groups(meter: &mut Meter, name: &str, group_count: usize, execut
         }
         Ok(sender.flush(TIMEOUT)?)
     })?;
-    // The bystander's daemon answers, so that its round trip shows a stall of the event loop.
+    // The unrelated client's daemon answers, so that its round trip shows a stall of the event loop.
     time_step(meter, &format!("{name}: `groups`"), group_count / DAEMON_COUNT, |meter| {
         let socket_path = meter.cluster.get_socket_path(meter.indices[OTHER_LEAF_INDEX]);
         let mut command = Command::new(executable);

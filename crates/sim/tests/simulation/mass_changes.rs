@@ -26,7 +26,7 @@ fn count_waiting(cluster: &Cluster, connections: &[usize]) -> usize {
 #[test]
 fn requests_of_another_client_overtake_a_mass_join_and_a_mass_leave() {
     let (mut simulation, leaf, members) = connect_members();
-    let bystander = simulation.cluster.connect_client(leaf, "bystander").unwrap();
+    let unrelated_client = simulation.cluster.connect_client(leaf, "unrelated").unwrap();
     for change_membership in [Cluster::join_group, Cluster::leave_group] {
         for &member in &members {
             // The history check requires each message at its position among its sender's changes.
@@ -34,11 +34,16 @@ fn requests_of_another_client_overtake_a_mass_join_and_a_mass_leave() {
             change_membership(&mut simulation.cluster, member, GROUP);
             assert!(simulation.cluster.send_message(member, Service::Agreed, &[GROUP], 100));
         }
-        change_membership(&mut simulation.cluster, bystander, "small");
-        assert!(simulation.cluster.send_message(bystander, Service::Agreed, &["small"], 100));
-        simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &[bystander]) == 0);
+        change_membership(&mut simulation.cluster, unrelated_client, "small");
+        assert!(simulation.cluster.send_message(unrelated_client, Service::Agreed, &["small"], 100));
+        simulation.wait_until("the unrelated client is served", SECOND, |cluster| {
+            count_waiting(cluster, &[unrelated_client]) == 0
+        });
         let waiting_count = count_waiting(&simulation.cluster, &members);
-        assert!(waiting_count > MEMBER_COUNT / 2, "only {waiting_count} changes were ordered after the bystander's");
+        assert!(
+            waiting_count > MEMBER_COUNT / 2,
+            "only {waiting_count} changes were ordered after the unrelated client's"
+        );
         simulation.wait_until("all changes are ordered", 10 * SECOND, |cluster| count_waiting(cluster, &members) == 0);
     }
     simulation.finish_run();
@@ -85,13 +90,18 @@ fn message_of_another_client_overtakes_a_burst_to_a_dense_group() {
     // This daemon has no member. It learns the group's density first from the joins, and then at its admission.
     let host = (leaf + 1) % 5;
     for service in [Service::Agreed, Service::Safe] {
-        let [sender, bystander] =
-            ["sender", "bystander"].map(|name| simulation.cluster.connect_client(host, name).unwrap());
+        let [sender, unrelated_client] =
+            ["sender", "unrelated"].map(|name| simulation.cluster.connect_client(host, name).unwrap());
         (0..MESSAGE_COUNT).for_each(|_| assert!(simulation.cluster.send_message(sender, service, &[GROUP], 100)));
-        assert!(simulation.cluster.send_message(bystander, Service::Agreed, &["small"], 100));
-        simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &[bystander]) == 0);
+        assert!(simulation.cluster.send_message(unrelated_client, Service::Agreed, &["small"], 100));
+        simulation.wait_until("the unrelated client is served", SECOND, |cluster| {
+            count_waiting(cluster, &[unrelated_client]) == 0
+        });
         let waiting_count = simulation.cluster.get_unconfirmed_count(sender);
-        assert!(waiting_count > MESSAGE_COUNT / 2, "only {waiting_count} messages were ordered after the bystander's");
+        assert!(
+            waiting_count > MESSAGE_COUNT / 2,
+            "only {waiting_count} messages were ordered after the unrelated client's"
+        );
         simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
         simulation.run_for(SECOND);
         let crash = simulation.cluster.inject_fault(Fault::Crash(vec![host]));
@@ -107,8 +117,9 @@ fn join_of_another_client_overtakes_a_series_of_joins() {
     let (mut simulation, _, members) = connect_members();
     (0..GROUP_COUNT).for_each(|index| simulation.cluster.join_group(members[0], &format!("group{index}")));
     simulation.cluster.join_group(members[1], "small");
-    simulation.wait_until("the bystander is served", SECOND, |cluster| count_waiting(cluster, &members[1..]) == 0);
+    simulation
+        .wait_until("the unrelated client is served", SECOND, |cluster| count_waiting(cluster, &members[1..]) == 0);
     let waiting_count = simulation.cluster.get_unconfirmed_count(members[0]);
-    assert!(waiting_count > 0, "the bystander's join was ordered last");
+    assert!(waiting_count > 0, "the unrelated client's join was ordered last");
     simulation.finish_run();
 }
