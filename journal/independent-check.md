@@ -58,7 +58,7 @@ They include payloads of up to 1 MiB and the sends behind them.
 | Partition of 4 ring members | 874 | 1,484 |
 | 15% loss on a ring member | 1,104 | 1,646 |
 
-## 30 minutes on 20 hosts
+## The first 30 minutes on 20 hosts
 
 `hosts.toml`, seed 501, commit 27f1ad8, which precedes the last changes to the core. 400 daemons and 60,000 clients ran on 20 virtual machines of 8 cores. Their traffic passed through
 tunnels that use those cores, with a round trip of at least 3 ms, and their speeds vary. The rate of 49,000 sends/s is 70% of the 70,000 that the benchmark held on such hosts.
@@ -81,8 +81,36 @@ tunnels that use those cores, with a round trip of at least 3 ms, and their spee
 | Median descriptor count | 421 | 421 | 421 | 421 | 421 | 421 |
 | Highest descriptor count | 421 | 421 | 422 | 422 | 421 | 421 |
 
-Descriptors are flat, and so is the median RSS after 10 minutes. Three things rose without an explanation: the highest RSS, which was in a restarted process at the end; the median latency per minute,
+Descriptors are flat, and so is the median RSS after 10 minutes. Three things rose, for [one reason](#the-causes): the highest RSS, which was in a restarted process at the end; the median latency per minute,
 from 31-43 ms in the first 10 minutes to 38-60 ms in the last 10; and the time to replace a ring member, which reached 10 to 16 s several times in the last 4 minutes.
+
+## The causes
+
+Shorter runs of `hosts.toml` on 20 hosts of 6 cores reproduced all of it. Beside the agents, each host sampled its daemons' metrics every second, and sent a bare
+UDP probe to every other host, to tell the network's delays from the protocol's. No run had a safety violation.
+
+| Commit | Seed | Sends/s | Load, s | Faults | Time to a complete ring | Highest RSS, MiB | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1e2f937 | 601 | 49,000 | 720 | 62 | 0.3 to 2.9 s, or else 55 to 298 s, over further faults | 362 | 182 `Liveness` |
+| 87477ff | 601 | 63,000 | 330 | 26 | 0.3 to 2.4 s | 257 | 2 `Liveness`, 1 `HealthyIsActive` |
+| 1ad902f | 602 | 63,000 | 400 | 36 | 0.2 to 2.5 s, once 7.3 s | 317 | None |
+
+| Symptom | Evidence | Cause |
+| --- | --- | --- |
+| Slow replacement, 180 of the 182 refusal reports, rising latency | With 3 or 4 learners, the leader sent 1.9 to 2.5 Gbit/s and the other members 1.0. Each learner received 200 to 400 Mbit/s, and the log had 280. The leader retransmitted 26,000 to 31,000 datagrams/s, and its host dropped none | The leader sent each learner the whole log, over a channel whose receiver had no round-trip sample and requested delayed data again. Learners trailed the log for minutes, and the leader's leaves lagged |
+| The highest RSS | It was the leader's, with 140 to 160 MB of log. Former members fell to 6-49 MiB of anonymous memory | The log that the leader kept for those learners. No leak |
+| Refusals for 3.5 s after a host's restart | Only the restarted daemons refused. The window was full while the members sent less than usual | The 3,000 clients' joins counted 48 bytes per recipient against the window, 71 MB by estimate. They now count 16 |
+| A healthy leaf suspended during a replacement | It shared a host with a learner. The leader retransmitted 66,000 entry datagrams in 2 s | Probably the learner's repeated requests, of up to 1.9 MB each, filled the queue to that host. They are now limited |
+| 7.3 s to replace a member on a lossy host | Three learners in a row were on that host | The demotion made its failure domain the least represented |
+
+The first guess for the rising RSS was a leak that grew with the number of reformations. A member's anonymous memory does keep a high-water mark: 52 to 63 MiB when new,
+100 to 115 after a minute, and 145 to 165 after congestion, with 4 MiB of log and items. It did not grow further.
+
+## Promises that the check lacked
+
+A second comparison with the promises added `SuspensionViews`, `HealthyIsActive`, a time limit for reconnections, and that a `daemon_stopped` view needs a stop.
+The time limit first reported two slow readers during the initial joins, where a name stays in use until its disconnect is ordered behind 60,000 clients' joins.
+Like the limit for sends, it now applies from the start of the load.
 
 ## Kernel-level faults
 
@@ -113,3 +141,5 @@ Outcomes and counts agree, and the times agree only roughly. Each kernel-level d
 probably when other work on the machine starved them. With seed 2, the kernel-level run demoted one healthy ring member for `packet_loss`; the cause was not found.
 
 A leaf that can send but not receive is reported as `large_datagrams_lost`, and delays safe messages three times as long as a silent one.
+
+[The system's assumptions](system-assumptions.md) were checked separately.

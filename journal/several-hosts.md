@@ -36,7 +36,8 @@ With changes 1 to 5 below, on 20 hosts of 8 cores:
 | 1,500 | 1,500 | 70,000 | all | 34 / 60 | 85 / 148 | 22.5 | 841 | 0.67 |
 | 1,500 | 1,500 | 100,000 | 79,400 | | | 25.8 | 961 | 0.75 |
 
-- **The limit is the outbound link of a ring member**, at about 1 Gbit/s. Its host used about 3 of 8 cores.
+- The limit seemed to be the outbound link of a ring member, at about 1 Gbit/s. Its host used about 3 of 8 cores. On later hosts
+  [it was the window](#the-window-was-the-limit).
 - Beyond the limit, sends are refused and the accepted rate stays level. None of these runs had a suspension or a reformation.
 - Formation took 0.23 to 0.55 s, and the initial joins 7 to 11 s.
 
@@ -81,6 +82,39 @@ Changes 1 to 3 were measured together. Each has a simulator test, in `slow_links
   a transmit queue of 150 KiB. It rose from 42-127 to 89-175 ms with 300 KiB, and 2 of the 20 runs reformed. The window therefore does not react to loss.
 - **Adaptive delays on leaves' channels** were not built. Their retransmissions are nearly all spurious too, but only 0.2 to 0.7% of the stream datagrams.
 
+## The window was the limit
+
+These runs used 20 other hosts, of 6 cores, with a link MTU of 60,000 and a least round trip of 2 to 3 ms. Each lasted 6 to 10 s. "Sent" is now the mean of the
+ring members' own counters, so it includes the streams within a host. None had a violation, suspension or reformation.
+
+A leader that served learners sent 2.3 Gbit/s here, so the links could not be the limit. In six overloaded runs, the accepted rate times the rotation time was
+1,880 to 2,050 messages, whatever the rate. The window grew with the *minimum* round trip, while a loaded rotation took 22 to 28 ms.
+
+| Code | Offered, sends/s | Accepted | Rotation, p50 | Sent, Mbit/s | Ring member, cores |
+| --- | --- | --- | --- | --- | --- |
+| 1e2f937 | 70,000 | all | 24.8 | 1,125 | 0.65 |
+| 1e2f937 | 90,000 | 87,300 | 23.5 | 1,336 | 0.71 |
+| 1e2f937, twice | 130,000 | 74,600, 66,600 | 26.1, 28.3 | 1,203, 1,076 | 0.66, 0.61 |
+| The same with a fixed base window of 2.5 MiB, twice | 160,000 | 108,100, 106,300 | 29.8, 27.5 | 1,772, 1,729 | 0.74, 0.72 |
+| 87477ff, with the adaptive window | 90,000 | all | 31.3 | 1,427 | 0.67 |
+| 87477ff | 160,000 | 99,100 | 32.4 | 1,600 | 0.73 |
+| 1ad902f, with the fan-out thread, on other hosts | 160,000 | 97,300 | 33.4 | 1,587 | 0.75 |
+
+The fixed window raised the peak RSS of a ring member from 130 to 235-275 MiB, and backpressure then stopped 9 to 15 visits per second.
+
+### Relaying through leaves
+
+The relay build sends the batches of up to 8 leaves as one bundle to one of them. It is 1e2f937 plus that change. The runs alternated.
+
+| Condition | Direct: accepted sends/s | Sent, Mbit/s | Relay: accepted sends/s | Sent, Mbit/s |
+| --- | --- | --- | --- | --- |
+| 60,000 offered | all; agreed 33 / 57, safe 83 / 168 | 965 | all; agreed 30 / 61, safe 79 / 210 | 622 |
+| 130,000 offered | 74,600, 66,600 | 1,203, 1,076 | 84,000, 81,000 (87,100 with 24 leaves) | 871, 841 (807) |
+| Base window of 2.5 MiB, 160,000 offered | 108,100, 106,300 | 1,772, 1,729 | 112,300, 105,800 | 1,216, 1,119 |
+| Each host capped at 500 Mbit/s, 80,000 offered | 37,600, 39,500 | 609, 641 | 44,700, 44,900 | 477, 479 |
+
+It saves a third of the bytes. That gains 16% where the links are the limit, and nothing measurable elsewhere: the second row is within the spread of the direct runs.
+
 ## `ring_size` and `commit_copies`
 
 | Code | Setting | Sends/s | Agreed | Safe | Sent, Mbit/s | The defaults: agreed, safe |
@@ -115,8 +149,24 @@ daemon during another's pause (P10.3). No message was lost or misordered, and th
   The first guess was a retransmission timeout in the tunnel. The likely cause is the learner, which decoded its snapshot in one step. The snapshot is now
   loaded in steps. The 20-host runs were not repeated. On 400 hosts, neither of the two learners was suspended.
 - On 400 hosts, 14 leaves were suspended at once, 0.2 s after a promotion. They were probably among those that had moved to the new member.
-  At this size the test network delays the first packets between two hosts that have not communicated recently. This cause is not confirmed, and **nothing
-  was changed**. A longer timeout for a new stream would make safe messages wait for leaves that failed with their upstream. Contacting the leaves before
-  they move would avoid both, and is not built.
+  At this size the test network delays the first packets between two hosts that have not communicated recently. A leaf that a promotion moves
+  now has 2.5 times the silence limit for its first answer.
 
 Before the changes, one leaf was also suspended for 0.23 s without any fault, at 40,000 sends/s, with the links saturated. Its cause is unknown.
+
+### 400 hosts of one core
+
+Commit 175ce59, `torvane-faults.toml`, one daemon per host. The daemon, its 150 clients and the tunnel share the core. The first host had 8 cores.
+The checker found no violation in either run.
+
+| Offered, sends/s | Accepted | Rotation, p50 | Promotions under load | Leaves suspended after one | Other events without a fault |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 13,300 | 78 | 3 | 0 | None |
+| 7,000 | all | 43 | 8 | 0 | 4 members demoted for `packet_loss` and 1 as slow, 5 excluded after token timeouts or a broken link, 1 leaf suspended |
+
+- The allowance for a first contact holds. The one leaf was suspended 0.3 s after a demotion, to which the allowance did not apply.
+- At 7,000 sends/s, the longest agreed wait was 274 ms for a paused leaf, and 735, 901 and 928 ms for a paused, killed and stopped ring member.
+- Most exclusions came within 7 s, in which the ring shrank to 4 members and latency reached 5 s. No loss was injected, and no kernel dropped a datagram.
+  The cause is not established. The hosts may have stalled, and the loss meter counted fragments that were more than a rotation late as lost.
+- In the overloaded run, the median wait was 5 s and the longest 30 s, and SIGTERM of a ring member took 10 s.
+- Both runs also lost healthy ring members during the initial joins, which took 25 to 27 s.
