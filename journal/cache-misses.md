@@ -45,3 +45,21 @@ The guess was that page walks are half of a wake-up. Removing most of them gains
 
 Two further changes were read from profiles only. The sequencer's prefetch now finds the buckets from the table's control bytes and then reads them in a loop without branches, which took its lookups and
 parsing from 0.60 to 0.55 cores on the ring. Full datagrams hold whole AES blocks, which spares the cipher its path for a partial block.
+
+## The clients' side of a leaf
+
+At 1.46 million deliveries/s, the 391 leaves used 12.1 cores at 72,000 iterations/s, and 13.4 at 120,000 after the changes below. The batch interval adapts to the CPU that is free, so a saving becomes lower latency
+and not a lower total. The eventfd write took about 2.7 cores in both. Each row compares the samples of its own functions in those two profiles, which is the only measure of a change alone.
+
+| Change | Cores before | After |
+| --- | --- | --- |
+| The event loop has its own descriptor table (`unshare`), so a system call takes no reference to its file | 0.90 | 0.83, with two thirds more iterations. The miss on the file remains |
+| A safe release finds its payload at the front of the queue, and not by a binary search | 0.11 | Under 0.05 |
+| A request's connection and queue are prefetched at its epoll event | 0.33 | 0.30 |
+| A confirmation prefetches the request queue's header for the flush | 0.24 | 0.22 |
+| A group's bucket fills one cache line, and the prefetch finds it from the control bytes | 0.52 | 0.48 |
+
+With `stream_batch_spacing_us = 200`, which fixes the iterations at 46,000/s, two alternating runs of 4 s gave 9.47 and 9.20 cores before all five changes, and 8.20 and 8.98 after. The gain is thus between 2 and 13%.
+At that spacing a leaf uses 0.023 cores and the agreed p99 is 20 ms, so the batch interval decides a leaf's cost more than any of these.
+
+The private descriptor table had a larger effect elsewhere. While 10,000 clients connected, an unrelated client's longest round trip fell from 53-67 ms to 1-3 ms. The likely cause is that a shared table waits for an RCU grace period each time it doubles.
