@@ -54,10 +54,9 @@ and not a lower total. The eventfd write took about 2.7 cores in both. Each row 
 | Change | Cores before | After |
 | --- | --- | --- |
 | The event loop has its own descriptor table (`unshare`), so a system call takes no reference to its file | 0.90 | 0.83, with two thirds more iterations. The miss on the file remains |
-| A safe release finds its payload at the front of the queue, and not by a binary search | 0.11 | Under 0.05 |
 | A request's connection and queue are prefetched at its epoll event | 0.33 | 0.30 |
 | A confirmation prefetches the request queue's header for the flush | 0.24 | 0.22 |
-| A group's bucket fills one cache line, and the prefetch finds it from the control bytes | 0.52 | 0.48 |
+| A group's bucket fills one cache line, and the prefetch finds it from the control bytes. A safe release finds its payload without a binary search. The profile does not separate the two | 0.63 | 0.48 |
 
 With `stream_batch_spacing_us = 200`, which fixes the iterations at 46,000/s, two alternating runs of 4 s gave 9.47 and 9.20 cores before all five changes, and 8.20 and 8.98 after. The gain is thus between 2 and 13%.
 At that spacing a leaf uses 0.023 cores and the agreed p99 is 20 ms, so the batch interval decides a leaf's cost more than any of these.

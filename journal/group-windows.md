@@ -24,7 +24,7 @@ All figures are single runs of `measure_interfaces` with shared memory, on a 32-
 | --- | --- | --- |
 | 32 joins or leaves of one group: 10,000 joins | 2,817 → 107 | 3.6 → 3.2 |
 | The same: 10,000 leaves | 3,387 → 153 | 3.4 → 3.2 |
-| 65,536 deliveries of messages to a dense group: 10,000 messages to 2,000 members | 22. It was not measured before, when the client waited for the whole burst | 3.0 → 3.0 |
+| 65,536 deliveries of messages to a dense group: 10,000 messages to 2,000 members | 22. The earlier runs had the sender on another daemon | 3.0 → 3.0 |
 | 1,024 changes of connections that already have 32 unordered: 200,000 groups | 359 → 93 | 0.64 → 0.54 |
 
 - **Wrong guess:** that joins could be weighted by the group's size. In a mass join the origin submits all of them before it sees the first view, so the window counts requests.
