@@ -49,7 +49,7 @@ The event loop does not get less busy: it fills the freed time with more token v
 | Variant | Result |
 | --- | --- |
 | Keeping the thread off the event loop's CPU with `sched_setaffinity` | 285,000 sends/s against all 300,000. The two threads were not sharing a CPU, as had been suspected |
-| Streams that refer to item bodies in the log, so that a byte is copied once instead of three times ("Try stream queues that refer to item bodies") | In a mixed cluster, 0.77 cores against 0.74 with one thread, and 0.665 against 0.686 on the event loop with two. With 3% of the payloads near 1 MB, p99 34 ms against 25 to 27. The cost is the first access to a cold line, which moves but remains |
+| Streams that refer to item bodies in the log, so that a byte is copied once instead of three times ("Try stream queues that refer to item bodies") | In a mixed cluster, 0.77 cores against 0.74 with one thread, and 0.665 against 0.686 on the event loop with two. With 3% of the payloads near 1 MB, p99 34 ms against 25 to 27. Offered 380,000 sends/s, time slices accepted 305,000 with it and 310,000 without, although the copies are 16% of the event loop's profile. So at that rate the machine is the limit, with 26 cores busy |
 | The sequencer on the second thread | Not built. Each token visit reads the streams' state, so the threads would share it |
 
 **Chosen: a fan-out thread for batches from 32 KiB.** The main job's batches are about 20 KB, so it costs no CPU time there, and starts when the load or the payloads make batches large.
