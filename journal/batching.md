@@ -88,3 +88,5 @@ A safe payload wakes all 43 leaves of a member, which takes about 1 ms, and agre
 | Every batch on the fan-out thread | 2.31 / 5.4 | 20.9 |
 
 No difference exceeds the spread, so none was kept.
+
+In two sets of slices at the main job's load, on a disturbed host, a factor of 12 for the read delay instead of 24 lowered the p50 by 1.5 and 1.9 ms, and the p99 moved both ways. The factor stayed.

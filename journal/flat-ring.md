@@ -10,6 +10,18 @@ Both topologies were written together, as one code path, so the two tags are not
 Against `baseline`, in three alternating 5 s runs of `torvane.toml` each on a quiet machine, fc4cb76 had an agreed p99 of 10.3 to 10.8 ms instead of 13.6 to 14.7, and a safe p99 of 19.2 to 20.2 instead of 23.3 to 28.9.
 It used 11% more CPU time, because it sends smaller batches while CPU time is available.
 
+On a slower machine of the same type, 04693f3 and `baseline` alternated three times, in runs of 4 to 8 s. `roofline.c`, with shared memory and 2 ms batches, ran before each:
+
+| Measurement | `baseline` | 04693f3 |
+| --- | --- | --- |
+| `torvane.toml`, agreed p99, ms | Not held; 89; 174 | 13.1; 10.8; 16.8 |
+| `roofline.c`, p99, ms | 7.9; 6.9; 7.2 | 12.4; 7.2; 9.6 |
+| Accepted of 300,000 sends/s | 131,000 to 137,000 | 232,000 to 253,000 |
+| `torvane-light.toml`, agreed p99, ms | 14.1; 14.2; 14.1 | 3.8; 3.7; 5.3 |
+| 8 daemons at 400,000 sends/s, p99, ms | 2.2; 2.2; 2.3 | 9.0; 2.1; 2.7 |
+
+The two worse runs of 04693f3 had the most steal time. Whether that explains the 9.0 ms is not known.
+
 The flat ring of 400 holds 15,000 sends/s with 25 of the 32 cores busy, which is all that this machine's scheduler uses. [Highest rate](#highest-rate) has the runs above that.
 
 ## Problem

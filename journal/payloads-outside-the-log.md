@@ -16,6 +16,12 @@ On links of about 1 Gbit/s, the accepted rate levelled off at 78,000 to 88,000 s
 on another host, 2,004 bytes per send would give 62,000. The member used 0.57 cores at 40,000 sends/s and 0.76 at 87,600, which is 4 us per additional send.
 A straight line reaches one core at about 150,000 sends/s on those hosts. That is a low estimate, because batches grow with the load.
 
+The window, not the link, turned out to cause that level (`flow-control.md`), and the same hosts now saturate near 100,000 sends/s.
+
+On one machine the cluster saturates between 230,000 and 310,000 sends/s, with a member at 1.1 cores on two threads. The members are not what limits it: 26 cores are busy, which is all that the scheduler
+uses, and taking 16% of the work off their event loops changed nothing (`ring-member-threads.md`). Nor would the alternative spare the ring much. A message reaches 4.5 daemons, so nearly 4 of the 9 members,
+and its commit needs 5 copies anyway.
+
 ## At 1,000,000 sends/s, computed
 
 The alternative: an origin sends the payload to the daemons of the destination groups, and submits a descriptor of about 65 bytes. Streams carry items of
@@ -43,7 +49,7 @@ The traffic of a ring member falls by a factor of about 13. The costs:
 ## Decision
 
 Payloads stay in the log. With one daemon per host, 150,000 sends/s need 2.4 Gbit/s from a ring member, and a 10 Gbit/s link would carry about 620,000, so
-on such a link the member's one thread is the earlier limit. On one machine, the alternative multiplies wake-ups, which are the scarce resource there.
+on such a link the member's event loop is the earlier limit. On one machine, the alternative multiplies wake-ups, which are the scarce resource there.
 
 Cheaper steps come first for 1,000,000 sends/s on 25 Gbit/s links. Multicast of entries, which exists, cuts the 5.5 Gbit/s to 0.7. A ring of 19 halves each member's
-streams. Multicast or relaying of safe payloads would halve them again. Encryption and fan-out would then need further threads.
+streams. Multicast or relaying of safe payloads would halve them again. Encryption and fan-out would then need more than the one further thread.
