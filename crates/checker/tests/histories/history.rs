@@ -125,7 +125,8 @@ fn record_item(recorder: &mut Recorder, handle: ConnectionHandle, time_ns: u64, 
             );
         }
         Item::View(position, ViewItem { generation, group, cause, changed, snapshot }) => {
-            let (changed, snapshot) = (Members(&encode_members(changed)), Members(&encode_members(snapshot)));
+            let (changed, snapshot) = (encode_members(changed), encode_members(snapshot));
+            let (changed, snapshot) = (Members(&changed), Members(&snapshot));
             let view = View { position: *position, generation: *generation, cause: *cause, group, changed, snapshot };
             recorder.record_view(handle, time_ns, &view);
         }
