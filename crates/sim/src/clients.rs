@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use fastrand::Rng;
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
-use ordercast_core::status::Event;
+use ordercast_core::status::{Event, RemovalReason};
 use ordercast_core::{ClientKey, ConnectError, Node, Time};
 use ordercast_wire::event::{MESSAGE_FRAME, Member, Members, Message, NoticeReason, VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::{peek_frame_size, split_frame};
@@ -192,6 +192,9 @@ impl Clients {
             Event::Admission { generation } => self.generations[host] = generation,
             Event::QuorumChange { has_quorum: false } => {
                 self.ordering_intervals.record_quorum_loss(self.generations[host])
+            }
+            Event::Removal { reason: RemovalReason::Restart, .. } => {
+                self.ordering_intervals.record_restart(self.generations[host])
             }
             _ => {}
         }

@@ -31,6 +31,14 @@ impl OrderingIntervals {
             .for_each(|interval| interval.has_ended = true);
     }
 
+    /// That can happen before `generation` has noticed its loss of quorum, but only after the others have lost theirs.
+    pub fn record_restart(&mut self, generation: u64) {
+        let mut others = self.0.iter().filter(|interval| interval.generation != generation).peekable();
+        if others.peek().is_some() && others.all(|interval| interval.has_ended) {
+            self.record_quorum_loss(generation);
+        }
+    }
+
     pub fn record_request(&mut self, generation: u64, submitted_at: Time, confirmed_at: Time) {
         let index =
             self.0.iter().position(|interval| interval.generation == generation && !interval.has_ended).unwrap_or_else(

@@ -23,7 +23,7 @@ pub(crate) struct Plan {
 
 enum Phase {
     PreVote,
-    Prepare { promises: Vec<Option<Promise>>, wait_until: Time },
+    Prepare { promises: Vec<Option<Promise>>, wait: Duration, wait_until: Time },
     Probe { promises: Vec<Option<Promise>>, probe: LossProbe, wait_until: Time },
     Accept { proposal: RingConfig, holder_index: u16 },
 }
@@ -113,7 +113,8 @@ impl Coordinator {
         let suspicion_timeout = context.get_suspicion_timeout();
         let wait = 4 * get_retry_interval(context, ring)
             + if self.plan.is_some() { suspicion_timeout } else { suspicion_timeout / 20 };
-        let phase = Phase::Prepare { promises: vec![None; ring.get_member_count()], wait_until: context.now + wait };
+        let phase =
+            Phase::Prepare { promises: vec![None; ring.get_member_count()], wait, wait_until: context.now + wait };
         self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
     }
 
@@ -168,14 +169,17 @@ impl Coordinator {
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
     }
 
-    pub fn handle_reply(&mut self, sender_index: usize, reply: ReformationMessage) {
+    pub fn handle_reply(&mut self, now: Time, sender_index: usize, reply: ReformationMessage) {
         match (&mut self.phase, reply) {
             (Phase::PreVote, ReformationMessage::PreVoteGranted(ballot)) if ballot == self.ballot => {}
             (Phase::Accept { .. }, ReformationMessage::Accepted(ballot)) if ballot == self.ballot => {}
-            (Phase::Prepare { promises, .. }, ReformationMessage::Promised(ballot, promise))
+            (Phase::Prepare { promises, wait, wait_until }, ReformationMessage::Promised(ballot, promise))
                 if ballot == self.ballot =>
             {
-                promises[sender_index] = Some(promise);
+                // A late promise shows that datagrams are lost or delayed, so the missing ones may still arrive too.
+                if promises[sender_index].replace(promise).is_none() && *wait_until - now < *wait / 2 {
+                    (self.expires_at, *wait_until) = (self.expires_at + (now + *wait - *wait_until), now + *wait);
+                }
             }
             (Phase::Probe { probe, .. }, ReformationMessage::Promised(ballot, _)) if ballot == self.ballot => {
                 probe.record_reply(sender_index);
@@ -190,7 +194,7 @@ impl Coordinator {
         let has_quorum = is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies);
         match &self.phase {
             Phase::PreVote if has_quorum => self.begin_prepare(context, ring),
-            Phase::Prepare { promises, wait_until }
+            Phase::Prepare { promises, wait_until, .. }
                 if has_quorum && (!self.has_replied.contains(&false) || context.check_deadline(*wait_until)) =>
             {
                 let promises = promises.clone();

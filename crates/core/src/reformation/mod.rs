@@ -137,7 +137,7 @@ impl Reformation {
             ReformationMessage::Rejected(ballot) => return self.yield_to_ballot(context, ring, ballot),
             reply => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.handle_reply(sender_index, reply);
+                    coordinator.handle_reply(context.now, sender_index, reply);
                 }
                 None
             }

@@ -43,7 +43,10 @@ impl Health {
         let lossy =
             self.find_lossy_index(context, ring, circulation).map(|index| (index, ReformationReason::PacketLoss));
         // An incomplete ring has the most work and the least tolerance, and a reformation would end its transfers.
-        let allowance = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
+        let transfer_time = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
+        // In a large ring, a healthy member can need many requests to find a holder of an entry that most have lost.
+        let search_time = 2 * context.get_max_retry_interval() * (ring.get_member_count() / 10).min(20) as u32;
+        let allowance = transfer_time + search_time;
         lossy.or_else(|| {
             Some((self.find_slow_index(context, ring, circulation, allowance)?, ReformationReason::SlowMember))
         })

@@ -3,6 +3,8 @@
 //! A daemon counts for quorum until its upstream suspends it, which takes a running ring about one token timeout.
 //! Meanwhile it may already count in another generation: after a restart, or after `removal_timeout` without contact.
 
+use std::collections::VecDeque;
+
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
@@ -11,7 +13,7 @@ use crate::sequencer::Sequencer;
 use crate::stream::Streams;
 
 /// In suspicion timeouts: how long a leaf's answer proves that it counts in no other generation, and therefore how long
-/// a generation waits after a new daemon has given it a quorum. See `journal/quorum-lease.md`.
+/// a generation waits while its quorum depends on a new daemon. See `journal/quorum-lease.md`.
 const LEASE_TIMEOUT_COUNT: u32 = 4;
 
 /// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` include this process's pauses.
@@ -21,8 +23,8 @@ pub(super) struct QuorumLease {
     real_round_started_at: Time,
     /// The start of the last complete round.
     real_verified_at: Time,
-    /// Until then, another generation may still count a daemon that has just confirmed its admission to this one.
-    valid_from: Time,
+    /// For each new voter, until when another generation may still count it. Ascending.
+    new_voter_deadlines: VecDeque<Time>,
 }
 
 impl QuorumLease {
@@ -33,13 +35,19 @@ impl QuorumLease {
             round_started_at: now,
             real_round_started_at: real_now,
             real_verified_at: real_now,
-            valid_from: now,
+            new_voter_deadlines: VecDeque::new(),
         }
     }
 
-    /// Notes that a newly admitted daemon counts towards a quorum that the generation lacked.
     pub fn record_new_voter(&mut self, context: &Context) {
-        self.valid_from = context.now + LEASE_TIMEOUT_COUNT * context.get_suspicion_timeout();
+        self.new_voter_deadlines.retain(|&deadline| deadline > context.now);
+        self.new_voter_deadlines.push_back(context.now + LEASE_TIMEOUT_COUNT * context.get_suspicion_timeout());
+    }
+
+    /// Whether the quorum would not exist without daemons that another generation may still count.
+    fn depends_on_new_voters(&self, context: &Context, sequencer: &Sequencer) -> bool {
+        let new_count = self.new_voter_deadlines.iter().rev().take_while(|&&deadline| deadline > context.now).count();
+        new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
     }
 
     /// Runs at a token visit. Ends the round if every active leaf has answered in it.
@@ -59,13 +67,14 @@ impl QuorumLease {
     }
 
     /// Whether client records may be ordered.
-    pub fn is_valid(&self, context: &Context, circulation: &Circulation) -> bool {
+    pub fn is_valid(&self, context: &Context, sequencer: &Sequencer, circulation: &Circulation) -> bool {
         let suspicion_timeout = context.get_suspicion_timeout();
         // Rounds take longer on overloaded hosts and on a slow ring. Otherwise the first extra term is one suspicion timeout:
         // half for the age of the round at its first answer, and half for the founding of another generation.
         let duration = LEASE_TIMEOUT_COUNT * suspicion_timeout
             + circulation.get_silence_limit(context)
             + 4 * circulation.get_rotation_time();
-        context.now >= self.valid_from && (context.now + context.paused) - self.real_verified_at < duration
+        !self.depends_on_new_voters(context, sequencer)
+            && (context.now + context.paused) - self.real_verified_at < duration
     }
 }

@@ -223,12 +223,14 @@ impl Member {
         if sequencer.ring.epoch == self.ring.config.epoch {
             self.lease.verify_leaves(context, sequencer, &mut self.streams);
         }
-        let has_lease = self.lease.is_valid(context, &self.circulation);
+        let has_lease = self.lease.is_valid(context, sequencer, &self.circulation);
+        // The other members' leases are unknown until the token has made a rotation in this epoch.
+        let may_order = has_lease && self.circulation.summary.is_some();
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
         self.streams.take_records(
             context,
             sequencer,
-            if has_lease { budget_bytes } else { 0 },
+            if may_order { budget_bytes } else { 0 },
             is_bulk_paused,
             add_record,
         );

@@ -22,6 +22,8 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
+/// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
+const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
 
 /// The `ack_count` and the attachment of a suspended daemon, and since when each has been that.
 struct Progress {
@@ -176,7 +178,7 @@ impl Monitor {
         let retention_bytes = context.config.tuning.retention_bytes;
         let is_over_limit = archive.byte_count > retention_bytes;
         if std::mem::take(&mut self.was_over_limit) && is_over_limit && is_leader {
-            self.remove_slowest_daemons(context, sequencer);
+            self.remove_slowest_daemons(context, sequencer, circulation, archive.byte_count - retention_bytes);
         }
         if archive.byte_count > 0 && context.now >= self.compaction_at {
             let is_near_limit = archive.byte_count > retention_bytes / 4 * 3;
@@ -188,11 +190,22 @@ impl Monitor {
         }
     }
 
-    fn remove_slowest_daemons(&mut self, context: &Context, sequencer: &Sequencer) {
+    fn remove_slowest_daemons(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        circulation: &Circulation,
+        excess_bytes: usize,
+    ) {
         let suspended_slots = sequencer.suspended_daemons.iterate_slots();
         let Some(slowest) = suspended_slots.min_by_key(|&slot| sequencer.acked_positions[usize::from(slot)]) else {
             return;
         };
+        // It may be healthy, and only have been suspended by an upstream with a bad link.
+        let is_progressing = self.get_stall_time(context, slowest) < 4 * circulation.get_token_timeout(context);
+        if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
+            return;
+        }
         // Daemons that failed together retain the same items, so removing only one would free little.
         let latest_since = self.suspended_progress[&slowest].since + context.get_suspicion_timeout();
         let failed_together = self.suspended_progress.iter().filter(|(_, progress)| progress.since <= latest_since);

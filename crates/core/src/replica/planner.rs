@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 use super::Machine;
 use super::health::Health;
@@ -17,6 +17,10 @@ use crate::status::ReformationReason;
 
 /// Further transfers wait while the snapshots in progress add up to this.
 const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
+/// Snapshots wait while all transfers together have this much in flight, which bounds the queue on the leader's link.
+const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+/// Each member sends its entries to every learner, so the ring grows by at most this factor at a time.
+const MAX_LEARNERS_PER_MEMBER: usize = 8;
 /// The estimated size of a group that is not yet encoded.
 const TYPICAL_GROUP_BYTES: usize = 200;
 /// A transfer is abandoned once the log that is kept for it has this size.
@@ -134,7 +138,12 @@ impl Planner {
                 .for_each(|transfer| transfer.add_groups(&chunks, !machine.sequencer.is_exporting()));
             context.wake_now();
         }
-        self.transfers.iter_mut().for_each(|transfer| transfer.poll_output(context, ring, &machine.store));
+        let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
+        for transfer in &mut self.transfers {
+            let previous_bytes = transfer.get_in_flight_bytes();
+            transfer.poll_output(context, ring, &machine.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
+            in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
+        }
         let sequencer = &machine.sequencer;
         let interval = context.get_suspicion_timeout() / 10;
         // The summary shows that every member of this epoch has caught up and passed the token.
@@ -199,9 +208,7 @@ impl Planner {
                 || transfer.get_lag(now) > 30 * context.get_suspicion_timeout();
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
-            let is_unreachable = transfer.channel.sender.get_unconsumed_bytes() > 0
-                && now - transfer.channel.heard_at.unwrap_or(transfer.started_at)
-                    > 10 * context.get_suspicion_timeout();
+            let is_unreachable = transfer.get_silence(now) > 10 * context.get_suspicion_timeout();
             if has_failed || is_unreachable {
                 self.demotions.entry(slot).or_default().record_demotion(now);
             }
@@ -251,11 +258,17 @@ impl Planner {
             })
             .map(|(slot, daemon)| (self.demotions.get(&slot).map(|demotions| demotions.last_at), daemon))
             .collect();
-        while chosen.len() <= ring_size {
+        // Daemons in one domain often share the cause of a failure, such as their host's link.
+        let affected_domains: HashSet<_> = (self.demotions.iter())
+            .filter(|(_, demotions)| context.now - demotions.last_at < DEMOTION_EXPIRY)
+            .filter_map(|(&slot, _)| Some(sequencer.find_daemon(slot)?.identity.failure_domain.as_str()))
+            .collect();
+        while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * members.len().max(1) {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
-                (count_domain(daemon), daemon.failure_count, demoted_at)
+                let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
+                (count_domain(daemon), is_domain_affected, daemon.failure_count, demoted_at)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

@@ -154,10 +154,25 @@ impl Transfer {
         self.checkpoint_delay.is_some_and(|delay| delay.max(self.get_lag(now)) <= max_lag)
     }
 
-    pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, store: &ItemStore) {
-        self.write_snapshot(store);
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.channel.sender.sent_offset - self.channel.sender.acked_offset
+    }
+
+    /// How long the learner has left data unanswered.
+    pub fn get_silence(&self, now: Time) -> Duration {
+        self.channel.sender.get_unanswered_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Without `has_link_capacity`, only a checkpoint that follows no unsent data is sent.
+    pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, store: &ItemStore, has_link_capacity: bool) {
+        if has_link_capacity {
+            self.write_snapshot(store);
+        }
+        let has_unsent_data = self.channel.sender.sent_offset < self.channel.sender.get_end_offset();
         self.poll_checkpoint(context, ring);
-        self.channel.send_data(context);
+        if has_link_capacity || !has_unsent_data {
+            self.channel.send_data(context);
+        }
         self.channel.poll_timers(context);
     }
 

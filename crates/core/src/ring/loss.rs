@@ -86,44 +86,61 @@ impl LossReport {
     }
 }
 
+#[derive(Default)]
+struct Sample {
+    started_at: Time,
+    /// It covers the entries up to this one.
+    last_seq: u64,
+    expected_count: u64,
+    received_count: u64,
+}
+
 /// Measures the loss from one set of senders.
 #[derive(Default)]
 struct Sampler {
-    /// The fragments of the open sample that the previous token announced, or an earlier one. They have had a rotation
-    /// to arrive.
-    expected_count: u64,
-    received_count: u64,
+    /// The last is open. The one before it still waits for late fragments. Older ones than [`SAMPLE_LIFETIME`] are gone.
+    samples: VecDeque<Sample>,
     /// Fragments that have arrived and that no token has announced yet.
     early_count: u64,
-    started_at: Option<Time>,
-    /// The start and the loss of each sample within [`SAMPLE_LIFETIME`], oldest first.
-    samples: VecDeque<(Time, u16)>,
 }
 
 impl Sampler {
-    fn end_rotation(&mut self, context: &Context, announced_count: u64) {
-        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-        let started_at = *self.started_at.get_or_insert(now);
-        if self.expected_count >= SAMPLE_FRAGMENT_COUNT && now - started_at >= suspicion_timeout / 2 {
-            let lost_count = self.expected_count.saturating_sub(self.received_count);
-            self.samples.push_back((started_at, (lost_count.saturating_mul(1000) / self.expected_count) as u16));
-            (self.expected_count, self.received_count, self.started_at) = (0, 0, Some(now));
-        }
-        while self.samples.front().is_some_and(|&(start, _)| now - start > SAMPLE_LIFETIME * suspicion_timeout) {
-            self.samples.pop_front();
-        }
-        self.expected_count = self.expected_count.saturating_add(announced_count);
-        self.received_count += std::mem::take(&mut self.early_count);
+    #[inline]
+    fn record_fragment(&mut self, seq: u64) {
+        let covering_samples = self.samples.iter_mut().rev().take_while(|sample| seq <= sample.last_seq);
+        *covering_samples.last().map_or(&mut self.early_count, |sample| &mut sample.received_count) += 1;
     }
 
+    /// A token has announced `announced_count` further fragments, of the entries up to `seq`.
+    fn end_rotation(&mut self, context: &Context, seq: u64, announced_count: u64) {
+        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+        while self.samples.front().is_some_and(|sample| now - sample.started_at > SAMPLE_LIFETIME * suspicion_timeout) {
+            self.samples.pop_front();
+        }
+        let is_complete = |sample: &Sample| {
+            sample.expected_count >= SAMPLE_FRAGMENT_COUNT && now - sample.started_at >= suspicion_timeout / 2
+        };
+        if self.samples.back().is_none_or(is_complete) {
+            self.samples.push_back(Sample { started_at: now, ..Sample::default() });
+        }
+        let sample = self.samples.back_mut().expect("a sample is open");
+        sample.last_seq = seq;
+        sample.expected_count = sample.expected_count.saturating_add(announced_count);
+        sample.received_count += std::mem::take(&mut self.early_count);
+    }
+
+    /// Iterates over the loss in each sample that no longer waits for fragments.
     fn iterate_newest_first(&self) -> impl Iterator<Item = u16> {
-        self.samples.iter().rev().map(|&(_, loss_permille)| loss_permille)
+        self.samples.iter().rev().skip(2).map(|sample| {
+            let lost_count = sample.expected_count.saturating_sub(sample.received_count);
+            (lost_count.saturating_mul(1000) / sample.expected_count) as u16
+        })
     }
 
     fn get_loss(&self, member_index: u16) -> Loss {
         let lowest = self.iterate_newest_first().take(LOSSY_SAMPLE_COUNT).min();
         Loss {
-            sustained_permille: lowest.filter(|_| self.samples.len() >= LOSSY_SAMPLE_COUNT).unwrap_or(0),
+            sustained_permille: lowest.filter(|_| self.samples.len() >= LOSSY_SAMPLE_COUNT + 2).unwrap_or(0),
             peak_permille: self.iterate_newest_first().max().unwrap_or(0),
             member_index,
         }
@@ -135,8 +152,7 @@ impl Sampler {
 pub(super) struct LossMeter {
     predecessor: Sampler,
     others: Sampler,
-    /// `seq` and `fragment_count` of the token that this member last passed.
-    announced_seq: u64,
+    /// The `fragment_count` of the token that this member last passed.
     announced_count: u64,
 }
 
@@ -145,17 +161,17 @@ impl LossMeter {
     #[inline]
     pub fn record_fragment(&mut self, seq: u64, is_from_predecessor: bool) {
         let sampler = if is_from_predecessor { &mut self.predecessor } else { &mut self.others };
-        *if seq <= self.announced_seq { &mut sampler.received_count } else { &mut sampler.early_count } += 1;
+        sampler.record_fragment(seq);
     }
 
     /// Accounts for the fragments that `token` announces, and adds the `own_count` of this visit to it.
     pub fn record_visit(&mut self, context: &Context, token: &mut Token, own_count: u64) {
         let rotation_count = token.fragment_count.saturating_sub(self.announced_count);
-        self.predecessor.end_rotation(context, token.visit_fragment_count.min(rotation_count));
-        self.others.end_rotation(context, rotation_count.saturating_sub(token.visit_fragment_count));
+        self.predecessor.end_rotation(context, token.seq, token.visit_fragment_count.min(rotation_count));
+        self.others.end_rotation(context, token.seq, rotation_count.saturating_sub(token.visit_fragment_count));
         (token.fragment_count, token.visit_fragment_count) =
             (token.fragment_count.saturating_add(own_count), own_count);
-        (self.announced_seq, self.announced_count) = (token.seq, token.fragment_count);
+        self.announced_count = token.fragment_count;
     }
 
     /// Forgets the samples, after a change of how entries are sent.

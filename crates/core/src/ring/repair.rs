@@ -39,7 +39,9 @@ pub(crate) struct Repair {
 
 impl Ring {
     pub fn is_repair_failing(&mut self) -> bool {
-        self.has_requested_repair(FAILING_REQUEST_COUNT)
+        // Until a proposal names a holder, most requests in a large ring go to members that lack the entry too.
+        let search_count = if self.repair.preferred_index.is_some() { 0 } else { self.get_member_count() as u32 };
+        self.has_requested_repair(FAILING_REQUEST_COUNT.max(search_count))
     }
 
     /// Whether the entry after `aru` has been requested at least `request_count` times without an answer.

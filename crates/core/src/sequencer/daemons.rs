@@ -159,12 +159,14 @@ impl Sequencer {
                 .is_some_and(|&acked| acked < position && position <= self.position)
             {
                 self.acked_positions[usize::from(slot)] = position;
-                has_confirmation |= !std::mem::replace(&mut self.get_daemon_mut(slot).is_confirmed, true);
+                if !std::mem::replace(&mut self.get_daemon_mut(slot).is_confirmed, true) {
+                    has_confirmation = true;
+                    self.effects.changes.extend(self.get_daemon(slot).is_configured.then_some(Change::NewVoter));
+                }
             }
         }
         self.update_acked_floor();
         if has_confirmation {
-            self.effects.changes.extend((!self.has_quorum).then_some(Change::NewVoter));
             self.update_quorum();
         }
     }
@@ -266,10 +268,13 @@ impl Sequencer {
         (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
     }
 
+    fn count_voters(&self) -> usize {
+        self.iterate_voting_daemons().filter(|daemon| daemon.is_configured).count()
+    }
+
     fn update_quorum(&mut self) {
         let previous_state = self.get_quorum_state();
-        self.has_quorum =
-            self.hosts.is_majority(self.iterate_voting_daemons().filter(|daemon| daemon.is_configured).count());
+        self.has_quorum = self.hosts.is_majority(self.count_voters());
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             for daemon in self.daemons.iter_mut().flatten() {
                 daemon.is_configured = hosts.contains(&daemon.identity.name);
@@ -277,6 +282,7 @@ impl Sequencer {
             }
             self.hosts = hosts;
         }
+        self.voter_count = self.count_voters();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
         }

@@ -52,7 +52,7 @@ pub(crate) enum Change {
         address: SocketAddr,
     },
     RingChanged,
-    /// A daemon has confirmed its admission while the generation had no quorum.
+    /// A configured daemon has confirmed its admission, and counts for quorum from now on.
     NewVoter,
 }
 
@@ -70,6 +70,8 @@ pub(crate) struct Sequencer {
     pub position: u64,
     pub hosts: HostList,
     pub has_quorum: bool,
+    /// The active daemons that count for quorum.
+    pub voter_count: usize,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -105,6 +107,7 @@ impl Sequencer {
             position,
             hosts,
             has_quorum: false,
+            voter_count: 0,
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),

@@ -246,6 +246,39 @@ fn ring_that_resumes_beside_a_new_generation_orders_nothing() {
 }
 
 #[test]
+fn ring_that_resumes_into_a_reformation_orders_nothing() {
+    for seed in 0..12 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let crashed = loaded.ring.remove(1 + seed as usize % 2);
+        loaded.run_fault(Fault::Crash(vec![crashed]), 300 * MILLISECOND);
+        loaded.simulation.run_until_trigger(Trigger::Datagram("Prepare"), SECOND).expect("a promotion starts");
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
+        loaded.finish_run();
+    }
+}
+
+/// The quorum never lapses: the restarted daemon is admitted before the other one fails.
+#[test]
+fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
+    let mut parameters = build_ring_parameters(3, 1);
+    parameters.settings.commit_copies = 1;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let (sender_host, restarted, crashed) = (loaded.ring[0], loaded.leaves[0], loaded.leaves[1]);
+    loaded.run_fault(Fault::Crash(vec![restarted]), 200 * MILLISECOND);
+    loaded.simulation.wait_until_formed();
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed]));
+    loaded.simulation.run_for(200 * MILLISECOND);
+    let sender = loaded.simulation.cluster.connect_client(sender_host, "sender").unwrap();
+    assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
+    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    let duration = loaded.simulation.wait_until("the message is ordered", SECOND / 2, is_ordered);
+    assert!(duration > 150 * MILLISECOND, "it was ordered 200 ms and {duration:?} after the admission");
+    loaded.finish_run();
+}
+
+#[test]
 fn restarted_majority_orders_nothing_until_the_partitioned_ring_has_stopped() {
     for pause_ms in (0..800).step_by(50) {
         let mut parameters = build_ring_parameters(9, 3);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, WorkloadParameters};
+use ordercast_core::status::Event;
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
 
@@ -30,6 +31,14 @@ fn first_rotation_of_a_large_ring_waits_for_no_deferred_input() {
     let mut loaded = LoadedCluster::start_workload(parameters, workload);
     loaded.simulation.run_for(50 * MILLISECOND);
     loaded.finish_without_healing().assert_max_wait(&[], 50 * MILLISECOND);
+}
+
+#[test]
+fn founder_of_a_large_ring_keeps_its_leaves_during_their_transfers() {
+    let mut parameters = build_ring_parameters(250, 250);
+    (parameters.network.bytes_per_microsecond, parameters.network.delay) = (40, Duration::from_micros(50));
+    let events = Simulation::form_cluster(parameters).cluster.events;
+    assert_eq!(events.iter().filter(|reported| matches!(reported.event, Event::Suspension { .. })).count(), 0);
 }
 
 /// The proposal and the decision each list every member, so their copies add up to 3 times the transmit queue.

@@ -70,6 +70,20 @@ fn member_that_is_slow_during_a_transfer_stays() {
 }
 
 #[test]
+fn replacement_avoids_the_failure_domain_of_the_failed_member() {
+    let failure_domain_count = 6;
+    for seed in 0..10 {
+        let mut loaded =
+            LoadedCluster::start_default(Parameters { seed, failure_domain_count, ..build_ring_parameters(24, 3) });
+        let member = loaded.ring[1];
+        loaded.run_fault(Fault::Pause(vec![member]), SECOND);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        assert_eq!(ring.len(), 3);
+        assert!(ring.iter().all(|host| host % failure_domain_count != member % failure_domain_count), "{ring:?}");
+    }
+}
+
+#[test]
 fn promoted_member_serves_the_items_that_were_retained_before_its_snapshot() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
     let leaf = loaded.leaves[0];

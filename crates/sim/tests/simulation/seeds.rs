@@ -27,7 +27,7 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[ignore = "a flat ring of 400 takes 20 s to simulate"]
 fn slow_seeds_that_once_failed_pass() {
-    run_seeds([40291, 1093479, 2095444, 3025468]);
+    run_seeds([40291, 1093479, 2095444, 3025468, 3206229]);
 }
 
 #[test]
