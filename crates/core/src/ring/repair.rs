@@ -64,14 +64,16 @@ impl Ring {
         let (members, own_index) = (&self.config.members, self.index);
         let predecessor_index = self.get_predecessor_index();
         let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
-        let max_count = match self.is_learner {
-            true => {
-                (MAX_LEARNER_REQUEST_BYTES / self.repair.peak_entry_bytes.max(1)).clamp(1, MAX_REQUESTED_ENTRY_COUNT)
-            }
-            false => MAX_REQUESTED_ENTRY_COUNT,
-        };
+        let mut learner_bytes = 0;
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
-        for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(max_count) {
+        for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
+            if self.is_learner {
+                if learner_bytes >= MAX_LEARNER_REQUEST_BYTES {
+                    break;
+                }
+                let missing_bytes = entry.missing.count_ones() as usize * context.config.settings.max_datagram_bytes;
+                learner_bytes += missing_bytes.min(self.repair.peak_entry_bytes);
+            }
             let is_before_cut = seq <= self.config.cut_seq;
             let get_delay = |request_count, has_fragment| match request_count {
                 0 if has_fragment => self.round_trip.get_reorder_delay() + margin,
@@ -99,14 +101,12 @@ impl Ring {
             };
             // An index from the previous epoch can now be this member's own.
             let sender_index = entry.sender_index.map(usize::from).filter(|&index| Some(index) != own_index);
-            let holder = if entry.request_count % 2 == 1 {
-                // Only the leader keeps old entries for a learner. Otherwise one draw lets the entries share a datagram.
-                let draw_number = || context.random.usize(..);
-                if self.is_learner {
-                    &members[0]
-                } else {
-                    &holders[*random_number.get_or_insert_with(draw_number) % holders.len()]
-                }
+            let holder = if self.is_learner {
+                // Only the leader keeps old entries for a learner.
+                &members[0]
+            } else if entry.request_count % 2 == 1 {
+                // One draw lets the entries share a datagram.
+                &holders[*random_number.get_or_insert_with(|| context.random.usize(..)) % holders.len()]
             } else if let Some(sender) = sender_index.and_then(|index| members.get(index)) {
                 sender
             } else if is_before_cut {

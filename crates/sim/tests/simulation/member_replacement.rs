@@ -1,6 +1,8 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
+use ordercast_sim::{
+    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
@@ -48,6 +50,32 @@ fn busy_ring_replaces_its_members_within_2_s() {
         outcome.assert_only_affected(&hosts);
         outcome.assert_max_reformations(2);
     }
+}
+
+/// The members keep 2 MiB of old entries, which is 20 ms of this log. Only the leader can repair an older gap.
+#[test]
+fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
+    let workload = WorkloadParameters {
+        group_count: 2000,
+        mean_interval: SECOND / 12_000,
+        safe_probability: 0.0,
+        min_payload_bytes: 8000,
+        max_payload_bytes: 8000,
+        ..WorkloadParameters::new(20)
+    };
+    let mut simulation = Simulation::form_cluster(build_parameters(10));
+    simulation.run_for(SECOND / 2);
+    let mut loaded = LoadedCluster::load_simulation(simulation, workload);
+    let (member, learner) = (loaded.ring[4], loaded.leaves[0]);
+    let cluster = &mut loaded.simulation.cluster;
+    cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::All, Impairment::Loss(0.002))]));
+    cluster.inject_fault(Fault::Crash(vec![member]));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), SECOND).expect("a transfer starts");
+    loaded.run_fault(Fault::Pause(vec![learner]), 70 * MILLISECOND);
+    let is_promoted = |cluster: &Cluster| cluster.list_ring_members().contains(&learner);
+    let duration = loaded.simulation.wait_until("the learner is a member", SECOND / 2, is_promoted);
+    println!("promoted after {duration:.0?}");
+    loaded.finish_without_healing().assert_only_affected(&[member]);
 }
 
 #[test]
