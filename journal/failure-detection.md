@@ -26,6 +26,23 @@ Two further changes went in with it, so their gains were not measured separately
 
 Since then, runs at 2 to 4 times the sustainable rate have had no suspension. The exception is an experiment with ring members under `SCHED_FIFO`, which starved leaves for 300 ms: 31 to 66 suspensions, without a loss of quorum.
 
+## A leaf that receives nothing
+
+It keeps retransmitting its records, so it was never silent, and delayed safe messages for three times as long. Silence now also counts from the oldest data that the leaf has neither
+acknowledged nor requested again. The simulated wait fell from 301 to 102 ms, and from 433 to 231 ms for a minority that can only send.
+
+## Heartbeats
+
+They are nearly the whole cost of an idle cluster: about 110 us at the leaf and 60 us at its upstream, on a virtual machine. Each figure is one run of 400 daemons, and the machine's speed varied between them.
+
+| Interval | Cores | An idle leaf's failure is suspected after at most |
+| --- | --- | --- |
+| 30 ms | 1.4 | 100 ms |
+| 60 ms | 1.2 | 125 ms |
+| 80 ms (chosen) | 0.62 | 150 ms |
+
+A leaf still has 75 ms to answer a heartbeat. No message waits longer, because data that is sent to the leaf starts the full timeout at once. Only the `suspended` view of an idle daemon comes later.
+
 ## A daemon's own pauses
 
 The node subtracts from its clock any time by which it is called later than it asked, beyond 10 ms. No timer therefore needs its own check for a pause.

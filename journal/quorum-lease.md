@@ -33,9 +33,15 @@ An answer counts only if it echoes the number of the round. Without that, one re
 The flag first shared the field for backpressure. A later change read that field only from the previous rotation's
 summary, which a new epoch lacks, and newly promoted members ordered records during the wait. It now has its own field.
 
+The wait first applied only when a new daemon gave a quorum to a generation that had none. In seed 3212575, a ring that resumed from a pause admitted a restarted daemon before it had suspended the ones
+that had left, so its quorum never lapsed and it did not wait. The wait now applies whenever the quorum depends on a daemon that was admitted in the last 400 ms.
+
+An epoch's first token carries no flag of the members that it has not yet visited, so a leader without leaves could order on its own lease. The first rotation now orders no client record.
+This gap was found by reading, and no test reproduces it.
+
 ## Cost and limits
 
-- The first sends of a new generation wait 4 `suspicion_timeout`, 400 ms by default.
+- The first sends of a new generation wait 4 `suspicion_timeout`, 400 ms by default. So can sends in a small cluster, if a daemon fails right after another has restarted.
 - One failure does not outlast the lease. In virtual time the longest wait after a ring member's crash is 130 to 140 ms.
 - The lease grows with the rotation time and with the silence limit on overloaded hosts, and the wait does not. There, a
   majority that restarts behind a partition can overlap the old ring by the difference. Order within a generation does not

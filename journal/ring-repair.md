@@ -24,6 +24,8 @@ circulates then. One mechanism now serves all three.
 - **A missing datagram of a known entry is requested after the reordering delay.** A wholly missing entry may still be unsent, so it waits for the measured arrival delay of earlier entries.
 - **Attempts alternate between the likeliest holder and a random member,** so that one broken link cannot block repair.
 - **Control records have no sequence numbers.** Each is idempotent and names the attachment that it concerns, and a member produces it again while the cause lasts. The second counter of the starting design was not needed.
+- **Repeated requests share one datagram, and are spaced by 20 us times the ring's size.** Each entry first had its own random holder. A simulated ring of 330 then sent 900,000 requests per second,
+  which sustained the loss. In a ring of 100, the change took 215,387 requests to 79,960.
 
 ## Measured
 

@@ -18,16 +18,22 @@ fn second_half_of_the_quick_set_passes() {
     run_seeds(200..400);
 }
 
-#[test]
-fn seeds_that_once_failed_pass() {
+fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {
     let lines = include_str!("regression_seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    run_seeds(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is an integer")));
+    let lines = lines.filter(move |line| line.starts_with("slow:") == is_slow);
+    let seeds = lines.flat_map(|line| line.trim_start_matches("slow:").split_whitespace());
+    seeds.map(|seed| seed.parse().expect("a seed is an integer"))
 }
 
 #[test]
-#[ignore = "a flat ring of 400 takes 20 s to simulate"]
+fn seeds_that_once_failed_pass() {
+    run_seeds(list_regression_seeds(false));
+}
+
+#[test]
+#[ignore = "a flat ring of 400 takes 20 s to 2 minutes to simulate"]
 fn slow_seeds_that_once_failed_pass() {
-    run_seeds([40291, 1093479, 2095444, 3025468, 3206229]);
+    run_seeds(list_regression_seeds(true));
 }
 
 #[test]
