@@ -20,6 +20,9 @@ fn new_clients_are_rejected_and_existing_ones_continue() {
     let options = ConnectOptions::new().timeout(TIMEOUT.unwrap());
     let mut existing = options.connect(&daemon.socket_path).unwrap();
     existing.get_descriptor().unwrap();
+    // The daemon closes two files after its welcome. Their descriptors must be free before the fillers take the rest.
+    existing.join("first").unwrap();
+    existing.receive(TIMEOUT).unwrap();
     let create_socket = || rustix::net::socket(AddressFamily::UNIX, SocketType::STREAM, None);
     let streams: Vec<_> = (0..6).map(|_| UnixStream::from(create_socket().unwrap())).collect();
     setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..getrlimit(Resource::Nofile) }).unwrap();
