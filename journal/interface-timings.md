@@ -49,8 +49,8 @@ leave goes to every member, so 4 times the members are 16 times the work.
   on one leaf had 2 reading processes instead of 5, which take fewer wake-ups.
 - An earlier run of the socket cases with 5,000 and 2,000 members coincided with a load average of 106, and had 4 suspensions.
   The tables have the repetition, at a load average of 16 to 34.
-- With 5,000 shared-memory members on one leaf, the longest round trip of a bystander on another leaf fell from 1,157 ms to
-  2 ms during the joins. Where the bystander's own daemon has members that join or leave, it still waits behind their requests:
+- With 5,000 shared-memory members on one leaf, the longest round trip of an unrelated client on another leaf fell from 1,157 ms to
+  2 ms during the joins. Where the unrelated client's own daemon has members that join or leave, it still waits behind their requests:
   2.2 to 3.7 s in the group of 10,000.
 - 1 MiB to 1,000 shared-memory members costs 850 µs per copy, and to 150 members 124 µs. The copies exceed the receive budget,
   so their pages are freed and touched again for each message. That cost grows faster than the work. So does a mass
@@ -58,7 +58,7 @@ leave goes to every member, so 4 times the members are 16 times the work.
 
 ## Many groups
 
-Milliseconds, with the bystander's longest round trip in parentheses. Each client joins 10,000 groups.
+Milliseconds, with the unrelated client's longest round trip in parentheses. Each client joins 10,000 groups.
 
 | Step | 50,000, before | 200,000, before | 50,000, after | 200,000, after |
 | --- | --- | --- | --- | --- |
@@ -94,3 +94,67 @@ as much, 13 µs more per delivery, and the clients four times as much. Each deli
 At these rates, 60,000 real processes would need about 65 cores, so one machine can run the main job only with the generator.
 
 `bench --generator-count 150` is no substitute. Each generator wakes 200 times per second for its timer, and they used 1.3 cores.
+
+## After the group windows and the fragments
+
+The same machine without other work, at 8151914, one run each. [Group windows](group-windows.md) and [Large fan-out](large-fan-out.md) have each change alone.
+No run had an unintended suspension, reformation or eviction. The readers now load each cache line of a payload, and the sender shares the unrelated client's daemon.
+
+Microseconds per operation, at a quarter of the count and at the full count:
+
+| Operation | Count | Rust shm | Rust socket | tokio shm | tokio socket | Python | asyncio | Command line |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Round trip agreed, 1 B | 1,000 | 298 / 363 | 470 / 433 | 342 / 339 | 401 / 436 | 544 / 638 | 698 / 663 | 496 / 427 |
+| Round trip safe, 1 B | 1,000 | 605 / 659 | 591 / 658 | 581 / 645 | 630 / 582 | 922 / 949 | 959 / 926 | 682 / 711 |
+| Round trip agreed, 1 MiB | 40 | 6,292 / 4,089 | 7,546 / 5,014 | 7,490 / 5,208 | 6,750 / 5,749 | 10,381 / 9,472 | 10,321 / 9,325 | 9,846 / 7,291 |
+| Round trip safe, 1 MiB | 40 | 6,830 / 5,446 | 6,626 / 6,652 | 8,263 / 5,104 | 7,727 / 6,629 | 12,177 / 8,935 | 13,610 / 11,007 | 11,285 / 8,198 |
+| Send agreed, 1 B | 400,000 | 0.66 / 0.37 | 1.9 / 1.8 | 0.68 / 0.34 | 2.7 / 2.4 | 5.3 / 4.4 | 5.1 / 4.7 | 0.63 / 0.59 |
+| Send safe, 1 B | 400,000 | 0.78 / 0.66 | 1.8 / 1.7 | 0.61 / 0.58 | 2.5 / 2.1 | 4.0 / 4.4 | 4.7 / 3.5 | 0.77 / 0.80 |
+| Send agreed, 1 MiB | 100 | 2,889 / 2,471 | 3,002 / 2,695 | 2,764 / 3,051 | 2,858 / 2,797 | 3,317 / 2,704 | 3,600 / 2,894 | 3,456 / 2,534 |
+| Send safe, 1 MiB | 100 | 3,518 / 3,746 | 4,235 / 4,059 | 3,604 / 3,515 | 5,133 / 4,442 | 5,997 / 3,978 | 5,942 / 5,076 | 3,741 / 3,198 |
+| Receive agreed, 1 B | 400,000 | 0.19 / 0.17 | 0.22 / 0.17 | 0.20 / 0.21 | 0.22 / 0.21 | 2.2 / 1.7 | 2.0 / 1.4 | 0.17 / 0.30 |
+| Receive agreed, 1 MiB | 60 | 341 / 233 | 301 / 346 | 302 / 251 | 376 / 427 | 2,322 / 1,149 | 1,067 / 1,556 | 2,104 / 1,532 |
+| Join, one group each | 10,000 | 1.7 / 1.7 | 3.8 / 2.6 | 1.5 / 1.3 | 3.7 / 3.5 | 17 / 16 | 17 / 8.7 | 4.4 / 3.2 |
+
+Python takes about four times as long as Rust to receive 1 MiB. Joining a list of fragments instead of growing a `bytearray` made its decoding slower (2.2-2.7 ms against 1.5-2.0), and was discarded.
+
+Seconds, with the unrelated client's longest round trip in ms in parentheses:
+
+| Members | Connect | Join | 1,000 messages of 1 B | Leave | Disconnect |
+| --- | --- | --- | --- | --- | --- |
+| 2,500 on all daemons, shm | 0.09 (0) | 0.10 (11) | 0.08 (19) | 0.08 (9) | 0.02 (8) |
+| 10,000 on all daemons, shm | 0.41 (1) | 1.5 (62) | 0.31 (25) | 1.8 (71) | 0.11 (37) |
+| 2,500 on all daemons, socket | 0.06 (0) | 0.15 (20) | 0.11 (23) | 0.12 (17) | 0.04 (9) |
+| 10,000 on all daemons, socket | 0.28 (1) | 2.3 (99) | 0.47 (47) | 1.7 (66) | 0.32 (16) |
+| 1,250 on one leaf, shm | 0.10 (1) | 0.14 (1) | 0.19 (12) | 0.12 (0) | 0.01 (0) |
+| 5,000 on one leaf, shm | 0.42 (1) | 2.5 (0) | 0.78 (15) | 2.0 (2) | 0.08 (0) |
+| 1,250 on one leaf, socket | 0.05 (0) | 0.33 (0) | 0.25 (25) | 0.15 (1) | 0.02 (0) |
+| 5,000 on one leaf, socket | 0.19 (1) | 3.4 (0) | 1.2 (60) | 2.9 (1) | 0.12 (1) |
+
+A disconnect costs 9 to 32 µs, and 1.2 to 2.2 times as much with four times the members.
+
+| One sender, members on one leaf | Shared memory, µs per delivery | Socket |
+| --- | --- | --- |
+| 1 B to 500 | 0.15 (19) | 0.16 (29) |
+| 1 B to 2,000 | 0.18 (38) | 0.17 (59) |
+| 100 kB to 750 | 17 (152) | 39 (355) |
+| 100 kB to 3,000 | 29 (964) | 39 (2,122) |
+| 1 MiB to 150 | 101 (169) | 349 (185) |
+| 1 MiB to 1,000 | 302 (954) | 530 (3,108) |
+
+Fragments cost a second copy and a wake-up for each 64 KiB, so a shared-memory delivery still costs up to three times as much once the copies exceed half of the budget. It is 0.29 µs per kB in both such rows.
+
+| Groups, ms | Join | One message to each | Replace a killed ring member | Disconnect all |
+| --- | --- | --- | --- | --- |
+| 50,000 | 115 (16) | 37 (3) | 506 (123) | 78 (83) |
+| 200,000 | 552 (101) | 183 (5) | 921 (173) | 493 (140) |
+
+The comparison with real client processes, in three alternating runs of 10 s:
+
+| Clients | p50, ms | p99, ms | p99.9, ms | Daemon, cores | Clients, cores |
+| --- | --- | --- | --- | --- | --- |
+| One generator process | 0.20-0.29 | 0.52-2.8 | 0.67-5.1 | 0.04-0.06 | 0.04-0.06 |
+| 150 blocking processes | 1.00-1.02 | 1.68-1.69 | 1.9-2.1 | 0.10 | 0.23 |
+
+The generator's two high values had steal time, and its run without any gave the lowest. Against that run, separate processes add 0.8 ms at p50 and 1.2 ms at p99, where the earlier
+comparison on a busy machine found 0.2 and 0.3 ms. The cause is not known: the earlier code was not run beside this one, so a difference of the machine and one of the code are both possible.
