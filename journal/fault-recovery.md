@@ -45,8 +45,8 @@ After a heal each stream kept 1 MiB in flight, and deep queues drop nothing. A c
 
 ## Large payloads
 
-The independent check saw 703 ms for a pause and 1,484 ms for a partition, in a load with payloads of 1 MiB. The simulator does not reproduce that with 2% of the payloads between 32 KiB and 1 MiB,
-and that check sends one only every few seconds. The payloads are therefore probably not the cause.
+The independent check saw 703 ms for a pause and 1,484 ms for a partition, in a load with payloads of up to 1 MiB. The simulator does not reproduce that: with 2% of the payloads between 32 KiB and 1 MiB,
+among 30 daemons, the waits are 143 and 146 ms. One such payload that is safe goes to all 400 daemons, and their delay would raise the silence limit for a second. That was not measured.
 
 ## What remains
 

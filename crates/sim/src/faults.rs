@@ -141,13 +141,17 @@ impl Cluster {
         for &host in ring {
             let records = self.faults.iter().enumerate().filter(|(_, record)| record.hosts.contains(&host));
             // The ring still lists the previous incarnation of a daemon that has restarted.
-            let is_searching = self.get_node(host).is_some_and(|node| node.get_state() == State::Searching);
-            let is_lost = |record: &FaultRecord| record.fault.ends_process() && (record.end.is_none() || is_searching);
-            let active_indexes = records.clone().filter(|(_, record)| record.end.is_none()).map(|(index, _)| index);
-            match Vec::from_iter(active_indexes) {
-                _ if records.clone().any(|(_, record)| is_lost(record)) => lost_count += 1,
-                indexes if indexes.is_empty() => {}
-                indexes => returning_members.push(indexes),
+            let state = self.get_node(host).map(|node| node.get_state());
+            let is_ending = records.clone().any(|(_, record)| {
+                record.fault.ends_process() && (record.end.is_none() || state == Some(State::Searching))
+            });
+            let other_faults = records.filter(|(_, record)| record.end.is_none() && !record.fault.ends_process());
+            let indexes = Vec::from_iter(other_faults.map(|(index, _)| index));
+            // A daemon that is paused or cut off during its graceful stop still votes when it returns.
+            if is_ending && (indexes.is_empty() || state != Some(State::Stopping)) {
+                lost_count += 1;
+            } else if !indexes.is_empty() {
+                returning_members.push(indexes);
             }
         }
         let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);

@@ -31,7 +31,8 @@ impl OrderingIntervals {
             .for_each(|interval| interval.has_ended = true);
     }
 
-    /// That can happen before `generation` has noticed its loss of quorum, but only after the others have lost theirs.
+    /// A restarted daemon can renew the quorum of `generation` before that has noticed losing it. This starts a new
+    /// interval only if every other generation has lost its quorum.
     pub fn record_restart(&mut self, generation: u64) {
         let mut others = self.0.iter().filter(|interval| interval.generation != generation).peekable();
         if others.peek().is_some() && others.all(|interval| interval.has_ended) {
