@@ -1,11 +1,12 @@
 //! Faults that a test or the random schedule injects and later heals.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
-use ordercast_core::status::State;
+use ordercast_core::status::{Event, State};
 
 use crate::trace::trace;
 use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkRule, get_host_name};
@@ -44,9 +45,9 @@ pub(crate) struct FaultRecord {
 
 /// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
 struct Stall {
-    /// For each failed member whose process still exists, the indexes of its faults. A restarted daemon is no voter.
-    returning_members: Vec<Vec<usize>>,
-    /// How many of them must return until the ring tolerates the remaining failures.
+    /// Each failed member whose process still exists, and the indexes of its faults. A restarted daemon is no voter.
+    returning_members: Vec<(Option<HostIndex>, Vec<usize>)>,
+    /// How many must return until the ring tolerates the remaining failures.
     required_count: usize,
 }
 
@@ -77,6 +78,9 @@ impl Cluster {
                 rules.iter().for_each(|rule| self.transport.network.add_rule(index, rule.clone()));
             }
         }
+        // A decision that no other daemon has received is lost with the power, so the ring before it still counts.
+        let surviving_ring = matches!(fault, Fault::PowerLoss(_)).then(|| self.list_ring_members());
+        let ring = surviving_ring.filter(|surviving_ring| !surviving_ring.is_empty()).unwrap_or(ring);
         let hosts = fault.list_faulty_hosts(self.hosts.len());
         self.faults.push(FaultRecord { fault, hosts, stall: None, start: self.now, end: None });
         self.faults[index].stall = self.find_stall(&ring);
@@ -135,7 +139,7 @@ impl Cluster {
     /// Evaluates the latest fault against `ring`, which is empty if no daemon was active.
     fn find_stall(&self, ring: &[HostIndex]) -> Option<Stall> {
         if ring.is_empty() {
-            return Some(Stall { returning_members: vec![vec![self.faults.len() - 1]], required_count: 1 });
+            return Some(Stall { returning_members: vec![(None, vec![self.faults.len() - 1])], required_count: 1 });
         }
         let (mut returning_members, mut lost_count) = (Vec::new(), 0);
         for &host in ring {
@@ -151,13 +155,12 @@ impl Cluster {
             if is_ending && (indexes.is_empty() || state != Some(State::Stopping)) {
                 lost_count += 1;
             } else if !indexes.is_empty() {
-                returning_members.push(indexes);
+                returning_members.push((Some(host), indexes));
             }
         }
         let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);
         let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
-        let required_count = excess_count.min(returning_members.len());
-        (excess_count > 0).then_some(Stall { returning_members, required_count })
+        (excess_count > 0).then_some(Stall { returning_members, required_count: excess_count })
     }
 
     /// Returns when enough voters had returned, or all that could. `index` is the fault that began the stall.
@@ -168,11 +171,21 @@ impl Cluster {
             FaultRecord { fault: Fault::SlowCpu(..), .. } if other_index != index => start,
             FaultRecord { end, .. } => end.unwrap_or(Time::NEVER),
         };
-        let get_return_time = |indexes: &Vec<usize>| indexes.iter().map(get_fault_end).fold(start, Time::max);
-        let mut return_times = Vec::from_iter(stall.returning_members.iter().map(get_return_time));
+        let get_return_time = |indexes: &[usize]| indexes.iter().map(get_fault_end).fold(start, Time::max);
+        let return_times = stall.returning_members.iter().map(|(host, indexes)| (*host, get_return_time(indexes)));
+        let period = start..=return_times.clone().map(|(_, time)| time).max().unwrap_or(start);
+        // A member that the ring has excluded meanwhile returns as a leaf.
+        let voters = return_times.filter(|(host, _)| host.is_none_or(|host| !self.was_excluded(host, &period)));
+        let mut return_times = Vec::from_iter(voters.map(|(_, time)| time));
         return_times.sort_unstable();
-        let end = return_times[..stall.required_count].last().copied().unwrap_or(start);
+        let end = return_times.into_iter().take(stall.required_count).next_back().unwrap_or(start);
         (end != Time::NEVER).then_some(end)
+    }
+
+    fn was_excluded(&self, host: HostIndex, period: &RangeInclusive<Time>) -> bool {
+        let name = get_host_name(host);
+        let mut events = self.events.iter().filter(|reported| period.contains(&reported.time));
+        events.any(|reported| matches!(&reported.event, Event::Reformation { removed, .. } if removed.contains(&name)))
     }
 
     /// Returns the faults in the checker's terms.
