@@ -18,16 +18,50 @@ Seeds 1,000,000 to 1,099,999 on f4a4425 took 246 s on 32 cores. None had a wrong
 | --- | --- | --- |
 | 1024691, 1085481, 1064492 | The ring had lost its majority, so the notice was right. The check counted a crashed member as back once its process had restarted | The check is corrected |
 | 1094336 | With `commit_copies` equal to the ring's size, a slow member delayed every commit. The leader, which reports first, then seemed to have applied least and was demoted. The slow member later cost the ring of two its majority | A member reports its `aru` unless it really is behind in applying |
-| 1093479 | A flat ring of 400 under burst loss began a reformation that outlasted this seed's `removal_timeout` of 1.3 s, and lost its generation | Not fixed, and so not a regression seed |
+| 1093479 | A flat ring of 400 under burst loss began a reformation that outlasted this seed's `removal_timeout` of 1.3 s, and lost its generation | Fixed later; see below |
 
 A second reader found the first correction of the check too broad, because a fault of any leaf prolonged the excused stall. It now counts only faults of the ring's own members.
 
-Seeds 2,000,000 to 2,099,999 on 82824f0, which has the final core, took 180 s. That run still had the broad check. None had a wrong order, a gap or a duplicate. Two failed, and neither is fixed:
+Seeds 2,000,000 to 2,099,999 on 82824f0 took 180 s. That run still had the broad check. None had a wrong order, a gap or a duplicate. Two failed:
 
 | Seed | Failure |
 | --- | --- |
 | 2028915 | A restarted daemon was not admitted within this seed's `removal_timeout` of 0.8 s, amid further faults, so its new client got a notice. Presumably it waited out the 1 s trial of an offer from a member that then failed |
 | 2095444 | A flat ring of 400 with 3% loss and a `removal_timeout` of 1.4 s had not formed after 14 s. It was not analysed further |
+
+### The later campaigns
+
+| Seeds | Core | Failed |
+| --- | --- | --- |
+| 103,000 from 3,000,000, in five runs | While it was changing | 3025468, 3206229, 3212575, 3239758 |
+| 49 flat rings of 81 to 400, selected from 700,000 seeds | 8151914 | None |
+| 4,000,000 to 4,099,999 | 85dc096 | 4039428, a wrong check |
+| 5,000,000 to 5,099,999 | 85dc096, with that check corrected | 5060307 and 5068675, wrong checks |
+| The same again | 85dc096, with those corrected | None |
+
+None had a wrong order, a gap or a duplicate. Every seed below now passes and is a regression seed. A change to the core alters a seed's course, so that proves little, and the last column names the test that fails without the fix.
+
+| Seed | Cause | Fix | Scripted test |
+| --- | --- | --- | --- |
+| 1093479 | When a loss on all links ended, a stale sample demoted a member | `lossy-members.md` | `loss_on_every_link_demotes_no_member_when_it_ends` |
+| 1093479 | In an epoch's first rotation each member took the token to be far away, and deferred its input for up to 20 ms per hop | Count the hops from its index | `first_rotation_of_a_large_ring_waits_for_no_deferred_input` |
+| 2095444 | A proposal of 400 members to 99 voters overflowed a transmit queue of 256 KiB, and each retransmission lost the same fragments | Send it in paced bursts | `large_ring_reforms_through_a_shallow_transmit_queue` |
+| 2028915 | A joining daemon kept asking a contact that had failed. The trial was 267 ms in this seed, not the presumed 1 s | The same request goes to another member after 100 ms | `joining_daemon_replaces_a_contact_that_has_failed` |
+| 3025468 | A storm of repair requests in a ring of 330 | `ring-repair.md` | `loss_that_grows_with_the_traffic_causes_no_repair_storm` |
+| 3025468 | A reformation that met a failing repair dropped its promotion, and each new epoch caused that loss again. The wrong guess was a slow member | Keep the planned members | None |
+| 3206229 | The founder sent 399 snapshots at once, and lost its quorum | `member-replacement.md` | `founder_of_a_large_ring_keeps_its_leaves_during_their_transfers` |
+| 3212575 | A quorum that depended on a restarted daemon did not wait for other leases | `quorum-lease.md` | `quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases` |
+| 3239758 | An upstream's bad link suspended a healthy leaf, and a retention limit of 94 KB removed it 43 ms later | 8 MiB beyond the limit while it acknowledges | None |
+
+A real flat ring showed one more: with a rotation above 200 ms, a suspended leaf was moved to another upstream before any could order its acknowledgement. The limit now includes the token timeout.
+
+The checks changed five times, and `independent-check.md` has the review of each:
+
+- A ring that has lost too many members is excused only until enough of its voters have returned, and a member counts as restarted only after a recorded crash or stop.
+- That rule took a member that was paused during its graceful stop for lost (seed 4039428). It can return.
+- It also took a member that the ring had excluded meanwhile for a voter that had returned (seed 5060307).
+- In seed 5068675 the founder lost power at the instant of its first promotion, and the decision was dropped in flight. The check now excuses a power loss that leaves no ring member. This is a relaxation.
+- In seed 3212575 the two generations alternated and did not overlap. A restart now ends a generation's interval, if every other generation has lost its quorum. This is a relaxation too.
 
 ## Design
 
@@ -63,6 +97,8 @@ The two changes were made together and not measured separately.
 | `no-deduplication` | not run | not run | 5 tests in `log_safety` |
 | `no-safe-wait` | not run | not run | 6 tests in `log_safety` |
 | `no-lease` | not run | not run | 2 tests in `daemon_faults` |
+
+All 12 patches, these and `early-refusal`, were detected again on 85dc096.
 
 A ninth patch in those campaigns let a new epoch inherit its leader's commit window. No seed failed, and by inspection none
 can: the leader's own old `aru` stays in the window until the window has been replaced, and it is at most the cut. The patch
@@ -144,8 +180,7 @@ Seeds 0 to 19, with the loss at one ring member. The last column includes other 
 | 60, 5, 80% inbound | 1 or 2 | 0 |
 
 With 15 daemons and 80% inbound loss at one, 37 of 60 runs had a wait above 1 s or a wrong blame. Now the longest wait is
-920 ms, and one run has a wrong blame. The round-trip sample of a retransmitted token was left alone: it also lets the
-timeout follow a slow successor, and the probe now attributes the broken link that it causes.
+920 ms, and one run has a wrong blame.
 
 Three failures remained:
 
@@ -164,18 +199,16 @@ operations per second. `cargo test -p ordercast-sim -- --nocapture` prints them.
 
 | Fault | Longest wait |
 | --- | --- |
-| A leaf pauses or crashes | 7 ms without safe messages, 101 ms with them |
-| A ring member pauses or crashes | 136 ms among 30 daemons, 140 ms among 400 |
-| A graceful stop | 9 ms |
-| Four daemons, or one of three failure domains, crash | 233 ms |
-| A minority with 4 ring members is partitioned | 236 ms, or 433 ms if it can still send |
-| An MTU black hole at one to three daemons | Up to 703 ms |
-| Multicast stops | 110 ms |
+| A leaf pauses or crashes | 7 ms without safe messages, 103 ms with them |
+| A ring member pauses or crashes | 133 ms among 30 daemons, 125 ms among 400 |
+| A graceful stop | 8 ms |
+| Four daemons, or one of three failure domains, crash | 227 ms |
+| A minority with 4 ring members is partitioned, in either direction or both | 230 ms |
+| An MTU black hole at one to three daemons | Up to 543 ms |
+| Multicast stops | 52 ms |
 
 ## Known limits
 
-- A member that loses 15 to 50% of what it sends, and nothing that it receives, stays on the ring. At 50% the longest wait was 527 ms.
-- At 80% outbound loss the token timeout grows with the rotation time, so the member can stay on the ring. Messages then waited
-  for up to the fault's whole 2 s.
+- On a flat ring of hundreds under heavy loss, the last learners are promoted a few at a time, over several seconds.
 - Heavy loss at one member had a healthy daemon suspended in 2 of 160 runs, described in the review above. Both causes are fixed, but the 160 runs were not repeated.
 - A generation tolerates fewer failures while its ring is incomplete, and none between its founding and its first promotion.

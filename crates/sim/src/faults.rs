@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
-use ordercast_core::status::{Event, State};
+use ordercast_core::status::{Event, Role, State};
 
 use crate::trace::trace;
 use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkRule, get_host_name};
@@ -78,9 +78,10 @@ impl Cluster {
                 rules.iter().for_each(|rule| self.transport.network.add_rule(index, rule.clone()));
             }
         }
-        // A decision that no other daemon has received is lost with the power, so the ring before it still counts.
-        let surviving_ring = matches!(fault, Fault::PowerLoss(_)).then(|| self.list_ring_members());
-        let ring = surviving_ring.filter(|surviving_ring| !surviving_ring.is_empty()).unwrap_or(ring);
+        // A promotion that no learner has heard of is lost with the power of a ring's only member.
+        let is_ring_lost =
+            matches!(fault, Fault::PowerLoss(_)) && self.iterate_nodes().all(|node| node.get_role() == Role::Leaf);
+        let ring = if is_ring_lost { Vec::new() } else { ring };
         let hosts = fault.list_faulty_hosts(self.hosts.len());
         self.faults.push(FaultRecord { fault, hosts, stall: None, start: self.now, end: None });
         self.faults[index].stall = self.find_stall(&ring);
