@@ -94,6 +94,7 @@ UDP probe to every other host, to tell the network's delays from the protocol's.
 | 1e2f937 | 601 | 49,000 | 720 | 62 | 0.3 to 2.9 s, or else 55 to 298 s, over further faults | 362 | 182 `Liveness` |
 | 87477ff | 601 | 63,000 | 330 | 26 | 0.3 to 2.4 s | 257 | 2 `Liveness`, 1 `HealthyIsActive` |
 | 1ad902f | 602 | 63,000 | 400 | 36 | 0.2 to 2.5 s, once 7.3 s | 317 | None |
+| c39ab70 | 603 | 63,000 | 640 | 51 | 0.2 to 1.7 s, once 7.2 s | 305 | 13 `HealthyIsActive` within 0.4 s, while the probe showed outages of 0.5 to 1.0 s between the same hosts |
 
 | Symptom | Evidence | Cause |
 | --- | --- | --- |
@@ -105,6 +106,67 @@ UDP probe to every other host, to tell the network's delays from the protocol's.
 
 The first guess for the rising RSS was a leak that grew with the number of reformations. A member's anonymous memory does keep a high-water mark: 52 to 63 MiB when new,
 100 to 115 after a minute, and 145 to 165 after congestion, with 4 MiB of log and items. It did not grow further.
+
+## The final code
+
+### One machine
+
+| Scenario | Commit | Seed | Faults | Accepted sends/s | Deliveries | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `full` | 8151914 | 701 | 11 | 122,087 | 95 million | **58,895 `DisconnectCause`, 1,048 `Liveness`** |
+| `full` | 85dc096 | 701 | 13 | 149,934 | 120 million | None |
+| `full` | 85dc096 | 705 | 13 | 149,973 | 119 million | None |
+| `namespaces` | 8151914 | 702 | 12 | 1,929 | 1.4 million | None |
+| `namespaces` | 85dc096 | 706 | 12 | 1,952 | 1.4 million | None |
+
+In the failed run, the ring still had 8 members 5 s after a pause. The next fault killed 4 of them, so the generation ended and every client got `no_quorum`.
+Nothing was misordered or lost. 85dc096 lets a learner repair its gaps from the leader, and with the same seed the ring was complete again within 0.2 to 1.5 s.
+
+The longest latency between unaffected daemons in the two passing `full` runs, in ms, with payloads of up to 1 MiB:
+
+| Leaf paused | Ring member stopped | Ring member paused | 2 members cut off one way | 15% loss | 25 daemons killed | 4 members partitioned | 4 members killed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 136, 155 | 80, 97 | 232 to 310 | 256 to 293 | 317 to 378 | 342, 353 | 275, 758 | 645, 660 |
+
+### 30 minutes on 20 hosts
+
+`hosts.toml`, seed 704, commit 85dc096, on 20 hosts of 6 cores, at 70,000 sends/s. That is 70% of [the rate held there](several-hosts.md#the-window-was-the-limit).
+**The check reported 17 violations, so the run did not pass.** None was of order, gaps, loss, views, safe delivery or disconnect causes.
+
+| Figure | Value |
+| --- | --- |
+| Faults | 165: 47 pauses, 30 crashes, 13 stops, 30 two-way and 30 one-way partitions, 15 lossy links |
+| Of those, applied outside the agents | 21, among them 6 power losses |
+| Monitored | 125.4 million accepted sends, 461,927 refused, 1,424 million deliveries, 189 million views, in one generation |
+| Time to a complete ring | 0.2 to 2.1 s |
+| Median latency per minute | 36 to 67 ms, without a trend |
+| Longest latency between unaffected daemons, per fault | Median 486 ms, 90th percentile 748 ms, maximum 1,697 ms |
+
+| Violations | What happened | Assessment |
+| --- | --- | --- |
+| 14 `Liveness` | 521 refusals, 3 to 5 s after two overlapping partitions of 40 daemons each. The members' backlogs drained slowly, at a rotation of 35 ms and with hardly a throttled visit | Real. It misses the check's 3 s, and meets the guaranteed 20 s |
+| 2 `HealthyIsActive` | Two leaves on a learner's host were suspended for 0.5 s as its transfer began. The probe from one ring member's host to that host was 0.34 s late | Real. Whether the transfer or the network caused the delay is unknown |
+| 1 `MinorityIsSilent` | A message counted as sent 113 ms after a partition began, and was delivered inside it | A false alarm. The recipient recorded it 1 ms after the partition began, and 112 ms *before* the sender recorded the send. The hosts' clocks had drifted beyond `clock_error_ms`, 100, which was left unchanged |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 190 processes that ran throughout, MiB | 15.8 | 17.7 | 18.2 | 18.4 | 18.8 | 19.4 |
+| Highest RSS of any daemon, MiB | 287 | 358 | 208 | 214 | 227 | 353 |
+| Median descriptor count | 422 | 422 | 422 | 422 | 422 | 422 |
+| Highest descriptor count | 422 | 423 | 422 | 422 | 422 | 423 |
+
+The RSS peaks are ring members that retained 57 to 106 MB for suspended daemons. The median passes `FlatResources`, but still rose by 1.2 MiB in the last 20 minutes.
+That may be the growing number of former members and learners, which keep up to 50 MiB; it was not examined. The metrics listener adds one descriptor to the first run's count.
+
+## Changes to the simulator's checks
+
+Each was read independently of its author, against the rule of 1e2f937.
+
+| Commit | Change | Result |
+| --- | --- | --- |
+| 20a04be, 54f771f, 3e5be7e | An excused stall ends when enough voters have returned | At least as strict |
+| 8151914 | A restart can begin a new ordering interval of a generation | It newly permits two generations to order in turn without a reported loss of quorum. Simultaneous ordering is still detected |
+| 3e5be7e, b6d1a37 | A power loss that leaves no ring member excuses a stall | A relaxation. The first version applied after any promotion, and was narrowed. The guarantees now state the limit |
 
 ## Promises that the check lacked
 

@@ -84,7 +84,7 @@ Changes 1 to 3 were measured together. Each has a simulator test, in `slow_links
 
 ## The window was the limit
 
-These runs used 20 other hosts, of 6 cores, with a link MTU of 60,000 and a least round trip of 2 to 3 ms. Each lasted 6 to 10 s. "Sent" is now the mean of the
+These runs used 20 other hosts, of 6 cores, with a link MTU of 60,000 and a least round trip of 2 to 3 ms. Each lasted 6 to 15 s. "Sent" is now the mean of the
 ring members' own counters, so it includes the streams within a host. None had a violation, suspension or reformation.
 
 A leader that served learners sent 2.3 Gbit/s here, so the links could not be the limit. In six overloaded runs, the accepted rate times the rotation time was
@@ -99,7 +99,11 @@ A leader that served learners sent 2.3 Gbit/s here, so the links could not be th
 | 87477ff, with the adaptive window | 90,000 | all | 31.3 | 1,427 | 0.67 |
 | 87477ff | 160,000 | 99,100 | 32.4 | 1,600 | 0.73 |
 | 1ad902f, with the fan-out thread, on other hosts | 160,000 | 97,300 | 33.4 | 1,587 | 0.75 |
+| 8151914, on those hosts | 100,000 | all | 24.9 | 1,634 | 0.76 |
+| 8151914 | 110,000 | 108,300 | 32.9 | 1,724 | 0.77 |
+| 85dc096 | 100,000 | all | 25.2 | 1,613 | 0.76 |
 
+**The highest rate held is 100,000 sends/s**, with agreed latencies of 43 / 112 ms and safe ones of 100 / 226 ms in the last run.
 The fixed window raised the peak RSS of a ring member from 130 to 235-275 MiB, and backpressure then stopped 9 to 15 visits per second.
 
 ### Relaying through leaves
@@ -169,4 +173,5 @@ The checker found no violation in either run.
 - Most exclusions came within 7 s, in which the ring shrank to 4 members and latency reached 5 s. No loss was injected, and no kernel dropped a datagram.
   The cause is not established. The hosts may have stalled, and the loss meter counted fragments that were more than a rotation late as lost.
 - In the overloaded run, the median wait was 5 s and the longest 30 s, and SIGTERM of a ring member took 10 s.
+- The loss meter was changed afterwards, and these runs were not repeated.
 - Both runs also lost healthy ring members during the initial joins, which took 25 to 27 s.
