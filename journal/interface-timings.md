@@ -157,4 +157,5 @@ The comparison with real client processes, in three alternating runs of 10 s:
 | 150 blocking processes | 1.00-1.02 | 1.68-1.69 | 1.9-2.1 | 0.10 | 0.23 |
 
 The generator's two high values had steal time, and its run without any gave the lowest. Against that run, separate processes add 0.8 ms at p50 and 1.2 ms at p99, where the earlier
-comparison on a busy machine found 0.2 and 0.3 ms. The cause is not known: the earlier code was not run beside this one, so a difference of the machine and one of the code are both possible.
+comparison on a busy machine found 0.2 and 0.3 ms. The cause was the measurement. The client library rounds a timeout up to a millisecond, which a feature of another crate had hidden in this
+program, so the processes sent late. The 0.1.0 program measured 0.48 / 0.85 ms against its own daemon and 0.46 / 0.88 against the current one. It now measures from the actual send, and gives 0.35 / 0.66 to 0.68 ms.

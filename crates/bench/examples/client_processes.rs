@@ -56,7 +56,8 @@ fn run_client(socket_path: &str, client_index: usize, start: Duration) -> Result
             Err(Error::Timeout) if is_sending => {
                 let payload_sizes = if random.f64() < 0.7 { 200..=600 } else { 601..=2000 };
                 let mut payload = vec![0; random.usize(payload_sizes)];
-                postcard::to_slice(&send_at, &mut payload)?;
+                // The library rounds a timeout up to a millisecond, which is no part of the delivery's latency.
+                postcard::to_slice(&read_clock(ClockId::CLOCK_MONOTONIC), &mut payload)?;
                 connection.send(Service::Agreed, &[format!("group/{}", random.usize(..GROUP_COUNT))], &payload)?;
                 outcome.sent_count += 1;
                 send_at += draw_gap(&mut random);
