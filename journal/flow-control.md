@@ -45,3 +45,8 @@ Its path term uses the minimum round trip, which gave about 1.3 MB, but a loaded
 
 Each delivery of a view counted as 48 bytes against the window. After a host with 3,000 clients restarted, its joins were worth 71 MB, and the sends behind them were refused for 3.3 s while the members' traffic was below normal.
 A delivery now counts as 16 bytes. Groups with many members on one daemon have their own pacing (`large-fan-out.md`).
+
+## Throughput at 4 times the rate
+
+The host's speed changes between runs, so one run alternated every 4 s between 2.1 times the main job's rate, just above the peak, and 4 times. It delivered 2.84 and 2.66 million messages/s, a ratio of 94%.
+On a quiet host, `torvane-overload.toml` delivered 2.7 to 3.3 million in each second of its burst, without a trend. With 1% of steal time it delivered 2.2 to 2.7 million.
