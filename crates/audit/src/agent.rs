@@ -1,4 +1,4 @@
-//! Everything that runs on one host. Agents share only the scenario and the start time.
+//! Everything that runs on one host. Agents share only the scenario, the start time and the clock.
 
 use std::path::PathBuf;
 use std::thread;
@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::clock::Synchronizer;
 use crate::daemons::Daemons;
 use crate::history::{Record, Recorder};
 use crate::scenario::Scenario;
@@ -39,8 +40,11 @@ impl Agent {
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         std::fs::create_dir_all(&self.directory).with_context(|| format!("cannot create {:?}", self.directory))?;
         let recorder = &Recorder::create_file(&self.directory, self.host_index, self.start)?;
+        let start_exchange = |port| Synchronizer::start_exchange(&self.scenario, recorder, self.host_index, port);
+        let synchronizer = self.scenario.clock_port.map(start_exchange).transpose()?;
         let daemons = &Daemons::start_all(self, recorder)?;
         thread::scope(|scope| {
+            scope.spawn(|| synchronizer.as_ref().map(Synchronizer::run_until_end));
             let threads = [
                 scope.spawn(|| load::run_clients(self, recorder)),
                 scope.spawn(|| faults::run_schedule(self, recorder, daemons)),

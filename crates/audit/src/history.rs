@@ -4,14 +4,17 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::Mutex;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use ordercast::{NoticeReason, ViewCause};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Clock;
 use crate::promise::Violation;
 use crate::scenario::Action;
+
+const MAX_SLEEP_MS: u32 = 1000;
 
 /// The group index of `$daemons`.
 pub const DAEMONS_GROUP: u32 = u32::MAX;
@@ -155,8 +158,7 @@ pub type History = Vec<(u32, Record)>;
 
 /// The run's clock and the agent's history file.
 pub struct Recorder {
-    created_at: Instant,
-    created_ms: u32,
+    pub(crate) clock: Clock,
     pending: Mutex<PendingRecords>,
     encoder: Mutex<zstd::Encoder<'static, File>>,
 }
@@ -171,22 +173,25 @@ impl Recorder {
     /// Waits until `start`, and creates a new file in `directory`.
     pub fn create_file(directory: &Path, host_index: usize, start: SystemTime) -> Result<Self> {
         std::thread::sleep(start.duration_since(SystemTime::now()).unwrap_or_default());
-        let created_at = Instant::now();
         let created_ms = start.elapsed().unwrap_or_default().as_millis().try_into().context("the start is too old")?;
+        let clock = Clock::new(created_ms);
         let path = directory.join(format!("host-{host_index}-{created_ms}.history"));
         let file = File::create_new(&path).with_context(|| format!("cannot create {path:?}"))?;
         let encoder = Mutex::new(zstd::Encoder::new(file, 6)?);
-        let recorder = Self { created_at, created_ms, pending: Mutex::default(), encoder };
+        let recorder = Self { clock, pending: Mutex::default(), encoder };
         recorder.append_record(Record::Start { host_index });
         Ok(recorder)
     }
 
     pub fn get_time_ms(&self) -> u32 {
-        self.created_ms + self.created_at.elapsed().as_millis() as u32
+        self.clock.get_time_ms()
     }
 
     pub fn sleep_until(&self, time_ms: u32) {
-        std::thread::sleep(Duration::from_millis(time_ms.saturating_sub(self.get_time_ms()).into()));
+        // The clock can be corrected meanwhile.
+        while let remaining_ms @ 1.. = time_ms.saturating_sub(self.get_time_ms()) {
+            std::thread::sleep(Duration::from_millis(remaining_ms.min(MAX_SLEEP_MS).into()));
+        }
     }
 
     pub fn append_record(&self, record: Record) {

@@ -6,6 +6,7 @@
 pub mod agent;
 pub mod check;
 mod clients;
+mod clock;
 mod daemons;
 mod faults;
 pub mod history;

@@ -28,6 +28,7 @@ pub enum Promise {
     PauseIsContained,
     SuspensionViews,
     HealthyIsActive,
+    ClockAgreement,
 }
 
 impl Promise {

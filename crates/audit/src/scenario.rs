@@ -34,6 +34,8 @@ pub struct Scenario {
     pub drain_s: u32,
     /// The largest difference between two hosts' clocks, plus the time that a signal takes to act.
     pub clock_error_ms: u32,
+    /// The UDP port on which the first host's agent serves its clock. Needed unless all agents run on one machine.
+    pub clock_port: Option<u16>,
     /// Whether nftables applies partitions and loss, in place of the daemons' shaper. Each agent then needs its own
     /// network namespace.
     pub uses_nftables: bool,
