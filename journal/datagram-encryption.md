@@ -22,6 +22,21 @@ The guess was that aws-lc's AVX-512 code would win clearly. It does with jumbo f
 datagram, it loses on small ones, and with cold caches it takes twice as long. The main job has 391 cold leaves and 9 warm ring members.
 **Chosen: ring, AES-256-GCM.** AES-128 would save 13 to 46 ns per full datagram. The two libraries have the same API, so the choice is easy to revisit.
 
+## The key without `key_file`
+
+Loopback daemons first shared a key of zeros, with a warning. Any local user could then attach a guest daemon, whatever `socket_mode` was.
+A daemon without `hosts` can draw a random key. Several daemons need a common one.
+
+| Option | Cost |
+| --- | --- |
+| Refuse `hosts` without `key_file` | The least code, but every such configuration stops loading |
+| A key file beside the configuration | Daemons with files in different directories get different keys, and `/etc` is not writable |
+| A key file in `$XDG_RUNTIME_DIR` | The variable differs between a login shell and cron, and the directory is removed at logout |
+| A key file in the home directory | Chosen. Only daemons of several users, or without a home directory, need a change |
+
+The file is written under a temporary name and renamed without replacement, because the daemons of a test cluster start together.
+It must belong to the daemon's user: root can read a file that another user prepared in a shared `$HOME`.
+
 ## Format
 
 The overhead is 29 bytes: a version, a 64-bit session id, a 32-bit nonce and the tag.

@@ -52,7 +52,7 @@ pub fn run_check_config(args: CheckConfigArgs) -> anyhow::Result<()> {
         format!("this daemon:\t{identity}"),
         format!("hosts:\t{host_count}, of which {} form a quorum", host_count / 2 + 1),
         format!("ring:\tring_size {}, commit_copies {}", config.file.ring_size, config.node.settings.commit_copies),
-        format!("keys:\t{}", if config.file.key_file.is_some() { config.keys.len() } else { 0 }),
+        format!("keys:\t{}", config.keys.len()),
         format!("client socket:\t{}", escape_text(config.socket_path.as_os_str().as_encoded_bytes())),
     ])
 }

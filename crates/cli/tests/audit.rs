@@ -19,10 +19,13 @@ fn promises_hold_through_a_pause_a_crash_a_stop_and_a_partition() {
     // An address of its own keeps the ports free of other test runs.
     scenario.hosts.fill(Ipv4Addr::from_bits(0x7f40_0000 + std::process::id()).into());
     let (directory, start) = (tempfile::tempdir().unwrap(), SystemTime::now());
+    let key_path = directory.path().join("cluster.key");
+    ordercast_daemon::create_key_file(&key_path).unwrap();
     thread::scope(|scope| {
         for host_index in 0..scenario.hosts.len() {
             let (executable, directory) = (env!("CARGO_BIN_EXE_ordercast").into(), directory.path().into());
-            let agent = Agent { scenario: scenario.clone(), host_index, start, executable, key_file: None, directory };
+            let key_file = Some(key_path.clone());
+            let agent = Agent { scenario: scenario.clone(), host_index, start, executable, key_file, directory };
             scope.spawn(move || agent.run_scenario().unwrap());
         }
     });

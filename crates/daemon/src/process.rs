@@ -12,7 +12,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use sd_notify::NotifyState;
 
-use crate::config::{ClusterKey, Config, ConfigSource};
+use crate::config::{Config, ConfigSource};
 use crate::event_loop::{Controller, EventLoop};
 use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
@@ -29,9 +29,6 @@ pub fn run_daemon(source: ConfigSource) -> anyhow::Result<()> {
     let stop_signals = Signal::SIGTERM | Signal::SIGINT;
     stop_signals.thread_block()?;
     let _log_guard = start_logging(config.file.log_level)?;
-    if config.keys == [ClusterKey::LOOPBACK] {
-        tracing::warn!("key_file is not set, so every local user can join the cluster; run `ordercast keygen`");
-    }
     raise_descriptor_limit();
     let (event_loop, _http_server, remote) = bind_daemon(source, config)?;
 

@@ -288,7 +288,9 @@ fn describe_status(status: &Status) -> String {
 
 fn write_files(options: &ClusterOptions, placement: &Placement, shared_text: &str) -> Result<()> {
     let key_path = options.directory.join(KEY_FILE_NAME);
-    let mut key_file = File::options().write(true).create(true).truncate(true).mode(0o600).open(key_path)?;
+    // An existing file would keep its owner and mode. If it cannot be removed, `create_new` fails.
+    _ = fs::remove_file(&key_path);
+    let mut key_file = File::options().write(true).create_new(true).mode(0o600).open(key_path)?;
     writeln!(key_file, "{}", placement.key)?;
     for &index in &placement.local_indices {
         let name = format_daemon_name(index);

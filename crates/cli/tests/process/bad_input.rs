@@ -3,12 +3,15 @@
 use std::io::{Read, Write};
 use std::iter;
 use std::net::UdpSocket;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 
+use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Error, NoticeReason, Transport};
 use ordercast_daemon::admin::State;
+use tempfile::TempDir;
 
-use crate::support::{Load, Process, TIMEOUT, TestCluster, assert_contains, wait_until};
+use crate::support::{Load, Process, TIMEOUT, TestCluster, assert_contains, build_command, wait_until};
 
 /// Starts three daemons, stops the third, and puts load on the other two.
 fn start_without_third_daemon() -> (TestCluster, Load) {
@@ -38,6 +41,30 @@ fn daemon_with_a_wrong_key_is_counted_logged_and_not_admitted() {
     });
     assert!((0..2).any(|index| cluster.query_metrics(index).network.authentication_failure_count > 0));
     assert_third_daemon_is_excluded(&cluster, load);
+}
+
+#[test]
+fn loopback_daemons_without_key_file_admit_only_those_of_the_same_user() {
+    let mut cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+        cluster.edit_config(index, |config| config.key_file = None);
+    }
+    let (home, other_home) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let _daemons = [(0, &home), (1, &home), (2, &other_home)].map(|(index, home)| {
+        let mut command = build_command(&["daemon", "--config"]);
+        Process::start(command.arg(cluster.get_config_path(index)).env("HOME", home.path()))
+    });
+
+    cluster.wait_for_status(0, "two active daemons", |report| report.status.active_daemon_count == 2);
+    wait_until("an authentication failure", || {
+        (0..2).any(|index| cluster.query_metrics(index).network.authentication_failure_count > 0)
+    });
+    assert_third_daemon_is_excluded(&cluster, Load::start([0, 1].map(|index| cluster.get_socket_path(index))));
+    let modes: Vec<_> =
+        home.path().read_dir().unwrap().map(|entry| entry.unwrap().metadata().unwrap().mode()).collect();
+    assert_eq!(modes, [0o100_600]);
 }
 
 #[test]

@@ -22,6 +22,7 @@ impl ConfigDirectory {
         let path = self.0.path().join("test.toml");
         fs::write(&path, text).unwrap();
         let mut command = build_command(&[subcommand, "--config"]);
+        command.env("HOME", self.0.path());
         run_command(command.arg(path).env("ORDERCAST_SOCKET", self.0.path().join("test.sock")), b"")
     }
 
@@ -79,6 +80,20 @@ fn key_file_that_others_can_read_is_refused() {
     let directory = ConfigDirectory::new();
     fs::set_permissions(directory.0.path().join("cluster.key"), Permissions::from_mode(0o644)).unwrap();
     directory.expect_refusal("key_file = \"cluster.key\"", &["cluster.key", "0644"]);
+}
+
+#[test]
+fn default_key_file_that_is_not_private_is_refused() {
+    let directory = ConfigDirectory::new();
+    let (path, text) = (directory.0.path().join(".ordercast.key"), "hosts = [\"127.0.0.1\"]");
+    directory.run_with_config("check-config", text).expect_success();
+    fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+    directory.expect_refusal(text, &["key_file", "keygen", ".ordercast.key", "0644"]);
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    // Only root can change the owner, and only root could read the file afterward.
+    if std::os::unix::fs::chown(&path, Some(65_534), None).is_ok() {
+        directory.expect_refusal(text, &[".ordercast.key", "another user"]);
+    }
 }
 
 #[test]

@@ -2,24 +2,23 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
-use std::{fmt, iter};
+use std::{env, fmt, iter};
 
 use anyhow::{Context, ensure};
+use tempfile::NamedTempFile;
 
 const KEY_BYTES: usize = 32;
 /// Each key costs one key derivation for each datagram of an unknown sender.
 const MAX_KEY_COUNT: usize = 4;
+const USER_KEY_FILE_NAME: &str = ".ordercast.key";
 
 /// A secret that all daemons of a cluster share.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ClusterKey(pub(crate) [u8; KEY_BYTES]);
 
 impl ClusterKey {
-    /// The key of a loopback cluster that has `hosts` but no `key_file`. It is public, so it only detects corruption.
-    pub(crate) const LOOPBACK: Self = Self([0; KEY_BYTES]);
-
     pub(super) fn draw_random() -> io::Result<Self> {
         let mut key = [0; KEY_BYTES];
         getrandom::fill(&mut key).map_err(io::Error::other)?;
@@ -46,9 +45,37 @@ pub fn create_key_file(path: &Path) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Returns at least one key. No error message contains key material.
+/// Returns the keys that this user's loopback daemons share, and creates their file in the home directory if needed.
+pub(super) fn load_user_keys() -> anyhow::Result<Vec<ClusterKey>> {
+    let directory = env::home_dir().context("the user has no home directory")?;
+    let path = directory.join(USER_KEY_FILE_NAME);
+    let load_keys = || {
+        if !path.try_exists()? {
+            // Daemons may start at the same time. The first complete file gets the name, and all of them read that one.
+            let mut file = NamedTempFile::new_in(&directory)?;
+            writeln!(file, "{}", generate_key()?)?;
+            file.as_file().sync_all()?;
+            if let Err(error) = file.persist_noclobber(&path) {
+                ensure!(error.error.kind() == io::ErrorKind::AlreadyExists, error.error);
+            }
+        }
+        let file = File::open(&path)?;
+        let owner_id = file.metadata()?.uid();
+        ensure!(
+            owner_id == nix::unistd::geteuid().as_raw(),
+            "the file belongs to another user, with the id {owner_id}"
+        );
+        read_keys(file)
+    };
+    load_keys().with_context(|| format!("cannot use {path:?}"))
+}
+
 pub(super) fn read_key_file(path: &Path) -> anyhow::Result<Vec<ClusterKey>> {
-    let file = File::open(path)?;
+    read_keys(File::open(path)?)
+}
+
+/// Returns at least one key. No error message contains key material.
+fn read_keys(file: File) -> anyhow::Result<Vec<ClusterKey>> {
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(mode & 0o027 == 0, "mode {mode:04o} gives other users access to the file; run chmod 600 on it");
     let mut keys = Vec::new();
@@ -61,6 +88,9 @@ pub(super) fn read_key_file(path: &Path) -> anyhow::Result<Vec<ClusterKey>> {
     }
     ensure!(!keys.is_empty(), "the file has no key; create one with `ordercast keygen`");
     ensure!(keys.len() <= MAX_KEY_COUNT, "the file has {} keys, and the limit is {MAX_KEY_COUNT}", keys.len());
-    ensure!(!keys.contains(&ClusterKey::LOOPBACK), "a key of zeros is not secret; create one with `ordercast keygen`");
+    ensure!(
+        !keys.contains(&ClusterKey([0; KEY_BYTES])),
+        "a key of zeros is not secret; create one with `ordercast keygen`"
+    );
     Ok(keys)
 }

@@ -122,9 +122,10 @@ impl ConfigSource {
         let address = identity.address;
         let keys = match &file.key_file {
             Some(path) => keys::read_key_file(&directory.join(path)).with_context(|| format!("key_file = {path:?}"))?,
-            // With a known key, any local user could attach a guest daemon, whatever `socket_mode` is.
+            // Loopback needs a secret key too: any local user can send to it, whatever `socket_mode` is.
             None if file.hosts.is_empty() => vec![ClusterKey::draw_random()?],
-            None if address.ip().is_loopback() => vec![ClusterKey::LOOPBACK],
+            None if address.ip().is_loopback() => keys::load_user_keys()
+                .context("key_file is missing; create a key file with `ordercast keygen`, or repair the default one")?,
             None => bail!(
                 "key_file is missing, and the address {address} is not a loopback address; \
                  create a key file with `ordercast keygen`"

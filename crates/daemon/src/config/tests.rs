@@ -58,7 +58,7 @@ fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
 #[test]
 fn daemon_without_hosts_and_key_file_has_a_secret_key() {
     let [first, second] = [(); 2].map(|()| ConfigSource::default().load_config().unwrap().keys);
-    assert!(first != second && !first.contains(&ClusterKey::LOOPBACK));
+    assert_ne!(first, second);
 }
 
 #[test]
@@ -87,15 +87,18 @@ fn ipv6_addresses_need_brackets_only_with_a_port() {
 #[test]
 fn daemon_finds_itself_by_local_address_or_by_host_name() {
     let fixture = Fixture::new();
-    assert_eq!(list_hosts(&fixture.load_text(r#"hosts = ["localhost:9"]"#).unwrap()), ["localhost:9=127.0.0.1:9"]);
+    let config = fixture.load_text("key_file = 'cluster.key'\nhosts = ['localhost:9']").unwrap();
+    assert_eq!(list_hosts(&config), ["localhost:9=127.0.0.1:9"]);
     let name = format!("{}.example", nix::unistd::gethostname().unwrap().display());
-    let text = format!(r#"hosts = ["127.0.0.1:1", {{ name = "{name}", address = "127.0.0.1:2" }}]"#);
+    let text =
+        format!("key_file = 'cluster.key'\nhosts = ['127.0.0.1:1', {{ name = '{name}', address = '127.0.0.1:2' }}]");
     assert_eq!(fixture.load_text(&text).unwrap().node.name, name);
 }
 
 #[test]
 fn guest_has_its_own_address_and_is_not_in_hosts() {
-    let config = Fixture::new().load_text("address = '127.0.0.1:2'\nhosts = ['127.0.0.1:1']").unwrap();
+    let text = "key_file = 'cluster.key'\naddress = '127.0.0.1:2'\nhosts = ['127.0.0.1:1']";
+    let config = Fixture::new().load_text(text).unwrap();
     assert_eq!((&*config.node.name, config.node.address.port(), config.node.hosts.len()), ("127.0.0.1:2", 2, 1));
 }
 

@@ -17,7 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 fn bind_network(adjust: impl FnOnce(&mut Config)) -> Network {
     let mut config = ConfigSource::default().load_config().unwrap();
-    config.keys = vec![ClusterKey::LOOPBACK];
+    config.keys = vec![ClusterKey([0x5a; 32])];
     adjust(&mut config);
     Network::bind_sockets(&config).unwrap()
 }
