@@ -33,7 +33,12 @@ killed and detached from the bridge, and their neighbor entries were deleted. An
 
 The new socket must have the same source address, from which the key is derived, and must receive nothing. It binds with `SO_REUSEPORT`, which only the
 same user can share, and connects to an unused port. A datagram that arrives between those two calls can be lost, and is repaired.
-Multicast and IPv6 on the new socket were not run.
+
+The reproduction was repeated with `multicast_address`, once with IPv4 and once with IPv6: 16 daemons, 7 dead leaves and 4 KB payloads. Members replaced their sockets in both runs,
+no send failed, and the longest gap was 0.13 s. The unit tests cover both versions. Without the multicast options on the new socket, they fail for IPv6 only, since IPv4 selects the interface by the source address.
+
+The event loop and the fan-out thread share the first socket, so both find it full. One could clear `SO_REUSEPORT` during the other's `bind`, which then failed
+with `EADDRINUSE` and lost a batch. A test with two threads showed it at once, and a lock now covers the replacement.
 
 ### Clock tests
 

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use socket2::Socket;
 
@@ -13,6 +13,9 @@ use super::socket::{SocketOptions, create_socket, enable_multicast_sends};
 
 /// The discard service, from which no daemon sends.
 const UNUSED_PEER_PORT: u16 = 9;
+
+/// Held during a replacement, because the event loop and the fan-out thread change the same socket's `SO_REUSEPORT`.
+static REUSE_PORT_LOCK: Mutex<()> = Mutex::new(());
 
 pub struct SendSocket {
     unicast: Arc<Socket>,
@@ -40,6 +43,7 @@ impl SendSocket {
         }
         // `unicast` has the option only during this `bind`, since the kernel would otherwise divide its input.
         socket.set_reuse_port(true)?;
+        let _guard = REUSE_PORT_LOCK.lock().expect("a panic aborts the daemon");
         self.unicast.set_reuse_port(true)?;
         socket.bind(&address.into()).and(self.unicast.set_reuse_port(false))?;
         // A connected socket receives only from its peer, but sends to any address.

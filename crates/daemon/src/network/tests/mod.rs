@@ -1,11 +1,11 @@
 //! Tests over real sockets on loopback.
 
+mod replacement;
+
 use std::net::UdpSocket;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, poll};
-use nix::sched::{CloneFlags, unshare};
 use proptest::prelude::*;
 
 use super::*;
@@ -105,34 +105,6 @@ fn failing_destination_does_not_affect_the_others() {
     assert_received(&mut first, &datagrams);
     assert_received(&mut last, &datagrams);
     assert_eq!((sender.get_counters().send_failure_count, sender.sender.is_using_gso()), (4, used_gso));
-}
-
-#[test]
-fn neighbors_that_do_not_answer_arp_block_no_other_destination() {
-    let script = "ip link set lo up && ip link add first up type veth peer name second \
-                  && ip link set second up && ip address add 10.0.0.1/24 dev first";
-    // The namespace belongs to this test's thread.
-    if unshare(CloneFlags::CLONE_NEWNET).is_err()
-        || !Command::new("sh").args(["-c", script]).status().unwrap().success()
-    {
-        return eprintln!("skipped a test that needs root and iproute2");
-    }
-    let [mut sender, mut receiver] = [(); 2].map(|()| {
-        bind_network(|config| {
-            config.node.address = "10.0.0.1:0".parse().unwrap();
-            config.file.tuning.socket_buffer_bytes = 1 << 17;
-        })
-    });
-    let datagrams = make_datagrams([1443; 40]);
-    for host_number in 2..50 {
-        let absent_address = SocketAddr::from(([10, 0, 0, host_number], 4813));
-        send_batch(&mut sender, &[absent_address, receiver.get_address()], &datagrams);
-        assert_eq!(sender.get_counters().send_failure_count, 0);
-        assert_received(&mut receiver, &datagrams);
-        send_batch(&mut receiver, &[sender.get_address()], &datagrams);
-        assert_received(&mut sender, &datagrams);
-    }
-    assert_eq!(UdpSocket::bind(sender.get_address()).unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
 }
 
 #[test]
