@@ -2,6 +2,10 @@
 //!
 //! The origin has validated the message, so every sequencer and every recipient daemon only locate the fields.
 
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
+use hashbrown::HashMap;
 use ordercast_wire::Reader;
 use ordercast_wire::event::parse_direct_address;
 use ordercast_wire::frame::{peek_frame_size, split_frame};
@@ -12,6 +16,20 @@ use crate::datagram::Malformed;
 
 /// A group's name as a map key. Short names are inline, which saves a cache miss in each lookup.
 pub(crate) type GroupName = SmallVec<[u8; 16]>;
+
+/// Loads the buckets of `names` in `groups`, so that their cache misses overlap. `read_field` reads any inline field of
+/// a group. See `journal/cache-misses.md`.
+#[inline]
+pub(crate) fn prefetch_buckets<'a, G>(
+    groups: &HashMap<GroupName, G>,
+    names: impl Iterator<Item = &'a [u8]>,
+    read_field: impl Fn(&G) -> usize,
+) {
+    // Without a comparison of the name, finding the bucket reads only the table's control bytes.
+    let find_bucket = |name| groups.raw_entry().from_hash(groups.hasher().hash_one(name), |_| true);
+    let buckets: SmallVec<[_; 128]> = names.filter_map(find_bucket).collect();
+    black_box(buckets.iter().fold(0, |sum, (name, group)| sum ^ name.len() ^ read_field(group)));
+}
 
 /// Splits a client record's body, which starts with a member, into the connection id and the rest.
 #[inline]

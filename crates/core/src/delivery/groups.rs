@@ -1,8 +1,5 @@
 //! The groups that have a member on this daemon, and the delivery of their messages and views.
 
-use std::hash::BuildHasher;
-use std::hint::black_box;
-
 use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{Members, View, ViewCause};
 use ordercast_wire::frame::{HEADER_BYTES, split_frame};
@@ -13,7 +10,7 @@ use super::MAX_PREFETCH_COUNT;
 use super::clients::Clients;
 use crate::datagram::Malformed;
 use crate::member_list::{MemberList, locate_members};
-use crate::routing::{GroupName, NameStack, Route, parse_direct_name};
+use crate::routing::{GroupName, NameStack, Route, parse_direct_name, prefetch_buckets};
 use crate::status::GroupStatus;
 use crate::{ClientKey, Output};
 
@@ -80,10 +77,7 @@ impl Groups {
     /// Loads the groups in `names` and announces their clients, so that the cache misses of the coming deliveries
     /// overlap. See `journal/cache-misses.md`.
     pub(super) fn prefetch_recipients(&self, output: &mut dyn Output, names: &[&[u8]]) {
-        // Without a comparison of the name, finding the bucket reads only the table's control bytes.
-        let find_bucket = |name| self.groups.raw_entry().from_hash(self.groups.hasher().hash_one(name), |_| true);
-        let buckets: SmallVec<[_; MAX_PREFETCH_COUNT]> = names.iter().filter_map(find_bucket).collect();
-        black_box(buckets.iter().fold(0, |sum, (name, group)| sum ^ name.len() ^ group.recipients.len()));
+        prefetch_buckets(&self.groups, names.iter().copied(), |group| group.recipients.len());
         let groups = names.iter().filter_map(|&name| self.groups.get(name));
         let recipients = groups.flat_map(|group| &group.recipients).take(MAX_PREFETCH_COUNT);
         let open_recipients = recipients.filter(|recipient| recipient.is_open);

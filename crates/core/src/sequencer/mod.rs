@@ -13,7 +13,6 @@ mod safe;
 mod topology;
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::net::SocketAddr;
 
@@ -22,13 +21,12 @@ use hashbrown::HashMap;
 use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::{peek_frame, split_frame};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::datagram::{Malformed, append_encoded};
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, split_origin_record};
-use crate::routing::{GroupName, Route, iterate_frames, split_member};
+use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
 use crate::status::ReformationReason;
 pub(crate) use daemon_set::{DaemonSet, Slot};
 pub(crate) use daemons::Daemon;
@@ -135,11 +133,7 @@ impl Sequencer {
         black_box(entry.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
         let messages = iterate_frames(entry).filter(|(record_type, _)| *record_type == RecordType::Message as u8);
         let routes = messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok());
-        let hashes = routes.flat_map(Route::iterate_names).map(|name| self.groups.hasher().hash_one(name));
-        // Without a comparison of the name, finding the bucket reads only the table's control bytes.
-        let buckets: SmallVec<[_; 128]> =
-            hashes.filter_map(|hash| self.groups.raw_entry().from_hash(hash, |_| true)).collect();
-        black_box(buckets.iter().map(|(name, group)| name.len() + group.count_daemons() as usize).sum::<usize>());
+        prefetch_buckets(&self.groups, routes.flat_map(Route::iterate_names), |group| group.count_daemons() as usize);
     }
 
     /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
