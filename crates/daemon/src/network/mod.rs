@@ -186,12 +186,14 @@ impl Network {
 
     pub fn get_counters(&self) -> NetworkCounters {
         let sockets = self.sockets.multicast.iter().chain([&*self.sockets.unicast]);
+        let [direct, fan_out] = self.sender.get_counters();
         NetworkCounters {
-            sent_datagram_count: self.sender.sum_counter(|sender| sender.counters.sent_datagram_count),
-            sent_bytes: self.sender.sum_counter(|sender| sender.counters.sent_bytes),
-            send_failure_count: self.sender.sum_counter(|sender| sender.counters.send_failure_count),
+            sent_datagram_count: direct.sent_datagram_count + fan_out.sent_datagram_count,
+            sent_bytes: direct.sent_bytes + fan_out.sent_bytes,
+            send_failure_count: direct.send_failure_count + fan_out.send_failure_count,
             kernel_drop_count: self.earlier_drop_count + sockets.map(get_drop_count).sum::<u64>(),
-            shaper_drop_count: self.sender.sum_counter(|sender| sender.counters.shaper_drop_count)
+            shaper_drop_count: direct.shaper_drop_count
+                + fan_out.shaper_drop_count
                 + self.receiver.shaper.as_ref().map_or(0, |shaper| shaper.drop_count),
             receive_buffer_bytes: self.kernel_buffer_bytes as u64 / 2,
             ..self.receiver.counters.clone()

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use super::Sender;
 use super::fan_out::{FanOutThread, lock_sender};
+use crate::admin::NetworkCounters;
 
 /// A smaller stream batch costs the event loop less to send than to hand over.
 pub(super) const MIN_FAN_OUT_BYTES: usize = 32 << 10;
@@ -76,8 +77,9 @@ impl Outbound {
         update(&mut lock_sender(&self.fan_out_sender));
     }
 
-    pub fn sum_counter(&self, get_counter: impl Fn(&Sender) -> u64) -> u64 {
-        get_counter(&self.direct) + get_counter(&lock_sender(&self.fan_out_sender))
+    /// Returns the counters of both threads. It can wait for one job of the fan-out thread.
+    pub fn get_counters(&self) -> [NetworkCounters; 2] {
+        [self.direct.counters.clone(), lock_sender(&self.fan_out_sender).counters.clone()]
     }
 
     #[cfg(test)]
