@@ -4,12 +4,19 @@ use std::io::{self, Read};
 
 /// [`ByteQueue::discard`] frees a larger allocation once the queue is empty.
 const MAX_IDLE_CAPACITY_BYTES: usize = 4 << 20;
+/// [`ByteQueue::discard`] never shrinks an allocation up to this size.
+const MAX_PERMANENT_CAPACITY_BYTES: usize = 64 << 10;
+/// It shrinks a larger one after this many consecutive calls that find at most a quarter of it in use. Otherwise each
+/// queue would keep the memory of its largest burst. See `journal/memory-retention.md`.
+const SHRINK_DISCARD_COUNT: u32 = 1024;
 
 /// Bytes that were appended and not yet consumed.
 #[derive(Debug, Default)]
 pub struct ByteQueue {
     bytes: Vec<u8>,
     start: usize,
+    /// Counts towards [`SHRINK_DISCARD_COUNT`].
+    underused_count: u32,
 }
 
 /// Why [`ByteQueue::read_from`] returned.
@@ -24,7 +31,7 @@ pub enum ReadOutcome {
 
 impl From<Vec<u8>> for ByteQueue {
     fn from(bytes: Vec<u8>) -> Self {
-        Self { bytes, start: 0 }
+        Self { bytes, ..Self::default() }
     }
 }
 
@@ -54,12 +61,19 @@ impl ByteQueue {
         &self.bytes[self.start - byte_count..self.start]
     }
 
-    /// Removes the first `byte_count` bytes.
+    /// Removes the first `byte_count` bytes, and releases capacity that is no longer used.
     #[inline]
     pub fn discard(&mut self, byte_count: usize) {
         self.consume(byte_count);
         if self.get_size() == 0 && self.get_capacity() > MAX_IDLE_CAPACITY_BYTES {
             *self = Self::default();
+        } else if self.get_capacity() > MAX_PERMANENT_CAPACITY_BYTES {
+            let is_underused = self.get_size() + byte_count <= self.get_capacity() / 4;
+            self.underused_count = if is_underused { self.underused_count.saturating_add(1) } else { 0 };
+            // The second condition bounds the duration of the copy.
+            if self.underused_count >= SHRINK_DISCARD_COUNT && self.get_size() <= MAX_PERMANENT_CAPACITY_BYTES {
+                *self = self.get_bytes().to_vec().into();
+            }
         }
     }
 

@@ -107,3 +107,34 @@ proptest! {
         }
     }
 }
+
+/// Appends `byte_count` bytes of `value`, and discards as many.
+fn pass_bytes(queue: &mut ByteQueue, value: u8, byte_count: usize) {
+    queue.get_tail().extend(std::iter::repeat_n(value, byte_count));
+    queue.discard(byte_count);
+}
+
+#[test]
+fn byte_queue_releases_the_capacity_of_a_past_burst_and_keeps_its_contents() {
+    for backlog_count in [0, 3] {
+        let mut queue = ByteQueue::from(vec![0; 100 * backlog_count]);
+        pass_bytes(&mut queue, 0, 1 << 20);
+        let mut expected_bytes = vec![0; 100 * backlog_count];
+        for value in (0..=u8::MAX).cycle().take(2000) {
+            pass_bytes(&mut queue, value, 100);
+            expected_bytes.extend([value; 100]);
+            expected_bytes.drain(..100);
+            assert_eq!(queue.get_bytes(), expected_bytes);
+        }
+        assert!(queue.get_capacity() <= 64 << 10, "the capacity is {} bytes", queue.get_capacity());
+    }
+}
+
+#[test]
+fn byte_queue_keeps_the_capacity_of_a_recurring_burst() {
+    let mut queue = ByteQueue::default();
+    for index in 0..5000 {
+        pass_bytes(&mut queue, 0, if index % 500 == 0 { 1 << 20 } else { 100 });
+        assert!(queue.get_capacity() >= 1 << 20, "the capacity is {} bytes after call {index}", queue.get_capacity());
+    }
+}

@@ -9,6 +9,9 @@ use ordercast_wire::frame::write_frame;
 
 use crate::datagram::Malformed;
 
+/// The capacity that the frame buffer keeps when a small message follows a large one.
+const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
+
 #[derive(Default)]
 pub(super) struct SafePayloads {
     bodies: ByteQueue,
@@ -40,6 +43,7 @@ impl SafePayloads {
         self.discard_before(id);
         let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
         frame.clear();
+        frame.shrink_to(MAX_RETAINED_FRAME_BYTES.max(4 * body.len()));
         write_frame(frame, MESSAGE_FRAME, |frame| {
             frame.extend_from_slice(&position.to_le_bytes());
             frame.extend_from_slice(body);

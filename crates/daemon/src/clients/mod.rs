@@ -50,6 +50,8 @@ const MAX_EPOLL_EVENT_COUNT: usize = 256;
 const MAX_FLUSH_COUNT: usize = 256;
 /// The freed memory after which one `flush_output` stops sweeping. Freeing 1 MiB takes about 0.3 ms.
 const MAX_RELEASE_BYTES: usize = 1 << 20;
+/// The capacity of `request_frame` that remains after a heartbeat.
+const RETAINED_REQUEST_BYTES: usize = 64 << 10;
 
 /// An epoll token is a connection's key, with this bit for its request wake-up descriptor.
 const WAKEUP_TOKEN_BIT: u64 = 1 << 62;
@@ -225,6 +227,8 @@ impl Clients {
         if self.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = self.now + self.options.get_heartbeat_interval();
             self.status_page.record_heartbeat();
+            self.request_frame.clear();
+            self.request_frame.shrink_to(RETAINED_REQUEST_BYTES);
             if self.sweep_key == 0 {
                 self.sweep_key = self.connections.iter().next_back().map_or(0, |(key, _)| key + 1);
             }
