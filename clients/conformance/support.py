@@ -23,10 +23,11 @@ class Cluster:
                 udp_socket.bind(("127.0.0.1", 0))
             ports = [udp_socket.getsockname()[1] for udp_socket in sockets]
         hosts = ", ".join(f'{{ name = "d{index}", address = "127.0.0.1:{port}" }}' for index, port in enumerate(ports))
+        subprocess.run([executable, "keygen", directory / "cluster.key"], check=True)
         for index, socket_path in enumerate(self.socket_paths):
             config_path = directory / f"d{index}.toml"
             own_settings = f'name = "d{index}"\nsocket_path = {json.dumps(socket_path)}\nmetrics_address = "off"'
-            config_path.write_text(f"{own_settings}\nhosts = [{hosts}]\n{settings}\n")
+            config_path.write_text(f'{own_settings}\nkey_file = "cluster.key"\nhosts = [{hosts}]\n{settings}\n')
             self.processes.append(subprocess.Popen([executable, "daemon", "--config", config_path]))
 
     def wait_until_formed(self):

@@ -6,12 +6,16 @@ pub struct TestDaemon {
 }
 
 impl TestDaemon {
-    /// `config` is the text of its configuration file, without the socket path and the metrics address.
+    /// `config` is the text of its configuration file, without `socket_path`, `metrics_address` and `key_file`.
     pub fn start(config: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let config_path = directory.path().join("daemon.toml");
-        std::fs::write(&config_path, format!("socket_path = 'daemon.sock'\nmetrics_address = 'off'\n{config}"))
-            .unwrap();
+        let key_path = directory.path().join("cluster.key");
+        ordercast_daemon::create_key_file(&key_path).unwrap();
+        // The daemons of a pair need the same key.
+        std::fs::write(key_path, "5a".repeat(32)).unwrap();
+        let common_config = "socket_path = 'daemon.sock'\nmetrics_address = 'off'\nkey_file = 'cluster.key'";
+        std::fs::write(&config_path, format!("{common_config}\n{config}")).unwrap();
         let handle = ordercast_daemon::start_daemon(ordercast_daemon::ConfigSource::from_path(config_path)).unwrap();
         Self { socket_path: handle.get_socket_path().to_owned(), handle, _directory: directory }
     }
