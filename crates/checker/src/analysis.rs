@@ -9,7 +9,8 @@ use crate::history::{ConnectionInfo, History};
 use crate::memberships::Memberships;
 use crate::violation::Findings;
 use crate::{
-    Log, Scenario, Violation, cycles, daemons, deliveries, ends, gaps, generations, load, submissions, timeline,
+    Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, submissions,
+    timeline,
 };
 
 /// Totals over the whole history.
@@ -65,7 +66,7 @@ pub fn check_history(logs: Vec<Log>, scenario: &Scenario) -> io::Result<Analysis
     let memberships = Memberships::new(&history);
 
     ends::check_ends(&history, &faults, &mut summary, &mut findings);
-    generations::check_single_component(&history, &faults, &mut findings);
+    components::check_single_component(&history, &faults, &mut findings);
     daemons::check_pauses(&history, &faults, &mut findings);
     let mut missed_deliveries = Vec::new();
     if history.has_invalid_positions {

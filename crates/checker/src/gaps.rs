@@ -144,7 +144,7 @@ fn classify_missing(
         EventKind::Message { sender, send_index } => match &history.sends[sender][send_index] {
             _ if sender == recipient => "P4.5",
             _ if last_positions.get(&sender).is_some_and(|&position| position > event.position) => "P4.1",
-            _ if history.infos[sender].is_survivor() && !history.sends[sender][send_index].is_safe => "P4.2",
+            send if history.infos[sender].is_survivor() && !send.is_safe => "P4.2",
             send if !send.is_safe => "P4.3",
             send if send.has_survivor_delivery.load(Relaxed) => "P7.3",
             _ => "P7.4",

@@ -12,6 +12,7 @@
 //! the events that each connection had to receive, and compares a hash of them with a hash of those that it received.
 
 mod analysis;
+mod components;
 mod cycles;
 mod daemons;
 mod deliveries;

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use ordercast_wire::event::ViewCause;
 use rayon::prelude::*;
 
-use crate::history::{History, NEVER, ViewEntry, map_in_parallel};
+use crate::history::{History, ViewEntry, map_in_parallel};
 use crate::violation::Findings;
 
 const MIN_PARALLEL_SORT_COUNT: usize = 100_000;
@@ -115,8 +115,8 @@ fn set_connection_bounds(history: &mut History, events: &[Event]) {
         drain_positions.extend(last_event.map(|event| (event.generation, event.position.saturating_add(1))));
     }
     for ((connection, info), sends) in history.connections.iter_mut().zip(&history.infos).zip(&history.sends) {
-        if let Some(send) = sends.iter().find(|send| send.get_position().is_some()) {
-            connection.first_position = connection.first_position.min(send.get_position().unwrap_or(NEVER));
+        if let Some((position, send)) = sends.iter().find_map(|send| Some((send.get_position()?, send))) {
+            connection.first_position = connection.first_position.min(position);
             connection.first_event_ns = connection.first_event_ns.min(send.first_delivery_ns.load(Relaxed));
         }
         if info.is_survivor() {
