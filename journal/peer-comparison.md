@@ -44,7 +44,7 @@ for their host, which distorted both. The stored results are the second, at 96ad
 
 ## Design
 
-- Rejected on paper: a peer as another `Backend` of Ordercast's generator. That generator, its drain and the checker depend on views,
+- Rejected on paper: a peer as another back end of Ordercast's generator. That generator, its drain and the checker depend on views,
   positions and `$daemons`. An adapter would have had to invent them, and the checker would then have checked the adapter.
 - Chosen: `crates/bench/src/peer` shares the plan, schedule, payloads and histograms, and has its own event loop and check. The check
   sorts the messages topologically by every client's delivery order. It can fail: core NATS leaves 3,090 of 3,105 messages unordered

@@ -13,10 +13,15 @@ use crate::interrupt::{POLL_INTERVAL, check_interruption};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
+fn check_length(length: usize) -> Result<()> {
+    ensure!(length <= MAX_MESSAGE_BYTES, "a message has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+    Ok(())
+}
+
 pub fn write_message(stream: &mut impl Write, message: &impl Serialize) -> Result<()> {
     let mut frame = postcard::to_extend(message, vec![0; 4])?;
     let length = frame.len() - 4;
-    ensure!(length <= MAX_MESSAGE_BYTES, "a message has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+    check_length(length)?;
     frame[..4].copy_from_slice(&(length as u32).to_le_bytes());
     Ok(stream.write_all(&frame)?)
 }
@@ -40,7 +45,7 @@ pub fn read_message<T: DeserializeOwned>(stream: &mut impl Read) -> Result<T> {
     let mut header = [0; 4];
     stream.read_exact(&mut header)?;
     let length = u32::from_le_bytes(header) as usize;
-    ensure!(length <= MAX_MESSAGE_BYTES, "a message has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}");
+    check_length(length)?;
     let mut body = vec![0; length];
     stream.read_exact(&mut body)?;
     Ok(postcard::from_bytes(&body)?)

@@ -9,9 +9,10 @@ use ordercast_daemon::admin::{DurationHistogram, Event, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{read_message, write_message};
+use crate::fault_record::FaultRecord;
 use crate::generator::protocol::{Outcome, Transport};
 use crate::process::Memory;
-use crate::workload::{Fault, Workload};
+use crate::workload::Workload;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostResult {
@@ -66,20 +67,6 @@ pub struct HostConditions {
     pub generator_nice: Option<i32>,
     /// A bound on the difference between this host's recorded times and the clock of host 0.
     pub clock_error_ns: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FaultRecord {
-    pub fault: Fault,
-    /// Daemon indices, or client indices for `kill_clients`. On all hosts together.
-    pub targets: Vec<usize>,
-    pub ring_member_count: usize,
-    /// Just before the first target was affected.
-    pub start_ns: u64,
-    /// Just after the last target was affected.
-    pub effective_ns: u64,
-    /// Just before the first target was resumed, restarted or healed.
-    pub end_ns: Option<u64>,
 }
 
 /// Resource use in the measured interval.

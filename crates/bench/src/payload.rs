@@ -2,6 +2,9 @@
 
 use fastrand::Rng;
 
+use crate::random::{Stream, create_rng};
+use crate::workload::Workload;
+
 pub const MIN_PAYLOAD_BYTES: usize = 8;
 /// Distinct start offsets in the pool. Small enough for the pool to stay in the CPU cache.
 const OFFSET_COUNT: usize = 2048;
@@ -28,7 +31,9 @@ pub struct PayloadPool {
 }
 
 impl PayloadPool {
-    pub fn new(mut rng: Rng, max_payload_bytes: usize) -> Self {
+    pub fn new(workload: &Workload) -> Self {
+        let max_payload_bytes = workload.payload_bytes.iter().map(|range| range.max).max().unwrap_or_default();
+        let mut rng = create_rng(workload.seed, Stream::Payload);
         let mut bytes = vec![0; max_payload_bytes + OFFSET_COUNT];
         rng.fill(&mut bytes);
         Self { bytes, rng }

@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use nix::sys::signal::Signal;
 use ordercast::{Connection, EventRef, Service, Transport};
-use ordercast_bench::Signal;
 
 use crate::library::retry_request;
 use crate::meter::{DAEMON_COUNT, LEAF_INDEX, MEMBER_INDEX, Meter, OTHER_LEAF_INDEX};

@@ -3,32 +3,31 @@
 pub mod command;
 mod options;
 mod ports;
+mod queries;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{Flock, FlockArg};
 use nix::sys::signal::Signal;
-use ordercast_daemon::admin::{Metrics, Query, Reply, State, Status, StatusReport, query_daemon};
 use ordercast_daemon::{Config, ConfigSource, generate_key};
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use self::options::KEY_FILE_NAME;
 pub use self::options::{ClusterOptions, Placement, format_daemon_name, parse_daemon_name};
 use self::ports::{PortReservation, reserve_ports};
+pub use self::queries::{has_stable_membership, query_metrics};
 use crate::interrupt::{POLL_INTERVAL, wait_until};
 use crate::process::{Process, raise_descriptor_limit};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PARALLEL_QUERY_COUNT: usize = 64;
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
 /// Running daemons, identified by their index from 0. Daemon I uses `DIRECTORY/daemon-(I+1).{toml,sock,pid,log}`.
@@ -74,58 +73,6 @@ impl LocalCluster {
         let mut cluster = Self { options, processes: BTreeMap::new(), config, start_time, _ports, _directory_lock };
         placement.local_indices.iter().try_for_each(|&index| cluster.restart_daemon(index))?;
         Ok(cluster)
-    }
-
-    /// Waits until every daemon is active, sees all others as active and has a complete ring.
-    /// Returns the time since the first process was started.
-    pub fn wait_until_formed(&mut self, timeout: Duration) -> Result<Duration> {
-        let daemon_count = self.options.daemon_count;
-        let is_formed = |status: &Status| has_stable_membership(status, daemon_count) && status.is_ring_complete;
-        let result = self.wait_for_status(self.get_local_indices(), timeout, is_formed);
-        result.context("the cluster did not form")?;
-        Ok(self.start_time.elapsed())
-    }
-
-    /// Waits until each of the daemons has reported an expected status. Fails at once if one of them has exited.
-    pub fn wait_for_status(
-        &mut self,
-        mut indices: Vec<usize>,
-        timeout: Duration,
-        is_expected: impl Fn(&Status) -> bool + Sync,
-    ) -> Result<()> {
-        let mut reason = String::new();
-        let is_done = wait_until(timeout, || {
-            if let Some((index, status)) = self.poll_exits()?.into_iter().find(|(index, _)| indices.contains(index)) {
-                bail!("{}", self.describe_exit(index, status));
-            }
-            // One query at a time until it succeeds, so that the queries do not delay what they wait for.
-            let mut batch_size = 1;
-            while !indices.is_empty() {
-                let batch = indices.split_off(indices.len().saturating_sub(batch_size));
-                if let Err(error) = self.check_statuses(&batch, &is_expected) {
-                    reason = format!("{error:#}");
-                    indices.extend(batch);
-                    return Ok(false);
-                }
-                batch_size = MAX_PARALLEL_QUERY_COUNT;
-            }
-            Ok(true)
-        })?;
-        ensure!(is_done, "after {timeout:?}, {reason}");
-        Ok(())
-    }
-
-    /// Queries the daemons in parallel, because a member of a large ring takes up to 20 ms to answer.
-    fn check_statuses(&self, indices: &[usize], is_expected: &(impl Fn(&Status) -> bool + Sync)) -> Result<()> {
-        let check_status = |index| {
-            let status = self.query_status(index)?.status;
-            ensure!(is_expected(&status), describe_status(&status));
-            Ok(())
-        };
-        thread::scope(|scope| {
-            let threads: Vec<_> = indices.iter().map(|&index| scope.spawn(move || check_status(index))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a query does not panic"))
-        })
     }
 
     /// Starts a new process for the daemon, after killing the previous one if it still runs. The log is appended to.
@@ -188,24 +135,6 @@ impl LocalCluster {
         format!("{} exited ({status}). Its log ends with:\n  {tail}", format_daemon_name(index))
     }
 
-    /// Fails if the daemon does not answer, or answers with an error.
-    pub fn query_daemon(&self, index: usize, query: &Query) -> Result<Reply> {
-        let result = query_daemon(&self.get_socket_path(index), query, QUERY_TIMEOUT);
-        result.with_context(|| format!("cannot query {}", format_daemon_name(index)))
-    }
-
-    pub fn query_status(&self, index: usize) -> Result<StatusReport> {
-        match self.query_daemon(index, &Query::Status)? {
-            Reply::Status(report) => Ok(*report),
-            reply => bail!("expected a status, received {reply:?}"),
-        }
-    }
-
-    pub fn query_metrics(&self, index: usize) -> Result<Metrics> {
-        query_metrics(&self.get_socket_path(index))
-            .with_context(|| format!("cannot query {}", format_daemon_name(index)))
-    }
-
     pub fn get_local_indices(&self) -> Vec<usize> {
         self.processes.keys().copied().collect()
     }
@@ -264,26 +193,6 @@ impl Drop for LocalCluster {
             let _ = fs::remove_file(self.options.get_file_path(index, "sock"));
         }
     }
-}
-
-pub fn query_metrics(socket_path: &Path) -> Result<Metrics> {
-    match query_daemon(socket_path, &Query::Metrics, QUERY_TIMEOUT)? {
-        Reply::Metrics(metrics) => Ok(*metrics),
-        reply => bail!("expected metrics, received {reply:?}"),
-    }
-}
-
-/// Whether the daemon is active, and its cluster has exactly `daemon_count` daemons, all active.
-pub fn has_stable_membership(status: &Status, daemon_count: usize) -> bool {
-    status.state == State::Active && status.active_daemon_count == daemon_count && status.daemons.len() == daemon_count
-}
-
-fn describe_status(status: &Status) -> String {
-    let Status { name, state, active_daemon_count, daemons, ring, .. } = status;
-    let (daemon_count, ring_length) = (daemons.len(), ring.len());
-    format!(
-        "{name} is {state:?}, with {active_daemon_count} of {daemon_count} daemons active and a ring of {ring_length}"
-    )
 }
 
 fn write_files(options: &ClusterOptions, placement: &Placement, shared_text: &str) -> Result<()> {

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use anyhow::{Result, bail};
-use ordercast::{Error, EventRef, NoticeReason};
+use ordercast::{Connection, Error, EventRef, NoticeReason};
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 
-use super::backend::Backend;
 use super::connector::format_client_name;
 use super::protocol::{JoinSample, OmittedSend, Outage, Outcome, Progress, SendTag};
 use crate::clock::Clock;
@@ -100,8 +99,8 @@ pub struct Control {
 }
 
 #[repr(align(64))]
-pub struct Client<B> {
-    pub connection: Option<B>,
+pub struct Client {
+    pub connection: Option<Connection>,
     handle: ConnectionHandle,
     send_count: u32,
     pub client_index: u32,
@@ -110,14 +109,14 @@ pub struct Client<B> {
     pub control: Box<Control>,
 }
 
-impl<B: Backend> Client<B> {
+impl Client {
     pub fn new(client_index: u32, is_slow_reader: bool) -> Self {
         let (handle, reading) = (ConnectionHandle(0), Reading::Normal);
         Self { connection: None, handle, send_count: 0, client_index, reading, is_slow_reader, control: Box::default() }
     }
 
     /// Adopts a new connection, and queues a join of each group.
-    pub fn open_connection(&mut self, connection: B, daemon_name: &str, context: &mut Context) {
+    pub fn open_connection(&mut self, connection: Connection, daemon_name: &str, context: &mut Context) {
         context.last_activity_ns = context.clock.read_ns();
         let options = ConnectionOptions {
             connection_id: connection.get_connection_id(),
@@ -136,7 +135,7 @@ impl<B: Backend> Client<B> {
     }
 
     /// Records the end, and returns the connection.
-    pub fn end_connection(&mut self, end: End, context: &mut Context) -> Option<B> {
+    pub fn end_connection(&mut self, end: End, context: &mut Context) -> Option<Connection> {
         let connection = self.connection.take()?;
         let (now_ns, client_index, control) = (context.clock.read_ns(), self.client_index, &mut *self.control);
         context.last_activity_ns = now_ns;
@@ -192,7 +191,7 @@ impl<B: Backend> Client<B> {
         let groups = &names[..1 + usize::from(send.second_group_index.is_some())];
         let send_index = self.send_count;
         let payload = context.payloads.build_payload(Header { send_index, scheduled_us }, send.payload_bytes as usize);
-        let Some(is_accepted) = classify_result(connection.send_message(service, groups, payload))? else {
+        let Some(is_accepted) = classify_result(connection.send(service, groups, payload))? else {
             context.outcome.omitted_sends.push(omitted);
             return Ok(());
         };
@@ -228,7 +227,7 @@ impl<B: Backend> Client<B> {
             };
             let now_ns = context.clock.read_ns();
             let is_leave = matches!(request, Request::Leave { .. });
-            let result = if is_leave { connection.leave_group(&group) } else { connection.join_group(&group) };
+            let result = if is_leave { connection.leave(&group) } else { connection.join(&group) };
             if classify_result(result)? != Some(true) {
                 return Ok(());
             }
@@ -249,7 +248,7 @@ impl<B: Backend> Client<B> {
     pub fn read_events(&mut self, budget: usize, context: &mut Context) -> Result<ReadResult> {
         for _ in 0..budget {
             let Some(connection) = &mut self.connection else { return Ok(ReadResult::Empty) };
-            let event = match connection.try_receive() {
+            let event = match connection.try_receive_ref() {
                 Ok(Some(event)) => event,
                 Ok(None) => return Ok(ReadResult::Empty),
                 Err(error) => return Ok(ReadResult::Ended(convert_to_end(error)?)),

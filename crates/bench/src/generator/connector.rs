@@ -5,7 +5,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::backend::{Backend, ConnectParameters};
+use ordercast::{ConnectOptions, Connection};
+
 use super::protocol::Setup;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -19,9 +20,9 @@ pub struct Request {
 
 /// Yields one connection for each request, and an error text for each failed attempt before it.
 /// Each client has at most one request, which bounds both channels.
-pub struct Connector<B> {
+pub struct Connector {
     pub requests: Sender<Request>,
-    pub results: Receiver<(usize, Result<B, String>)>,
+    pub results: Receiver<(usize, Result<Connection, String>)>,
 }
 
 struct DaemonQueue {
@@ -33,7 +34,7 @@ pub fn format_client_name(client_index: u32) -> String {
     format!("c{client_index}")
 }
 
-impl<B: Backend> Connector<B> {
+impl Connector {
     pub fn start(setup: Setup) -> Self {
         let (requests, request_receiver) = mpsc::channel();
         let (result_sender, results) = mpsc::channel();
@@ -42,12 +43,20 @@ impl<B: Backend> Connector<B> {
     }
 }
 
+fn build_options(setup: &Setup, request: &Request) -> ConnectOptions {
+    let options = ConnectOptions::new()
+        .name(format_client_name(setup.client_indices[request.local_index]))
+        .transport(setup.transport.into())
+        .track_views(false)
+        .timeout(HANDSHAKE_TIMEOUT);
+    match request.receive_limit_bytes {
+        Some(limit_bytes) => options.receive_limit_bytes(limit_bytes as usize),
+        None => options,
+    }
+}
+
 /// Serves the daemons in turn, and backs off from one that fails. Returns once the connector is dropped.
-fn serve_requests<B: Backend>(
-    setup: &Setup,
-    requests: &Receiver<Request>,
-    results: &Sender<(usize, Result<B, String>)>,
-) {
+fn serve_requests(setup: &Setup, requests: &Receiver<Request>, results: &Sender<(usize, Result<Connection, String>)>) {
     let mut queues: BTreeMap<usize, DaemonQueue> = BTreeMap::new();
     loop {
         let next_time = queues.values().map(|queue| queue.retry_time).min();
@@ -65,13 +74,7 @@ fn serve_requests<B: Backend>(
             let Some(request) = queue.requests.pop_front() else { continue };
             let local_index = request.local_index;
             let start_time = Instant::now();
-            let result = B::connect(ConnectParameters {
-                socket_path: &setup.socket_paths[daemon_index],
-                client_name: &format_client_name(setup.client_indices[local_index]),
-                transport: setup.transport,
-                receive_limit_bytes: request.receive_limit_bytes,
-                timeout: HANDSHAKE_TIMEOUT,
-            });
+            let result = build_options(setup, &request).connect(&setup.socket_paths[daemon_index]);
             if result.is_err() {
                 // A daemon that does not answer gets at most half of this thread's time.
                 queue.retry_time = Instant::now() + RETRY_INTERVAL.max(start_time.elapsed());

@@ -1,6 +1,5 @@
 //! A generator process: one event loop that simulates thousands of clients, controlled through standard input.
 
-mod backend;
 mod background_writer;
 mod client;
 mod connector;
@@ -18,7 +17,6 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
-use self::backend::Backend;
 use self::feed::Feed;
 use self::population::{Population, TICK_NS};
 use self::protocol::{Backlog, Command, Setup};
@@ -35,17 +33,17 @@ const CONTROL_TOKEN: u64 = u64::MAX;
 pub fn run_generator() -> Result<()> {
     let mut control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let setup: Setup = read_message(&mut control)?;
-    EventLoop::<ordercast::Connection>::new(control, setup)?.run_until_finished()
+    EventLoop::new(control, setup)?.run_until_finished()
 }
 
-struct EventLoop<B> {
+struct EventLoop {
     control: UnixStream,
-    population: Population<B>,
+    population: Population,
     feed: Feed,
     wake_interval_ns: u64,
 }
 
-impl<B: Backend> EventLoop<B> {
+impl EventLoop {
     fn new(mut control: UnixStream, setup: Setup) -> Result<Self> {
         let plan = Arc::new(Plan::new(setup.workload.clone())?);
         let feed = Feed::start(plan.clone(), &setup.client_indices);

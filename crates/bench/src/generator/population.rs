@@ -5,12 +5,12 @@ use std::fs::File;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context as _, Result};
+use ordercast::{Connection, RawDescriptors};
 use ordercast_checker::{End, Recorder};
 use ordercast_shm::prefetch_value;
 use ordercast_wire::limits::DAEMON_GROUP;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
-use super::backend::Backend;
 use super::background_writer::BackgroundWriter;
 use super::client::{Client, Context, ReadResult, Reading, Request};
 use super::connector::{self, Connector, format_client_name};
@@ -20,7 +20,6 @@ use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::cluster::format_daemon_name;
 use crate::payload::PayloadPool;
 use crate::plan::Plan;
-use crate::random::{Stream, create_rng};
 use crate::schedule::{Operation, OperationKind};
 
 /// The period of [`Population::handle_tick`].
@@ -40,17 +39,17 @@ struct SlowReader {
     read_credit: f64,
 }
 
-pub struct Population<B> {
+pub struct Population {
     setup: Setup,
     pub epoll: OwnedFd,
     pub context: Context,
-    clients: Vec<Client<B>>,
+    clients: Vec<Client>,
     /// Maps a client index to the index in `clients`.
     local_indices: Vec<Option<u32>>,
     /// Indices in `clients` with group indices, group by group, so that a member reads many join views per wake-up.
     initial_memberships: Vec<(usize, u32)>,
     slow_readers: Vec<SlowReader>,
-    connector: Connector<B>,
+    connector: Connector,
     /// Clients that may have unread events for which no descriptor will become ready.
     unread_clients: VecDeque<usize>,
     /// Clients with a refused join or leave.
@@ -60,7 +59,7 @@ pub struct Population<B> {
     marker_round: u32,
 }
 
-impl<B: Backend> Population<B> {
+impl Population {
     pub fn new(setup: Setup, plan: &Plan) -> Result<Self> {
         let workload = &setup.workload;
         let local_indices = index_clients(workload.client_count, &setup.client_indices);
@@ -96,13 +95,12 @@ impl<B: Backend> Population<B> {
 
         let path = &setup.history_path;
         let history_file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
-        let max_payload_bytes = workload.payload_bytes.iter().map(|range| range.max).max().unwrap_or_default();
         let context = Context {
             clock: setup.clock,
             load_start_ns: None,
             warmup_us: workload.convert_to_load_time_us(0.0) as u32,
             group_names,
-            payloads: PayloadPool::new(create_rng(workload.seed, Stream::Payload), max_payload_bytes),
+            payloads: PayloadPool::new(workload),
             recorder: Recorder::with_writer(Box::new(BackgroundWriter::new(history_file)), path.clone()),
             progress: Progress::default(),
             outcome: Outcome {
@@ -178,8 +176,8 @@ impl<B: Backend> Population<B> {
         let readers = tokens.filter_map(|token| self.clients.get(token as u32 as usize));
         let senders = operations.iter().map(|operation| &self.clients[operation.client_index as usize]);
         readers.clone().chain(senders.clone()).for_each(prefetch_value);
-        readers.filter_map(|client| client.connection.as_ref()).for_each(B::prefetch_events);
-        senders.filter_map(|client| client.connection.as_ref()).for_each(B::prefetch_requests);
+        readers.filter_map(|client| client.connection.as_ref()).for_each(Connection::prefetch_events);
+        senders.filter_map(|client| client.connection.as_ref()).for_each(Connection::prefetch_requests);
     }
 
     /// Handles the readiness of a descriptor that this registered with `epoll`.
@@ -189,7 +187,7 @@ impl<B: Backend> Population<B> {
         let client = &mut self.clients[index];
         let (Reading::Normal, Some(connection)) = (client.reading, &mut client.connection) else { return Ok(()) };
         if token & SOCKET_TOKEN_BIT != 0 {
-            connection.check_socket();
+            connection.check_daemon();
         }
         if self.read_client(index, READ_BUDGET)? {
             self.unread_clients.push_back(index);
@@ -265,18 +263,16 @@ impl<B: Backend> Population<B> {
         self.connector.requests.send(request).context("the connector thread has ended")
     }
 
-    fn adopt_connection(&mut self, index: usize, connection: B) -> Result<()> {
+    fn adopt_connection(&mut self, index: usize, connection: Connection) -> Result<()> {
         let client = &mut self.clients[index];
         (client.control.is_connecting, client.control.connect_error) = (false, None);
         if client.control.kill_count > 0 {
             return Ok(());
         }
         let flags = EventFlags::IN | EventFlags::ET;
-        let (socket, wake_descriptor) = connection.get_descriptors();
+        let RawDescriptors { socket, event, .. } = connection.get_raw_descriptors();
         epoll::add(&self.epoll, socket, EventData::new_u64(index as u64 | SOCKET_TOKEN_BIT), flags | EventFlags::OUT)?;
-        if let Some(descriptor) = wake_descriptor {
-            epoll::add(&self.epoll, descriptor, EventData::new_u64(index as u64), flags)?;
-        }
+        epoll::add(&self.epoll, event, EventData::new_u64(index as u64), flags)?;
         let daemon_name = format_daemon_name(self.setup.workload.get_daemon_index(client.client_index));
         client.open_connection(connection, &daemon_name, &mut self.context);
         self.unread_clients.push_back(index);
@@ -286,11 +282,8 @@ impl<B: Backend> Population<B> {
     fn close_connection(&mut self, index: usize, end: End) -> Result<()> {
         let Some(connection) = self.clients[index].end_connection(end, &mut self.context) else { return Ok(()) };
         // Closing is not enough: the daemon's copy of a descriptor keeps it registered.
-        let (socket, wake_descriptor) = connection.get_descriptors();
-        Ok(wake_descriptor
-            .into_iter()
-            .chain([socket])
-            .try_for_each(|descriptor| epoll::delete(&self.epoll, descriptor))?)
+        let RawDescriptors { socket, event, .. } = connection.get_raw_descriptors();
+        Ok([event, socket].into_iter().try_for_each(|descriptor| epoll::delete(&self.epoll, descriptor))?)
     }
 
     pub fn set_clients_killed(&mut self, client_indices: &[u32], is_killed: bool) -> Result<()> {
@@ -332,7 +325,7 @@ impl<B: Backend> Population<B> {
                 None if client.control.kill_count > 0 || self.down_daemons.contains(&daemon_index) => return None,
                 None => client.control.connect_error.as_deref().unwrap_or("not connected"),
                 Some(_) if has_unanswered_requests => "a join has no view",
-                Some(connection) => match connection.poll_flush() {
+                Some(connection) => match connection.is_flushed() {
                     Ok(true) => return None,
                     Ok(false) => "a request is not ordered",
                     Err(_) => "the connection is ending",
@@ -343,7 +336,7 @@ impl<B: Backend> Population<B> {
     }
 
     /// Ends the history of every open connection, and completes the file. Also returns the open connections.
-    pub fn finish_history(mut self) -> Result<(Outcome, Vec<B>)> {
+    pub fn finish_history(mut self) -> Result<(Outcome, Vec<Connection>)> {
         let mut connections = Vec::new();
         for client in &mut self.clients {
             let end = if client.reading == Reading::AtMarker { End::Drained } else { End::DrainTimeout };

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::histogram::Histogram;
 use crate::workload::Workload;
 
-/// How clients reach the system under test. Each variant selects a [`Backend`](super::backend::Backend).
+/// How clients reach their daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Transport {
@@ -17,6 +17,15 @@ pub enum Transport {
     Shm,
     /// The Unix socket alone
     Socket,
+}
+
+impl From<Transport> for ordercast::Transport {
+    fn from(transport: Transport) -> Self {
+        match transport {
+            Transport::Shm => Self::SharedMemory,
+            Transport::Socket => Self::Socket,
+        }
+    }
 }
 
 /// The first message to a generator, which answers, once it has computed its schedule, whether it could set `nice`.

@@ -1,17 +1,15 @@
 //! Estimates the offset between this host's clock and that of host 0, from the shortest of several round trips.
 
 use std::net::TcpStream;
-use std::thread;
 
 use anyhow::{Context, Result};
 
-use super::HostGroup;
+use super::{CONCURRENT_HOST_COUNT, HostGroup};
 use crate::channel::{read_message, wait_for_message, write_message};
 use crate::clock::Clock;
+use crate::parallel::run_in_parallel;
 
 const ROUND_TRIP_COUNT: usize = 64;
-/// Hosts that host 0 answers at the same time.
-const CONCURRENT_HOST_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClockEstimate {
@@ -35,12 +33,8 @@ impl HostGroup {
             return query_first_host(&mut self.links[0].1).context("lost the connection to host 0");
         }
         for links in self.links.chunks_mut(CONCURRENT_HOST_COUNT) {
-            thread::scope(|scope| {
-                let answer_host = |(index, stream): &mut (usize, TcpStream)| {
-                    answer_queries(stream).with_context(|| format!("lost the connection to host {index}"))
-                };
-                let threads: Vec<_> = links.iter_mut().map(|link| scope.spawn(move || answer_host(link))).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("answer_queries does not panic"))
+            run_in_parallel(links, |(index, stream)| {
+                answer_queries(stream).with_context(|| format!("lost the connection to host {index}"))
             })?;
         }
         Ok(ClockEstimate::default())

@@ -22,6 +22,8 @@ use crate::interrupt::{run_interruptibly, wait_until};
 /// How much later than the first host the last one may be started.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Hosts that host 0 serves at the same time.
+const CONCURRENT_HOST_COUNT: usize = 16;
 const KEEPALIVE_IDLE_S: u32 = 20;
 const KEEPALIVE_INTERVAL_S: u32 = 5;
 

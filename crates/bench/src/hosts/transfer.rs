@@ -4,17 +4,15 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::net::{Shutdown, TcpStream};
 use std::path::Path;
-use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
-use super::HostGroup;
+use super::{CONCURRENT_HOST_COUNT, HostGroup};
 use crate::channel::{read_message, write_message};
 use crate::host_result::{HostResult, format_history_name};
+use crate::parallel::run_in_parallel;
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// Hosts that host 0 reads from at the same time.
-const CONCURRENT_HOST_COUNT: usize = 16;
 
 impl HostGroup {
     /// On host 0, writes the files of every other host to `directory`. On the others, sends those files.
@@ -24,13 +22,9 @@ impl HostGroup {
                 .context("cannot send the histories to host 0");
         }
         self.links.chunks(CONCURRENT_HOST_COUNT).try_for_each(|links| {
-            thread::scope(|scope| {
-                let receive_host = |(index, stream): &(usize, TcpStream)| {
-                    receive_files(stream, *index, directory)
-                        .with_context(|| format!("cannot receive the histories of host {index}"))
-                };
-                let threads: Vec<_> = links.iter().map(|link| scope.spawn(move || receive_host(link))).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("receive_files does not panic"))
+            run_in_parallel(links, |(index, stream)| {
+                receive_files(stream, *index, directory)
+                    .with_context(|| format!("cannot receive the histories of host {index}"))
             })
         })
     }

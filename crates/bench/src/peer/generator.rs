@@ -15,7 +15,6 @@ use crate::histogram::Histogram;
 use crate::interrupt::check_interruption;
 use crate::payload::{Header, PayloadPool};
 use crate::plan::Plan;
-use crate::random::{Stream, create_rng};
 use crate::readiness::wait_for_events;
 
 /// Most sends of one client, and most ready descriptors, of one iteration.
@@ -68,9 +67,7 @@ pub struct Generator<C> {
 
 impl<C: Client> Generator<C> {
     pub fn new(plan: &Plan) -> Self {
-        let max_payload_bytes = plan.workload.payload_bytes.iter().map(|range| range.max).max().unwrap_or_default();
-        let payloads = PayloadPool::new(create_rng(plan.workload.seed, Stream::Payload), max_payload_bytes);
-        Self { clients: Vec::new(), payloads }
+        Self { clients: Vec::new(), payloads: PayloadPool::new(&plan.workload) }
     }
 
     pub fn add_client(&mut self, plan: &Plan, messages: &[Message], client_index: u32, connection: C) {

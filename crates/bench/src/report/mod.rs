@@ -22,9 +22,10 @@ pub use self::summary::{write_latency_heading, write_quantiles};
 use self::targeting::Targeting;
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::cluster::format_daemon_name;
+use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Outcome;
 use crate::histogram::{Histogram, Quantiles};
-use crate::host_result::{FaultRecord, HostConditions, HostResult, RunParameters};
+use crate::host_result::{HostConditions, HostResult, RunParameters};
 use crate::plan::Plan;
 use crate::workload::{Action, Workload};
 

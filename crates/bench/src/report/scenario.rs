@@ -3,7 +3,8 @@
 use ordercast_checker::{Fault, FaultKind, Scenario};
 
 use crate::cluster::format_daemon_name;
-use crate::host_result::{FaultRecord, HostResult, RunParameters};
+use crate::fault_record::FaultRecord;
+use crate::host_result::{HostResult, RunParameters};
 use crate::plan::Plan;
 use crate::workload::Action;
 

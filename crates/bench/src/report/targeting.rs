@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use crate::clock::SECOND_NS;
+use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Outage;
-use crate::host_result::FaultRecord;
 use crate::workload::{Action, Workload};
 
 /// Targeting lasts this long after a resumption or heal.
@@ -23,11 +23,9 @@ impl Targeting {
         let mut targeting =
             Self { periods_by_client: vec![Vec::new(); workload.client_count], rejoin_times_ns: Vec::new() };
         for record in faults {
-            let list_clients =
-                |&daemon_index: &usize| (daemon_index..workload.client_count).step_by(workload.daemon_count);
             let client_indices = match record.fault.action {
                 Action::KillClients => record.targets.clone(),
-                _ => record.targets.iter().flat_map(list_clients).collect(),
+                _ => record.targets.iter().flat_map(|&index| workload.list_client_indices(index)).collect(),
             };
             let recovery_end_ns = record.end_ns.map_or(u64::MAX, |end_ns| end_ns + RECOVERY_NS);
             let mut last_rejoin_ns = None;

@@ -8,23 +8,12 @@ use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule};
 
 use super::Run;
 use super::targets::{Candidates, select_targets};
-use crate::cluster::format_daemon_name;
+use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Command;
-use crate::host_result::FaultRecord;
 use crate::workload::{Action, Fault};
 
 /// How long a restart waits for the previous process.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(15);
-
-impl FaultRecord {
-    pub fn get_daemon_indices(&self) -> &[usize] {
-        if self.fault.action == Action::KillClients { &[] } else { &self.targets }
-    }
-
-    fn convert_to_client_indices(&self) -> Vec<u32> {
-        self.targets.iter().map(|&index| index as u32).collect()
-    }
-}
 
 impl Run<'_> {
     /// Returns the targets of the faults in force whose action satisfies `is_selected`.
@@ -133,27 +122,6 @@ impl Run<'_> {
                 loss_percent: record.fault.loss_percent?,
             }),
             _ => None,
-        }
-    }
-}
-
-impl FaultRecord {
-    pub fn describe_fault(&self) -> String {
-        let action = match self.fault.action {
-            Action::Pause => "pause",
-            Action::Kill => "kill",
-            Action::Stop => "stop",
-            Action::Partition if self.fault.one_way => "one-way partition of",
-            Action::Partition => "partition of",
-            Action::Loss => &format!("{}% loss at", self.fault.loss_percent.unwrap_or_default()),
-            Action::KillClients => return format!("kill {} clients", self.targets.len()),
-        };
-        match (&self.targets[..], self.ring_member_count) {
-            (&[index], 0) => format!("{action} {} (leaf)", format_daemon_name(index)),
-            (&[index], _) => format!("{action} {} (ring member)", format_daemon_name(index)),
-            (targets, ring_member_count) => {
-                format!("{action} {} daemons ({ring_member_count} in the ring)", targets.len())
-            }
         }
     }
 }

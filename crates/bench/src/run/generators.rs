@@ -48,8 +48,7 @@ impl Generators {
     ) -> Result<Self> {
         let workload = &plan.workload;
         // By daemon, so that the deliveries of one daemon's batch wake one generator.
-        let list_clients =
-            |daemon_index| (daemon_index as u32..workload.client_count as u32).step_by(workload.daemon_count);
+        let list_clients = |daemon_index| workload.list_client_indices(daemon_index).map(|index| index as u32);
         let client_indices: Vec<_> = cluster.get_local_indices().into_iter().flat_map(list_clients).collect();
         let count = choose_generator_count(args, plan, client_indices.len())?;
         let options = &args.generators;

@@ -4,7 +4,8 @@ use ordercast_daemon::admin::{Event, State, StatusReport};
 
 use crate::clock::{Clock, MILLISECOND_NS};
 use crate::cluster::{LocalCluster, parse_daemon_name};
-use crate::host_result::{EventLog, FaultRecord};
+use crate::fault_record::FaultRecord;
+use crate::host_result::EventLog;
 
 /// The rounding of an event's time between two reports of one daemon.
 const SAME_DAEMON_TOLERANCE_NS: u64 = 3 * MILLISECOND_NS;

@@ -155,6 +155,11 @@ impl Workload {
         client_index as usize % self.daemon_count
     }
 
+    /// The inverse of [`Self::get_daemon_index`].
+    pub fn list_client_indices(&self, daemon_index: usize) -> impl Iterator<Item = usize> + use<> {
+        (daemon_index..self.client_count).step_by(self.daemon_count)
+    }
+
     pub fn get_failure_domain_index(&self, daemon_index: usize) -> Option<usize> {
         daemon_index.checked_rem(self.failure_domain_count)
     }
