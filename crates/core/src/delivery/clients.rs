@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Delivery;
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
+use crate::context::Context;
 use crate::record::{RecordType, encode_disconnects};
 use crate::{ClientKey, Config, Output};
 
@@ -302,11 +303,20 @@ impl Clients {
             self.waiting_disconnects.push_back((connection_id, cause));
             self.submit_disconnects_if_due();
         }
-        if let Some(charge) = request.charge {
-            self.group_windows.release_charge(charge);
-            while let Some(waiting_id) = self.group_windows.take_waiting_id(charge) {
-                self.submit_held_requests(waiting_id);
-            }
+        if let Some(charge) = request.charge.and_then(|charge| self.group_windows.confirm_charge(charge)) {
+            self.release_charge(charge);
+        }
+    }
+
+    pub(super) fn release_due_charges(&mut self, context: &mut Context) {
+        self.group_windows.take_due_charges(context).into_iter().for_each(|charge| self.release_charge(charge));
+    }
+
+    /// Frees a part of a window, and submits the held requests that then fit.
+    fn release_charge(&mut self, charge: Charge) {
+        self.group_windows.release_charge(charge);
+        while let Some(waiting_id) = self.group_windows.take_waiting_id(charge) {
+            self.submit_held_requests(waiting_id);
         }
     }
 

@@ -10,10 +10,18 @@ use std::num::NonZeroU32;
 use hashbrown::HashMap;
 use ordercast_wire::request::{Content, Request, Service};
 
+use crate::Time;
+use crate::context::Context;
 use crate::sequencer::DenseGroups;
 
 /// The deliveries on one daemon that fill a window. They take about 10 ms.
 const WINDOW_DELIVERY_COUNT: u32 = 64 << 10;
+/// A message with this many deliveries fills its window alone. Its copies take longer than ordering the next one, and
+/// the origin's other clients wait for the copies of each message in the window.
+const EXCLUSIVE_DELIVERY_COUNT: usize = 3 * WINDOW_DELIVERY_COUNT as usize;
+/// Such a message keeps its window for `suspicion_timeout` divided by this after it is ordered. Its recipients report
+/// in that time that they are behind, before further messages are ordered.
+const RELEASE_DELAY_DIVISOR: u32 = 10;
 /// The joins and leaves that fill a group's window. The origin does not know the group's size at their positions.
 const GROUP_CHANGE_COUNT: u32 = 32;
 /// A connection's unordered changes beyond that number, usually of different groups, share one window of this many.
@@ -41,7 +49,11 @@ struct Window {
 
 /// A window exists while it has a charge.
 #[derive(Default)]
-pub(super) struct GroupWindows(HashMap<u64, Window>);
+pub(super) struct GroupWindows {
+    windows: HashMap<u64, Window>,
+    /// The charges of ordered messages that fill a window alone, each with its release time from the next poll on.
+    delayed_charges: Vec<(Charge, Option<Time>)>,
+}
 
 impl GroupWindows {
     /// `change_count` is the number of the connection's unordered joins and leaves.
@@ -58,8 +70,12 @@ impl GroupWindows {
                 let (local_count, group) =
                     groups.map(|group| (dense_groups.get_local_count(group.as_bytes()), group)).max()?;
                 let delivery_count = local_count.saturating_mul(1 + payload.len() / BYTES_PER_DELIVERY);
-                // Two requests always fit, so that one is ordered while the other is delivered.
-                let delivery_count = delivery_count.min(WINDOW_DELIVERY_COUNT as usize / 2) as u32;
+                let delivery_count = if delivery_count >= EXCLUSIVE_DELIVERY_COUNT {
+                    WINDOW_DELIVERY_COUNT
+                } else {
+                    // Two requests fit, so that one is ordered while the other is delivered.
+                    (delivery_count as u32).min(WINDOW_DELIVERY_COUNT / 2)
+                };
                 self.create_charge(group, service, delivery_count)
             }
             Request::Join(group) | Request::Leave(group) if change_count < GROUP_CHANGE_COUNT => {
@@ -72,14 +88,14 @@ impl GroupWindows {
     /// Safe messages have their own window, because they also wait for a daemon that has paused.
     fn create_charge(&self, group: &str, service: Service, delivery_count: u32) -> Option<Charge> {
         let delivery_count = NonZeroU32::new(delivery_count)?;
-        Some(Charge { window_key: self.0.hasher().hash_one((group, service as u8)), delivery_count })
+        Some(Charge { window_key: self.windows.hasher().hash_one((group, service as u8)), delivery_count })
     }
 
     /// Returns whether the request can be submitted. If not, [`Self::take_waiting_id`] later returns `connection_id`.
     #[inline]
     pub fn admit_request(&mut self, charge: Option<Charge>, connection_id: u64) -> bool {
         let Some(Charge { window_key, delivery_count }) = charge else { return true };
-        let window = self.0.entry(window_key).or_default();
+        let window = self.windows.entry(window_key).or_default();
         if window.delivery_count >= WINDOW_DELIVERY_COUNT {
             window.waiting_ids.push_back(connection_id);
             return false;
@@ -88,22 +104,42 @@ impl GroupWindows {
         true
     }
 
-    /// Notes that a request is ordered. The caller then admits each result of [`Self::take_waiting_id`].
+    /// Notes that a request is ordered. Returns its charge, unless [`Self::take_due_charges`] will.
+    #[inline]
+    pub fn confirm_charge(&mut self, charge: Charge) -> Option<Charge> {
+        if charge.delivery_count.get() < WINDOW_DELIVERY_COUNT {
+            return Some(charge);
+        }
+        self.delayed_charges.push((charge, None));
+        None
+    }
+
+    /// Returns the delayed charges whose release is due, and schedules a poll for the others.
+    #[inline]
+    pub fn take_due_charges(&mut self, context: &mut Context) -> Vec<Charge> {
+        let new_release_at = context.now + context.get_suspicion_timeout() / RELEASE_DELAY_DIVISOR;
+        self.delayed_charges
+            .extract_if(.., |(_, release_at)| context.check_deadline(*release_at.get_or_insert(new_release_at)))
+            .map(|(charge, _)| charge)
+            .collect()
+    }
+
+    /// The caller then admits each result of [`Self::take_waiting_id`].
     pub fn release_charge(&mut self, charge: Charge) {
-        let window = self.0.get_mut(&charge.window_key).expect("a window exists while it has a charge");
+        let window = self.windows.get_mut(&charge.window_key).expect("a window exists while it has a charge");
         window.delivery_count -= charge.delivery_count.get();
-        // A full window has at least two charges, so no connection waits for an empty one.
-        if window.delivery_count == 0 {
-            self.0.remove(&charge.window_key);
-            if self.0.is_empty() {
-                self.0.shrink_to(RETAINED_WINDOW_COUNT);
+        // The first waiting connection charges the window again.
+        if window.delivery_count == 0 && window.waiting_ids.is_empty() {
+            self.windows.remove(&charge.window_key);
+            if self.windows.is_empty() {
+                self.windows.shrink_to(RETAINED_WINDOW_COUNT);
             }
         }
     }
 
     /// Returns the connection that has waited longest for the window of `charge`, unless that is full.
     pub fn take_waiting_id(&mut self, charge: Charge) -> Option<u64> {
-        let window = self.0.get_mut(&charge.window_key)?;
+        let window = self.windows.get_mut(&charge.window_key)?;
         if window.delivery_count < WINDOW_DELIVERY_COUNT { window.waiting_ids.pop_front() } else { None }
     }
 }

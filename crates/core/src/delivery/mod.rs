@@ -82,6 +82,7 @@ impl Delivery {
             offset += frame.len();
         }
         uplink.consume(context.now, offset);
+        clients.release_due_charges(context);
         self.backlog_since =
             peek_frame(uplink.receiver.get_readable()).map(|_| self.backlog_since.unwrap_or(context.now));
         let is_late =

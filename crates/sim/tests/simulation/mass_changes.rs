@@ -3,7 +3,7 @@
 use ordercast_sim::{Cluster, Fault, HostIndex, Simulation};
 use ordercast_wire::request::Service;
 
-use crate::support::{SECOND, build_ring_parameters};
+use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
 
 const MEMBER_COUNT: usize = 600;
 const GROUP: &str = "large";
@@ -121,5 +121,26 @@ fn join_of_another_client_overtakes_a_series_of_joins() {
         .wait_until("the unrelated client is served", SECOND, |cluster| count_waiting(cluster, &members[1..]) == 0);
     let waiting_count = simulation.cluster.get_unconfirmed_count(members[0]);
     assert!(waiting_count > 0, "the unrelated client's join was ordered last");
+    simulation.finish_run();
+}
+
+#[test]
+fn large_messages_to_a_dense_group_are_ordered_singly_with_time_for_a_backlog_report() {
+    const MESSAGE_COUNT: usize = 4;
+    let (mut simulation, leaf, members) = connect_members();
+    members.iter().for_each(|&member| simulation.cluster.join_group(member, GROUP));
+    simulation.run_for(SECOND);
+    let [sender, unrelated_client] =
+        ["sender", "unrelated"].map(|name| simulation.cluster.connect_client((leaf + 1) % 5, name).unwrap());
+    (0..MESSAGE_COUNT)
+        .for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &[GROUP], 400_000)));
+    assert!(simulation.cluster.send_message(unrelated_client, Service::Agreed, &["small"], 100));
+    simulation.wait_until("the unrelated client is served", SECOND, |cluster| {
+        count_waiting(cluster, &[unrelated_client]) == 0
+    });
+    // A real daemon takes about this long to receive a message and report that it is behind.
+    simulation.run_for(7 * MILLISECOND);
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), MESSAGE_COUNT - 1);
+    simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
     simulation.finish_run();
 }
