@@ -7,6 +7,7 @@ use ordercast_checker::End;
 use ordercast_core::status::{Event, State};
 use ordercast_sim::{
     Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+    get_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -75,6 +76,22 @@ fn ring_member_pause_among_400_daemons_suspends_none_of_its_leaves() {
     let outcome = run_pause(loaded, member);
     outcome.assert_max_reformations(2);
     outcome.assert_max_wait(&[member], 300 * MILLISECOND);
+}
+
+#[test]
+fn retention_limit_removes_a_leaf_only_after_it_has_stalled() {
+    for (pause, is_removal_expected) in [(300 * MILLISECOND, false), (2 * SECOND, true)] {
+        let mut parameters = build_ring_parameters(5, 3);
+        // The leaf's items exceed this before its suspension.
+        parameters.tuning.retention_bytes = 8 << 10;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let leaf = loaded.leaves[0];
+        loaded.run_fault(Fault::Pause(vec![leaf]), pause);
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.count_suspensions(), 1);
+        outcome.assert_only_affected(&[leaf]);
+        assert_eq!(outcome.list_disconnected_hosts().contains(&leaf), is_removal_expected, "pause = {pause:?}");
+    }
 }
 
 #[test]
@@ -256,6 +273,33 @@ fn ring_that_resumes_into_a_reformation_orders_nothing() {
         loaded.simulation.run_until_trigger(Trigger::Datagram("Prepare"), SECOND).expect("a promotion starts");
         loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
         loaded.finish_run();
+    }
+}
+
+/// The leader has no leaf to verify, so its own lease is valid again before the other members suspend their leaves.
+#[test]
+fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
+    for resumed_ms in (50..100).step_by(10) {
+        let mut parameters = build_ring_parameters(7, 3);
+        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
+        parameters.failure_domain_count = 2;
+        let mut simulation = Simulation::new(parameters);
+        simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
+        (0..7).for_each(|host| simulation.cluster.start_daemon(host));
+        simulation.wait_until_formed();
+        let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(14));
+        // A restarted leaf gets an upstream in its own failure domain.
+        for leaf in loaded.leaves.clone() {
+            loaded.run_fault(Fault::Crash(vec![leaf]), Duration::ZERO);
+            loaded.simulation.run_for(SECOND);
+        }
+        let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
+        assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
+        loaded.simulation.run_for(resumed_ms * MILLISECOND);
+        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), Impairment::Loss(1.0));
+        loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
+        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
     }
 }
 

@@ -135,3 +135,23 @@ fn learner_that_gets_no_entry_from_one_member_is_promoted() {
     loaded.simulation.wait_until("the leaf is a member", SECOND, |cluster| cluster.list_ring_members().contains(&leaf));
     loaded.finish_run();
 }
+
+/// The reformation discards the entries that only one member holds, and must still add the learner.
+#[test]
+fn promotion_that_meets_a_failing_repair_keeps_its_learner() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(6, 5));
+    let (observer, sole_holder, learner) = (loaded.ring[0], loaded.ring[2], loaded.leaves[0]);
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.ring[4]]));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+    let epoch = loaded.simulation.cluster.get_status(observer).ring_epoch;
+    let blocked = Impairment::Loss(1.0);
+    let entry_rule = LinkRule::impair_outbound(&[sole_holder], Filter::Kind("Entry"), blocked);
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![entry_rule]));
+    // The transfer waits until the members have requested the missing entry many times.
+    loaded.run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("TransferUp"), blocked)]), 80 * MILLISECOND);
+    let has_reformed = |cluster: &Cluster| cluster.get_status(observer).ring_epoch > epoch;
+    loaded.simulation.wait_until("the ring has reformed", 200 * MILLISECOND, has_reformed);
+    let ring = loaded.simulation.cluster.list_ring_members();
+    assert!(ring.contains(&learner) && !ring.contains(&sole_holder), "{ring:?} lacks d{learner} or has d{sole_holder}");
+    loaded.finish_run();
+}
