@@ -81,10 +81,13 @@ impl Cluster {
         // A promotion that no learner has heard of is lost with the power of a ring's only member.
         let is_ring_lost =
             matches!(fault, Fault::PowerLoss(_)) && self.iterate_nodes().all(|node| node.get_role() == Role::Leaf);
-        let ring = if is_ring_lost { Vec::new() } else { ring };
         let hosts = fault.list_faulty_hosts(self.hosts.len());
         self.faults.push(FaultRecord { fault, hosts, stall: None, start: self.now, end: None });
-        self.faults[index].stall = self.find_stall(&ring);
+        self.faults[index].stall = if is_ring_lost && !ring.is_empty() {
+            Some(Stall { returning_members: Vec::new(), required_count: 1 })
+        } else {
+            self.find_stall(&ring)
+        };
         FaultId(index)
     }
 
