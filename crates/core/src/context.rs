@@ -24,6 +24,11 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// The caller's time, which includes this process's pauses.
+    pub fn get_real_time(&self) -> Time {
+        self.now + self.paused
+    }
+
     pub fn wake_at(&mut self, deadline: Time) {
         self.deadline = self.deadline.min(deadline);
     }

@@ -28,7 +28,7 @@ pub(super) struct Health {
 
 /// The hop from which the leader's summary has only reports that are later than this call.
 fn get_fresh_summary_hop(ring: &Ring) -> u64 {
-    ring.known_hop + 3 * ring.get_member_count() as u64
+    ring.known_hop.saturating_add(3 * ring.get_member_count() as u64)
 }
 
 impl Health {

@@ -1,53 +1,100 @@
-//! Keeps a ring from ordering client records on a quorum that may no longer exist.
+//! Keeps a ring from ordering client records on a quorum that may no longer exist. See `journal/quorum-lease.md`.
 //!
-//! A daemon counts for quorum until its upstream suspends it, which takes a running ring about one token timeout.
-//! Meanwhile it may already count in another generation: after a restart, or after `removal_timeout` without contact.
+//! A daemon counts for quorum until its upstream suspends it. Meanwhile it may already belong to another generation:
+//! after a restart, or after `removal_timeout` without contact. Its last answer therefore counts only for the duration of
+//! a lease, and the other generation waits as long. A restarted daemon remembers nothing, so that duration can depend
+//! only on the configuration.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use super::Machine;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::ring::Circulation;
+use crate::ring::{LeaseReport, Token};
 use crate::sequencer::Sequencer;
 use crate::stream::Streams;
 
-/// In suspicion timeouts: how long a leaf's answer proves that it counts in no other generation, and therefore how long
-/// a generation waits while its quorum depends on a new daemon. See `journal/quorum-lease.md`.
-const LEASE_TIMEOUT_COUNT: u32 = 4;
+/// The lease must outlast the longest silence limit, and three rotations of the token.
+fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
+    let member_count = context.config.settings.ring_size.min(sequencer.hosts.len());
+    context.get_suspicion_timeout() * (12 + member_count as u32 / 8)
+}
+
+/// What a generation that has every configured host takes off its wait. Another ring can then only run on unlisted
+/// daemons, and such a ring takes as much off its lease.
+fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
+    get_lease_duration(context, sequencer) - 4 * context.get_suspicion_timeout()
+}
+
+/// Whether the unlisted members could commit entries, or reform the ring, without a configured host.
+fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
+    sequencer.unlisted_member_count >= context.config.settings.commit_copies.min(sequencer.ring.members.len() / 2 + 1)
+}
+
+/// For each daemon that has recently begun to count for quorum, the real time until which another generation may count it
+/// too. Ascending.
+#[derive(Default)]
+pub(super) struct NewVoters(VecDeque<Time>);
+
+impl NewVoters {
+    pub fn from_remaining_times(context: &Context, remaining_times: &[Duration]) -> Self {
+        Self(remaining_times.iter().map(|&remaining_time| context.get_real_time() + remaining_time).collect())
+    }
+
+    pub fn list_remaining_times(&self, context: &Context) -> Vec<Duration> {
+        self.0.iter().map(|&deadline| deadline - context.get_real_time()).collect()
+    }
+
+    pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer) {
+        self.remove_voters(context.get_real_time());
+        self.0.push_back(context.get_real_time() + get_lease_duration(context, sequencer));
+    }
+
+    fn remove_voters(&mut self, max_deadline: Time) {
+        self.0.drain(..self.0.partition_point(|&deadline| deadline <= max_deadline));
+    }
+
+    /// Whether the quorum would not exist without the voters whose wait has not ended.
+    fn check_wait(&mut self, context: &Context, sequencer: &Sequencer, real_lease_end: Time) -> bool {
+        // If each host has answered after the last one's admission, all were in this generation at one time.
+        let has_all_hosts = sequencer.voter_count == sequencer.hosts.len() && self.0.back() <= Some(&real_lease_end);
+        let reduction = if has_all_hosts { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
+        self.remove_voters(context.get_real_time() + reduction);
+        !self.0.is_empty() && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(self.0.len()))
+    }
+}
 
 /// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` include this process's pauses.
 pub(super) struct QuorumLease {
     round: u16,
     round_started_at: Time,
     real_round_started_at: Time,
-    /// The start of the last complete round.
-    real_verified_at: Time,
-    /// For each new voter, until when another generation may still count it. Ascending.
-    new_voter_deadlines: VecDeque<Time>,
+    /// The end of the lease on this member's leaves. `None` until its first token visit.
+    real_expires_at: Option<Time>,
+    /// The end of the lease on all active daemons.
+    real_ring_expires_at: Time,
+    /// The previous token visit, or else the promotion.
+    real_visited_at: Time,
 }
 
 impl QuorumLease {
     pub fn new(context: &Context) -> Self {
-        let (now, real_now) = (context.now, context.now + context.paused);
+        let real_now = context.get_real_time();
         Self {
             round: 1,
-            round_started_at: now,
+            round_started_at: context.now,
             real_round_started_at: real_now,
-            real_verified_at: real_now,
-            new_voter_deadlines: VecDeque::new(),
+            real_expires_at: None,
+            real_ring_expires_at: real_now,
+            real_visited_at: real_now,
         }
     }
 
-    pub fn record_new_voter(&mut self, context: &Context) {
-        self.new_voter_deadlines.retain(|&deadline| deadline > context.now);
-        self.new_voter_deadlines.push_back(context.now + LEASE_TIMEOUT_COUNT * context.get_suspicion_timeout());
-    }
-
-    /// Whether the quorum would not exist without daemons that another generation may still count.
-    fn depends_on_new_voters(&self, context: &Context, sequencer: &Sequencer) -> bool {
-        let new_count = self.new_voter_deadlines.iter().rev().take_while(|&&deadline| deadline > context.now).count();
-        new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
+    /// This member may now take over any other member's leaves.
+    pub fn begin_epoch(&mut self) {
+        self.real_expires_at = self.real_expires_at.map(|expires_at| expires_at.min(self.real_ring_expires_at));
     }
 
     /// Runs at a token visit. Ends the round if every active leaf has answered in it.
@@ -60,21 +107,47 @@ impl QuorumLease {
             |channel: &Channel| channel.heard_at >= Some(fresh_from) && channel.echoed_round == Some(self.round);
         if context.now >= fresh_from && leaves.all(|stream| has_answered(&stream.channel)) {
             self.round = self.round.wrapping_add(1);
-            self.real_verified_at = self.real_round_started_at;
-            (self.round_started_at, self.real_round_started_at) = (context.now, context.now + context.paused);
+            self.real_expires_at = Some(self.real_round_started_at + get_lease_duration(context, sequencer));
+            (self.round_started_at, self.real_round_started_at) = (context.now, context.get_real_time());
         }
         streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.round);
     }
 
-    /// Whether client records may be ordered.
-    pub fn is_valid(&self, context: &Context, sequencer: &Sequencer, circulation: &Circulation) -> bool {
-        let suspicion_timeout = context.get_suspicion_timeout();
-        // Rounds take longer on overloaded hosts and on a slow ring. Otherwise the first extra term is one suspicion timeout:
-        // half for the age of the round at its first answer, and half for the founding of another generation.
-        let duration = LEASE_TIMEOUT_COUNT * suspicion_timeout
-            + circulation.get_silence_limit(context)
-            + 4 * circulation.get_rotation_time();
-        !self.depends_on_new_voters(context, sequencer)
-            && (context.now + context.paused) - self.real_verified_at < duration
+    /// Adds this member's report to `token`, and returns whether the member may order client records at this visit.
+    pub fn visit_token(
+        &mut self,
+        context: &Context,
+        machine: &mut Machine,
+        token: &mut Token,
+        is_leader: bool,
+    ) -> bool {
+        let (real_now, sequencer) = (context.get_real_time(), &machine.sequencer);
+        // Every other member has reported since then, so their remaining times count from then at the earliest.
+        let reported_at = std::mem::replace(&mut self.real_visited_at, real_now);
+        // A promoted member takes over leaves on the lease of the members before it.
+        let expires_at = *self.real_expires_at.get_or_insert_with(|| {
+            self.real_ring_expires_at = reported_at + token.partial_lease.remaining_time;
+            self.real_ring_expires_at
+        });
+        let reduction = if can_run_without_hosts(context, sequencer) {
+            get_lease_reduction(context, sequencer)
+        } else {
+            Duration::ZERO
+        };
+        let own_report = LeaseReport {
+            remaining_time: expires_at - (real_now + reduction),
+            is_waiting: machine.new_voters.check_wait(context, sequencer, self.real_ring_expires_at),
+        };
+        if is_leader {
+            token.lease = std::mem::replace(&mut token.partial_lease, own_report);
+        }
+        token.partial_lease = token.partial_lease.merge(own_report);
+        let report = token.lease.merge(token.partial_lease);
+        let ring_expires_at = reported_at + report.remaining_time;
+        let is_valid = ring_expires_at > real_now;
+        if is_valid {
+            self.real_ring_expires_at = self.real_ring_expires_at.max(ring_expires_at);
+        }
+        is_valid && !report.is_waiting
     }
 }

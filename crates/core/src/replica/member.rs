@@ -63,6 +63,7 @@ impl Member {
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
         self.planner.begin_epoch();
+        self.lease.begin_epoch();
         self.machine.sequencer.end_export();
     }
 
@@ -223,14 +224,13 @@ impl Member {
         if sequencer.ring.epoch == self.ring.config.epoch {
             self.lease.verify_leaves(context, sequencer, &mut self.streams);
         }
-        let has_lease = self.lease.is_valid(context, sequencer, &self.circulation);
-        // The other members' leases are unknown until the token has made a rotation in this epoch.
-        let may_order = has_lease && self.circulation.summary.is_some();
+        let has_lease = self.lease.visit_token(context, &mut self.machine, self.circulation.get_token_mut(), is_leader);
+        let sequencer = &self.machine.sequencer;
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
         self.streams.take_records(
             context,
             sequencer,
-            if may_order { budget_bytes } else { 0 },
+            if has_lease { budget_bytes } else { 0 },
             is_bulk_paused,
             add_record,
         );
@@ -240,7 +240,6 @@ impl Member {
         let is_log_full = self.ring.log.byte_count > MAX_LOG_BYTES && self.planner.get_pinned_seq() == u64::MAX;
         load.is_backlog_full |=
             is_applying_late || is_log_full || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
-        load.lacks_lease = !has_lease;
         let is_busy = self.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
@@ -286,7 +285,6 @@ impl Member {
                         context.send_control(address, &Control::Removed { incarnation });
                     }
                 }
-                Change::NewVoter => self.lease.record_new_voter(context),
                 Change::RingChanged => self.monitor.begin_epoch(now, sequencer, &mut self.streams),
             }
         }

@@ -24,6 +24,7 @@ use crate::sequencer::Sequencer;
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
 use garbage::Garbage;
+use lease::NewVoters;
 pub(crate) use member::Member;
 use transfer::{Learner, get_first_transfer_number};
 
@@ -34,9 +35,14 @@ pub(crate) struct Machine {
     pub applied_seq: u64,
     /// The applied bytes of the entry after `applied_seq`.
     entry_offset: usize,
+    new_voters: NewVoters,
 }
 
 impl Machine {
+    fn new(sequencer: Sequencer, applied_seq: u64, entry_offset: usize, new_voters: NewVoters) -> Self {
+        Self { sequencer, store: ItemStore::default(), applied_seq, entry_offset, new_voters }
+    }
+
     /// Applies committed records until they and their items amount to `budget_bytes`, and shows each item to `visit_item`.
     fn apply_entries(
         &mut self,
@@ -67,6 +73,9 @@ impl Machine {
             }
         }
         self.store.release_items(&self.sequencer);
+        for _ in 0..std::mem::take(&mut self.sequencer.effects.new_voter_count) {
+            self.new_voters.add_voter(context, &self.sequencer);
+        }
         if self.applied_seq < ring.get_deliverable_seq() {
             context.wake_now();
         }
@@ -126,7 +135,7 @@ impl Replica {
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);
         ring.install_config(context.now, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
-        let machine = Machine { sequencer, store: ItemStore::default(), applied_seq: counter, entry_offset: 0 };
+        let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
         self.stage = Stage::Member(Box::new(Member::new(context, ring, machine)));
     }
 

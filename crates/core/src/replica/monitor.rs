@@ -305,7 +305,6 @@ impl Monitor {
             let is_backlog_full = is_progressing && (lag > suspicion_timeout + normal_lag || stream.is_window_full());
             let total_peak_delay_us = stream.get_peak_delay(now).min(2 * suspicion_timeout).as_micros() as u32;
             load.merge(Load {
-                lacks_lease: false,
                 is_delivery_behind: stream.channel.is_delivery_behind
                     && stream.get_silence(now) < suspicion_timeout / 2,
                 daemon_count: 1,

@@ -221,7 +221,7 @@ impl Planner {
             return;
         }
         let group_count = machine.sequencer.begin_export();
-        let snapshot = Snapshot::new(ring, machine, group_count);
+        let snapshot = Snapshot::new(context, ring, machine, group_count);
         self.snapshot_bytes = snapshot.byte_count;
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;

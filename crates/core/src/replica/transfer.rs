@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use super::garbage::Garbage;
+use super::lease::NewVoters;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
@@ -50,6 +51,7 @@ enum Part {
     GroupsEnd {
         applied_seq: u64,
         entry_offset: usize,
+        new_voter_times: Vec<Duration>,
     },
     Item(Item),
     ItemsEnd,
@@ -73,15 +75,16 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn new(ring: &Ring, machine: &Machine, group_count: usize) -> Self {
-        let Machine { sequencer, store, applied_seq, entry_offset } = machine;
+    pub fn new(context: &Context, ring: &Ring, machine: &Machine, group_count: usize) -> Self {
+        let Machine { sequencer, store, applied_seq, entry_offset, new_voters } = machine;
         let mut state = Vec::new();
         append_encoded(&mut state, sequencer);
         let state = Bytes::from(state);
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
-        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { applied_seq, entry_offset }];
+        let new_voter_times = new_voters.list_remaining_times(context);
+        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { applied_seq, entry_offset, new_voter_times }];
         Self {
             parts: [start].into_iter().chain(chunks).chain(ends).collect(),
             applied_seq,
@@ -306,9 +309,10 @@ impl Learner {
                 sequencer.reserve_groups(group_count)?;
             }
             Part::Groups(chunk) => self.sequencer.as_mut().ok_or(Malformed)?.import_groups(&chunk)?,
-            Part::GroupsEnd { applied_seq, entry_offset } => {
+            Part::GroupsEnd { applied_seq, entry_offset, new_voter_times } => {
                 let sequencer = self.sequencer.take().ok_or(Malformed)?;
-                self.machine = Some(Machine { sequencer, store: ItemStore::default(), applied_seq, entry_offset });
+                let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
+                self.machine = Some(Machine::new(sequencer, applied_seq, entry_offset, new_voters));
             }
             Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
             Part::ItemsEnd => {

@@ -38,6 +38,10 @@ pub(crate) struct Token {
     pub partial_summary: Option<Summary>,
     /// The reports of all members in the previous rotation.
     pub summary: Option<Summary>,
+    /// The leases of this rotation's holders so far.
+    pub partial_lease: LeaseReport,
+    /// Those of the previous rotation. An epoch's first has none, and orders no client record.
+    pub lease: LeaseReport,
 }
 
 impl Token {
@@ -48,6 +52,22 @@ impl Token {
         if self.arus.len() == copy_count {
             self.commit_seq = self.commit_seq.max(self.arus.iter().copied().min().unwrap_or(0));
         }
+    }
+}
+
+/// The quorum lease of one member, or of several. The default allows no ordering.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LeaseReport {
+    /// The shortest lease.
+    pub remaining_time: Duration,
+    /// Whether a member waits for new voters.
+    pub is_waiting: bool,
+}
+
+impl LeaseReport {
+    pub fn merge(self, other: Self) -> Self {
+        let remaining_time = self.remaining_time.min(other.remaining_time);
+        Self { remaining_time, is_waiting: self.is_waiting || other.is_waiting }
     }
 }
 
@@ -64,8 +84,6 @@ pub(crate) struct Load {
     pub is_backlog_full: bool,
     /// Whether a daemon is busy with deliveries to its clients. Only bulk records wait for it.
     pub is_delivery_behind: bool,
-    /// Whether a member's quorum lease is invalid, so that no member may order client records.
-    pub lacks_lease: bool,
 }
 
 impl Load {
@@ -76,7 +94,6 @@ impl Load {
             total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
             is_backlog_full: self.is_backlog_full || other.is_backlog_full,
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
-            lacks_lease: self.lacks_lease || other.lacks_lease,
         }
     }
 

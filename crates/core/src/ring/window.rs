@@ -38,9 +38,6 @@ impl Window {
         self.backlog_bytes = backlog_bytes;
         let window_bytes = compute_window_bytes(context, token, member_count, self.growth_bytes);
         self.adapt_growth(context, token, window_bytes);
-        if token.summary.iter().chain(&token.partial_summary).any(|summary| summary.load.lacks_lease) {
-            return 0;
-        }
         // All members of one rotation see the same summary, so backpressure affects them equally.
         if token.summary.is_some_and(|summary| summary.load.is_overloaded()) {
             context.counters.throttled_visit_count += 1;

@@ -161,7 +161,7 @@ impl Sequencer {
                 self.acked_positions[usize::from(slot)] = position;
                 if !std::mem::replace(&mut self.get_daemon_mut(slot).is_confirmed, true) {
                     has_confirmation = true;
-                    self.effects.changes.extend(self.get_daemon(slot).is_configured.then_some(Change::NewVoter));
+                    self.effects.new_voter_count += usize::from(self.get_daemon(slot).is_configured);
                 }
             }
         }
@@ -283,6 +283,8 @@ impl Sequencer {
             self.hosts = hosts;
         }
         self.voter_count = self.count_voters();
+        let members = self.ring_members.iter().filter_map(|&incarnation| self.find_slot(incarnation));
+        self.unlisted_member_count = members.filter(|&slot| !self.get_daemon(slot).is_configured).count();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
         }

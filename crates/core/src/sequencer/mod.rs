@@ -50,8 +50,6 @@ pub(crate) enum Change {
         address: SocketAddr,
     },
     RingChanged,
-    /// A configured daemon has confirmed its admission, and counts for quorum from now on.
-    NewVoter,
 }
 
 /// What the sequencer has produced since the ring member last took it.
@@ -59,6 +57,8 @@ pub(crate) enum Change {
 pub(crate) struct Effects {
     pub items: Vec<Item>,
     pub changes: Vec<Change>,
+    /// The configured daemons that have confirmed their admission, and count for quorum from now on.
+    pub new_voter_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +70,8 @@ pub(crate) struct Sequencer {
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
+    /// The ring members that `hosts` does not list.
+    pub unlisted_member_count: usize,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -106,6 +108,7 @@ impl Sequencer {
             hosts,
             has_quorum: false,
             voter_count: 0,
+            unlisted_member_count: 0,
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),
