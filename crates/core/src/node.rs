@@ -15,9 +15,6 @@ use crate::lifecycle::{Lifecycle, Phase};
 use crate::status::{Counters, DaemonStatus, GroupStatus, Role, State, Status};
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
 
-/// Under overload, a large buffer would only prolong the recovery. See `journal/flow-control.md`.
-const CONGESTED_BUFFER_DIVISOR: usize = 32;
-
 /// A longer delay is a pause or a step of the clock, and counts as this.
 const MAX_READ_DELAY: Duration = Duration::from_millis(5);
 
@@ -153,10 +150,9 @@ impl Node {
         self.lifecycle.clients.pending_bytes > self.get_send_buffer_limit()
     }
 
-    /// Returns `send_buffer_bytes`, or a 32nd of it while the oldest request is older than 3 times `suspicion_timeout`.
+    /// Returns `send_buffer_bytes`, or a 32nd of it under overload and during a long stall.
     pub fn get_send_buffer_limit(&self) -> usize {
-        let divisor = if self.lifecycle.clients.origin.is_congested { CONGESTED_BUFFER_DIVISOR } else { 1 };
-        self.config.tuning.send_buffer_bytes / divisor
+        self.lifecycle.clients.congestion.get_limit(self.config.tuning.send_buffer_bytes)
     }
 
     /// Starts a graceful stop. The caller has submitted every accepted request. It ends, within a timeout, in

@@ -9,6 +9,7 @@ use ordercast_wire::request::Request;
 use smallvec::SmallVec;
 
 use super::Delivery;
+use super::congestion::Congestion;
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use crate::context::Context;
@@ -80,6 +81,7 @@ impl Connection {
 
 pub(crate) struct Clients {
     pub origin: Origin,
+    pub congestion: Congestion,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
     ids_by_client: Vec<Option<u64>>,
@@ -103,6 +105,7 @@ impl Clients {
     pub fn new(first_id: u64, first_origin_seq: u64) -> Self {
         Self {
             origin: Origin::new(first_origin_seq),
+            congestion: Congestion::default(),
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
             ids_by_name: HashMap::new(),

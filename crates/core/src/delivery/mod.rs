@@ -1,6 +1,7 @@
 //! Every daemon's end of its stream: it turns items into client events, and requests into records.
 
 mod clients;
+mod congestion;
 mod group_windows;
 mod groups;
 mod origin;

@@ -22,8 +22,6 @@ pub(crate) struct Origin {
     requests_end_seq: u64,
     /// `(origin_seq, time)`: the records before that number existed at that time. At most one for each record.
     creation_times: VecDeque<(u64, Time)>,
-    /// Whether the oldest record has waited for longer than a reformation takes.
-    pub is_congested: bool,
 }
 
 impl Origin {
@@ -35,7 +33,6 @@ impl Origin {
             submitted_bytes: 0,
             requests_end_seq: first_seq,
             creation_times: VecDeque::new(),
-            is_congested: false,
         }
     }
 
@@ -66,7 +63,7 @@ impl Origin {
         }
     }
 
-    /// Returns the age of the oldest record, and updates `is_congested`.
+    /// Returns the age of the oldest record.
     pub fn measure_delay(&mut self, context: &Context) -> Duration {
         if self.creation_times.back().map_or(self.first_seq, |&(end_seq, _)| end_seq) < self.requests_end_seq {
             self.creation_times.push_back((self.requests_end_seq, context.now));
@@ -74,9 +71,7 @@ impl Origin {
         while self.creation_times.front().is_some_and(|&(end_seq, _)| end_seq <= self.first_seq) {
             self.creation_times.pop_front();
         }
-        let delay = self.creation_times.front().map_or(Duration::ZERO, |&(_, created_at)| context.now - created_at);
-        self.is_congested = delay > 3 * context.get_suspicion_timeout();
-        delay
+        self.creation_times.front().map_or(Duration::ZERO, |&(_, created_at)| context.now - created_at)
     }
 
     /// Starts again from the first record, because the ring or the upstream may have lost some.
