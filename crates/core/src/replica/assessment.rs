@@ -31,10 +31,13 @@ pub(super) fn get_heartbeat_delay(context: &Context) -> Duration {
 /// How long a leaf has failed to answer. One that sends, but reacts to no data, is silent too.
 fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
     let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
+    let unanswered_time = context.now - unanswered_since.max(stream.timers_started_at);
+    // Data waits in a queue, which can be this member's own, about as long as it did before the last answer.
+    let queueing_time = stream.get_lag(context.now).saturating_sub(unanswered_time);
     // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
     let excused_time = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
     let idle_silence = stream.get_silence(context.now).saturating_sub(excused_time);
-    idle_silence.max(context.now - unanswered_since.max(stream.timers_started_at))
+    idle_silence.max(unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout())))
 }
 
 /// The silence after which the active leaf of `stream` is suspended.
