@@ -42,6 +42,8 @@ pub(crate) struct Sender {
     timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
+    /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
+    retransmitted_offsets: Range<u64>,
     /// When `acked_offset` last advanced, or data was sent while none was in flight.
     advanced_at: Time,
 }
@@ -63,6 +65,7 @@ impl Sender {
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
+            retransmitted_offsets: 0..0,
             advanced_at: Time(0),
         }
     }
@@ -176,7 +179,7 @@ impl Sender {
     }
 
     /// Limits `ranges` to the bytes in flight and to one congestion window.
-    pub(super) fn select_retransmissions(&mut self, ranges: &[MissingRange]) -> Vec<Range<u64>> {
+    pub(super) fn select_retransmissions(&mut self, ranges: &[MissingRange], segment_bytes: usize) -> Vec<Range<u64>> {
         self.timed_batch = None;
         let mut selected: Vec<_> = ranges
             .iter()
@@ -189,6 +192,15 @@ impl Sender {
             self.recovery_offset = self.sent_offset;
             self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
         }
+        // In a long queue the last answer may be still under way. If it was lost, one segment restores progress.
+        if self.is_queueing
+            && self.retransmitted_offsets.start == self.acked_offset
+            && let Some(first) = selected.first().filter(|first| self.retransmitted_offsets.contains(&first.start))
+        {
+            let probe = first.start..first.end.min(first.start + segment_bytes as u64);
+            selected.retain(|range| range.start >= self.retransmitted_offsets.end);
+            selected.insert(0, probe);
+        }
         let mut budget_bytes = self.congestion_window_bytes;
         selected.retain_mut(|range| {
             if budget_bytes < MIN_WINDOW_OPENING_BYTES {
@@ -198,6 +210,8 @@ impl Sender {
             budget_bytes -= range.end - range.start;
             true
         });
+        let end_offset = selected.iter().map(|range| range.end).fold(self.retransmitted_offsets.end, u64::max);
+        self.retransmitted_offsets = self.acked_offset..end_offset;
         selected
     }
 
