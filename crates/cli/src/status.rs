@@ -90,5 +90,6 @@ fn describe_event(event: &Event) -> String {
             format!("configuration mismatch: {field} is {local_value} here and {peer_value} at {peer}")
         }
         Event::MulticastFallback => "multicast datagrams do not arrive, so the ring uses unicast".to_owned(),
+        Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

@@ -179,4 +179,8 @@ pub enum Event {
     },
     /// Multicast entries do not arrive, so the ring uses unicast until its next reformation.
     MulticastFallback,
+    /// Nothing is ordered, because the ring cannot verify its quorum before the lease expires. Only the leader reports it.
+    SlowRing {
+        lease_ms: u64,
+    },
 }

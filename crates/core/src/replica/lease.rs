@@ -14,6 +14,7 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::ring::{LeaseReport, Token};
 use crate::sequencer::Sequencer;
+use crate::status::Event;
 use crate::stream::Streams;
 
 /// The lease must outlast the longest silence limit, and three rotations of the token.
@@ -77,6 +78,8 @@ pub(super) struct QuorumLease {
     real_ring_expires_at: Time,
     /// The previous token visit, or else the promotion.
     real_visited_at: Time,
+    /// Since when the ring has been without a lease, until that is reported.
+    lapsed_at: Option<Time>,
 }
 
 impl QuorumLease {
@@ -89,6 +92,7 @@ impl QuorumLease {
             real_expires_at: None,
             real_ring_expires_at: real_now,
             real_visited_at: real_now,
+            lapsed_at: None,
         }
     }
 
@@ -116,7 +120,7 @@ impl QuorumLease {
     /// Adds this member's report to `token`, and returns whether the member may order client records at this visit.
     pub fn visit_token(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         machine: &mut Machine,
         token: &mut Token,
         is_leader: bool,
@@ -147,7 +151,17 @@ impl QuorumLease {
         let is_valid = ring_expires_at > real_now;
         if is_valid {
             self.real_ring_expires_at = self.real_ring_expires_at.max(ring_expires_at);
+            self.lapsed_at = None;
+        } else if is_leader {
+            self.report_lapse(context, get_lease_duration(context, sequencer) - reduction);
         }
         is_valid && !report.is_waiting
+    }
+
+    fn report_lapse(&mut self, context: &mut Context, lease_duration: Duration) {
+        if context.now - *self.lapsed_at.get_or_insert(context.now) > 2 * lease_duration {
+            self.lapsed_at = Some(Time::NEVER);
+            context.output.report_event(Event::SlowRing { lease_ms: lease_duration.as_millis() as u64 });
+        }
     }
 }

@@ -303,25 +303,6 @@ fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
     }
 }
 
-/// The quorum never lapses: the restarted daemon is admitted before the other one fails.
-#[test]
-fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
-    let mut parameters = build_ring_parameters(3, 1);
-    parameters.settings.commit_copies = 1;
-    let mut loaded = LoadedCluster::start_default(parameters);
-    let (sender_host, restarted, crashed) = (loaded.ring[0], loaded.leaves[0], loaded.leaves[1]);
-    loaded.run_fault(Fault::Crash(vec![restarted]), 200 * MILLISECOND);
-    loaded.simulation.wait_until_formed();
-    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed]));
-    loaded.simulation.run_for(200 * MILLISECOND);
-    let sender = loaded.simulation.cluster.connect_client(sender_host, "sender").unwrap();
-    assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
-    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
-    let duration = loaded.simulation.wait_until("the message is ordered", SECOND / 2, is_ordered);
-    assert!(duration > 150 * MILLISECOND, "it was ordered 200 ms and {duration:?} after the admission");
-    loaded.finish_run();
-}
-
 #[test]
 fn restarted_majority_orders_nothing_until_the_partitioned_ring_has_stopped() {
     for pause_ms in (0..800).step_by(50) {

@@ -10,6 +10,7 @@ mod mass_changes;
 mod member_replacement;
 mod membership_failures;
 mod network_failures;
+mod quorum_lease;
 mod seeds;
 mod slow_links;
 mod support;

@@ -1,0 +1,113 @@
+//! Two generations never order at the same time, however slowly the old one notices that it has lost its daemons.
+
+use std::time::Duration;
+
+use ordercast_core::Time;
+use ordercast_core::status::{Event, State};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation};
+use ordercast_wire::request::Service;
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+/// Returns how long a message that is sent now on `host` waits for its position.
+fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Duration {
+    let sender = simulation.cluster.connect_client(host, "sender").unwrap();
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
+    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered)
+}
+
+/// Adds `step_count` times 10 ms to each hop of the token, too gradually for a token timeout.
+fn slow_down_token(simulation: &mut Simulation, step_count: usize) {
+    let delay = Impairment::Delay { probability: 1.0, min: 10 * MILLISECOND, max: 10 * MILLISECOND };
+    for _ in 0..step_count {
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::Kind("Token"), delay)]));
+        simulation.run_for(3 * SECOND);
+    }
+}
+
+#[test]
+fn restarted_majority_waits_for_a_slow_ring() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(11, 5));
+    let ring = simulation.cluster.list_ring_members();
+    let leaves = Vec::from_iter((0..11).filter(|host| !ring.contains(host)));
+    slow_down_token(&mut simulation, 6);
+    let cluster = &mut simulation.cluster;
+    cluster.inject_fault(Fault::Partition(ring.clone()));
+    let crash = cluster.inject_fault(Fault::Crash(leaves.clone()));
+    cluster.heal_fault(crash);
+    // Messages for the leaves would stop the old ring by backpressure, so the group has no member.
+    let senders =
+        Vec::from_iter(ring.iter().chain(&leaves).map(|&host| cluster.connect_client(host, "sender").unwrap()));
+    for _ in 0..200 {
+        senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        simulation.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(simulation.finish_run().analysis.summary.generation_count, 2);
+}
+
+#[test]
+fn generation_with_every_host_waits_for_a_ring_of_unlisted_daemons() {
+    let unlisted_host = 5;
+    let parameters = Parameters { configured_host_count: unlisted_host, ..build_ring_parameters(6, 1) };
+    let mut loaded = LoadedCluster::start_default(parameters);
+    // A stopping member's successor is the daemon with the fewest suspensions.
+    for host in loaded.leaves.clone().into_iter().filter(|&host| host != unlisted_host) {
+        loaded.run_fault(Fault::Pause(vec![host]), 300 * MILLISECOND);
+        loaded.simulation.wait_until_formed();
+    }
+    loaded.run_fault(Fault::Stop(loaded.ring.clone()), SECOND);
+    loaded.simulation.wait_until_formed();
+    loaded.ring = loaded.simulation.cluster.list_ring_members();
+    assert_eq!(loaded.ring, [unlisted_host]);
+    loaded.simulation.run_for(SECOND);
+    loaded.simulation.cluster.inject_fault(Fault::Partition(vec![unlisted_host]));
+    loaded.run_fault(Fault::Crash((0..unlisted_host).collect()), Duration::ZERO);
+    loaded.run_fault(Fault::Pause(vec![unlisted_host]), 800 * MILLISECOND);
+    assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+}
+
+/// The quorum never lapses: the restarted daemon is admitted before the other one fails.
+#[test]
+fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
+    let mut parameters = build_ring_parameters(3, 1);
+    parameters.settings.commit_copies = 1;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    loaded.run_fault(Fault::Crash(vec![loaded.leaves[0]]), 200 * MILLISECOND);
+    loaded.simulation.wait_until_formed();
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.leaves[1]]));
+    loaded.simulation.run_for(200 * MILLISECOND);
+    let delay = 200 * MILLISECOND + measure_ordering_delay(&mut loaded.simulation, loaded.ring[0]);
+    assert!((1150 * MILLISECOND..1300 * MILLISECOND).contains(&delay), "it was ordered {delay:?} after the admission");
+    loaded.finish_run();
+}
+
+#[test]
+fn generation_with_every_host_waits_400_ms() {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    let formed_at = simulation.cluster.get_time();
+    let delay = measure_ordering_delay(&mut simulation, 0);
+    assert!(formed_at + delay > Time(0) + 400 * MILLISECOND && delay < 500 * MILLISECOND, "{delay:?}");
+}
+
+#[test]
+fn promoted_members_continue_the_wait_of_a_failed_founder() {
+    let mut simulation = Simulation::new(build_ring_parameters(9, 5));
+    (0..7).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until("the ring is complete", SECOND / 2, |cluster| {
+        (0..7).all(|host| cluster.get_status(host).state == State::Active) && cluster.list_ring_members().len() == 5
+    });
+    let founder = simulation.cluster.list_ring_members()[0];
+    simulation.cluster.inject_fault(Fault::Crash(vec![founder]));
+    measure_ordering_delay(&mut simulation, (founder + 1) % 7);
+    let ordered_at = simulation.cluster.get_time();
+    assert!(ordered_at > Time(0) + 1200 * MILLISECOND, "it was ordered at {ordered_at:?}");
+}
+
+#[test]
+fn ring_that_is_too_slow_for_the_lease_reports_it() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 9));
+    slow_down_token(&mut loaded.simulation, 9);
+    loaded.simulation.run_for(3 * SECOND);
+    assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::SlowRing { .. })), 1);
+}
