@@ -28,10 +28,16 @@ fn slow_down_token(simulation: &mut Simulation, step_count: usize) {
 
 #[test]
 fn restarted_majority_waits_for_a_slow_ring() {
+    (0..300).step_by(50).for_each(|offset_ms| restart_leaves_of_slow_ring(offset_ms * MILLISECOND));
+}
+
+/// `offset` selects the token's position at the restart.
+fn restart_leaves_of_slow_ring(offset: Duration) {
     let mut simulation = Simulation::form_cluster(build_ring_parameters(11, 5));
     let ring = simulation.cluster.list_ring_members();
     let leaves = Vec::from_iter((0..11).filter(|host| !ring.contains(host)));
     slow_down_token(&mut simulation, 6);
+    simulation.run_for(offset);
     let cluster = &mut simulation.cluster;
     cluster.inject_fault(Fault::Partition(ring.clone()));
     let crash = cluster.inject_fault(Fault::Crash(leaves.clone()));
@@ -43,7 +49,10 @@ fn restarted_majority_waits_for_a_slow_ring() {
         senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
         simulation.run_for(10 * MILLISECOND);
     }
-    assert_eq!(simulation.finish_run().analysis.summary.generation_count, 2);
+    let get_generation = |host| simulation.cluster.get_status(host).generation.expect("the daemon is admitted");
+    assert_ne!(get_generation(ring[0]), get_generation(leaves[0]));
+    assert_eq!(simulation.cluster.get_unconfirmed_count(senders[ring.len()]), 0);
+    simulation.finish_run();
 }
 
 #[test]
