@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
-use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Simulation};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -17,11 +17,15 @@ fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Durat
     simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered)
 }
 
-/// Adds `step_count` times 10 ms to each hop of the token, too gradually for a token timeout.
+/// Adds `step_count` times 10 ms to each hop of the present ring, too gradually for a token timeout.
 fn slow_down_token(simulation: &mut Simulation, step_count: usize) {
     let delay = Impairment::Delay { probability: 1.0, min: 10 * MILLISECOND, max: 10 * MILLISECOND };
+    let rule = LinkRule {
+        sources: HostSet::Only(simulation.cluster.list_ring_members()),
+        ..LinkRule::impair_all(Filter::Kind("Token"), delay)
+    };
     for _ in 0..step_count {
-        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::Kind("Token"), delay)]));
+        simulation.cluster.inject_fault(Fault::Links(vec![rule.clone()]));
         simulation.run_for(3 * SECOND);
     }
 }
@@ -51,7 +55,7 @@ fn restart_leaves_of_slow_ring(offset: Duration) {
     }
     let get_generation = |host| simulation.cluster.get_status(host).generation.expect("the daemon is admitted");
     assert_ne!(get_generation(ring[0]), get_generation(leaves[0]));
-    assert!(simulation.cluster.get_unconfirmed_count(senders[ring.len()]) < 200, "the new generation orders nothing");
+    assert!(simulation.cluster.get_unconfirmed_count(senders[ring.len()]) < 10, "the new generation does not order");
     simulation.finish_run();
 }
 
