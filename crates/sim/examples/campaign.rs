@@ -19,7 +19,7 @@ enum Trace {
     Datagrams,
 }
 
-/// Runs the simulator on consecutive seeds.
+/// Runs the simulator on a range of seeds.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.
@@ -28,6 +28,9 @@ struct Arguments {
     /// The number of seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, and 11 those with a crowd.
+    #[arg(long, default_value_t = 1)]
+    step: u64,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -78,7 +81,7 @@ fn main() -> ExitCode {
         while let index = next_index.fetch_add(1, Ordering::Relaxed)
             && index < arguments.count
         {
-            let (seed, seed_start) = (arguments.first + index, Instant::now());
+            let (seed, seed_start) = (arguments.first + index * arguments.step, Instant::now());
             let result = std::panic::catch_unwind(|| run_seed(seed, trace_level));
             let mut totals = totals.lock().expect("no thread panics with the lock");
             totals.slowest_run = totals.slowest_run.max((seed_start.elapsed(), seed));

@@ -19,6 +19,7 @@ mod output;
 mod parameters;
 mod payload;
 mod process;
+mod quorum_faults;
 mod random;
 mod random_faults;
 mod random_run;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_core::{Settings, Tuning};
 
+use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_log_uniform, draw_weighted};
 use crate::random_faults::FaultSchedule;
 use crate::reformation_faults::run_reformation_faults;
@@ -34,6 +35,9 @@ pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
     let rng = &mut Rng::with_seed(seed);
     let parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
     let crowd_size = if seed % 16 == 11 { rng.usize(33..=80) } else { 0 };
+    if matches!(seed % 32, 1 | 13) {
+        return run_two_generations(rng, parameters);
+    }
     if draw_chance(rng, 0.4) {
         return run_reformations(rng, parameters, crowd_size);
     }
@@ -82,12 +86,38 @@ fn run_reformations(rng: &mut Rng, mut parameters: Parameters, crowd_size: usize
         large_payload_probability: 0.0,
         ..draw_workload(rng, &parameters, crowd_size)
     };
+    let mut simulation = start_loaded_cluster(parameters, workload);
+    run_reformation_faults(rng, &mut simulation);
+    simulation.finish_run()
+}
+
+/// Runs a ring that is a minority of the listed hosts, under requests that show when each generation orders.
+fn run_two_generations(rng: &mut Rng, mut parameters: Parameters) -> Report {
+    let (ring_size, suspicion_timeout) = (draw_element(rng, &[1, 2, 3, 3, 5]), parameters.settings.suspicion_timeout);
+    parameters.configured_host_count = 2 * ring_size + rng.usize(1..=4);
+    parameters.host_count = parameters.configured_host_count + draw_element(rng, &[0, 0, 1, 4]);
+    let (commit_copies, removal_timeout) = (ring_size / 2 + 1, suspicion_timeout * rng.u32(25..=40));
+    parameters.settings = Settings { ring_size, commit_copies, removal_timeout, ..parameters.settings };
+    parameters.network.delay = suspicion_timeout / rng.u32(40..1000);
+    parameters.network.jitter = parameters.network.delay / 2;
+    let workload = WorkloadParameters {
+        mean_interval: suspicion_timeout / 30,
+        max_payload_bytes: 100,
+        safe_probability: draw_element(rng, &[0.0, 0.05]),
+        ..WorkloadParameters::new(parameters.host_count)
+    };
+    let mut simulation = start_loaded_cluster(parameters, workload);
+    run_quorum_faults(rng, &mut simulation);
+    simulation.finish_run()
+}
+
+fn start_loaded_cluster(parameters: Parameters, workload: WorkloadParameters) -> Simulation {
+    let suspicion_timeout = parameters.settings.suspicion_timeout;
     let mut simulation = Simulation::form_cluster(parameters);
     simulation.run_for(4 * suspicion_timeout);
     simulation.start_workload(workload);
     simulation.run_for(suspicion_timeout / 4);
-    run_reformation_faults(rng, &mut simulation);
-    simulation.finish_run()
+    simulation
 }
 
 fn start_daemons(rng: &mut Rng, simulation: &mut Simulation) {
