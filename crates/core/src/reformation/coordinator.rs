@@ -49,7 +49,7 @@ pub(super) fn get_phase_timeout(context: &Context, ring: &Ring) -> Duration {
     context.get_suspicion_timeout() / 2 + 4 * get_retry_interval(context, ring)
 }
 
-fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
+pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
     ring.round_trip.get_timeout(0, context.get_max_retry_interval()) + TIME_PER_MEMBER * ring.get_member_count() as u32
 }
 

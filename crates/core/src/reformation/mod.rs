@@ -14,6 +14,9 @@ pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
 
+/// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
+const MAX_BACKOFF_STEP_COUNT: u32 = 8;
+
 /// An attempt number, and the index of the coordinator.
 pub(crate) type Ballot = (u32, u16);
 
@@ -52,6 +55,8 @@ pub(crate) struct Reformation {
     /// A proposal that this member accepts once it holds the entries up to the cut.
     pending: Option<(Ballot, RingConfig)>,
     highest_attempt: u32,
+    /// How many promises this member has replaced with one for a higher ballot.
+    preempted_count: u32,
     coordinator: Option<Coordinator>,
     /// No attempt starts earlier, because another one is in progress or has just failed.
     backoff_until: Time,
@@ -67,6 +72,7 @@ impl Reformation {
             accepted: None,
             pending: None,
             highest_attempt: 0,
+            preempted_count: 0,
             coordinator: None,
             backoff_until: context.now,
             jitter: context.random.f32(),
@@ -153,6 +159,8 @@ impl Reformation {
             return Some(ReformationMessage::Rejected(promised));
         }
         if self.promised != Some(ballot) {
+            self.preempted_count =
+                (self.preempted_count + u32::from(self.promised.is_some())).min(MAX_BACKOFF_STEP_COUNT);
             (self.promised, self.pending) = (Some(ballot), None);
             self.yield_to_ballot(context, ring, ballot);
         }
@@ -164,7 +172,9 @@ impl Reformation {
         self.highest_attempt = self.highest_attempt.max(ballot.0);
         if usize::from(ballot.1) != self.index {
             self.coordinator.take_if(|coordinator| coordinator.ballot < ballot || coordinator.is_pre_voting());
-            let timeout = coordinator::get_phase_timeout(context, ring);
+            // Under loss an attempt needs many retransmissions, and a fixed time would let each preempt the last.
+            let timeout = coordinator::get_phase_timeout(context, ring)
+                + 4 * self.preempted_count * coordinator::get_retry_interval(context, ring);
             self.backoff_until = context.now + timeout + context.draw_duration(timeout);
         }
     }

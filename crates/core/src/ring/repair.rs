@@ -79,8 +79,8 @@ impl Ring {
                 0 if has_fragment => self.round_trip.get_reorder_delay() + margin,
                 0 if is_before_cut => Duration::ZERO,
                 0 => self.repair.arrival_delay.get_timeout(0, max_interval) + margin,
-                // The answers to a learner queue behind its snapshot, and no commit waits for them.
-                _ if self.is_learner => 2 * max_interval,
+                // The answers to a learner can queue behind snapshots, so its timeout grows further than a member's.
+                _ if self.is_learner => self.round_trip.get_timeout(request_count, 2 * max_interval),
                 _ => (self.round_trip.get_timeout(request_count - 1, max_interval) + margin).min(max_interval),
             };
             let has_fragment = entry.sender_index.is_some();
