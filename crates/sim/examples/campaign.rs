@@ -6,18 +6,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use ordercast_sim::{Report, TraceLevel, run_seed};
-
-#[derive(Clone, Copy, ValueEnum)]
-enum Trace {
-    /// Parameters, faults, node events and notices.
-    Events,
-    /// Also client requests, messages and views.
-    Clients,
-    /// Also each datagram.
-    Datagrams,
-}
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -34,9 +24,9 @@ struct Arguments {
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
-    /// Prints the course of one seed.
+    /// Prints the course of one seed: its `events`, also those of its `clients`, or also its `datagrams`.
     #[arg(long, conflicts_with = "count")]
-    trace: Option<Trace>,
+    trace: Option<TraceLevel>,
 }
 
 #[derive(Default)]
@@ -66,12 +56,7 @@ impl Totals {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let trace_level = match arguments.trace {
-        None => TraceLevel::Off,
-        Some(Trace::Events) => TraceLevel::Events,
-        Some(Trace::Clients) => TraceLevel::Clients,
-        Some(Trace::Datagrams) => TraceLevel::Datagrams,
-    };
+    let trace_level = arguments.trace.unwrap_or_default();
     if arguments.count > 1 {
         // Each failure gets one line, below.
         std::panic::set_hook(Box::new(|_| {}));

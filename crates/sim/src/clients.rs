@@ -11,7 +11,7 @@ use ordercast_wire::frame::{peek_frame_size, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
 
-use crate::invariants::OrderingIntervals;
+use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
 use crate::trace::trace;
 use crate::{HostIndex, Parameters, TraceLevel, get_host_name, parse_host_name};

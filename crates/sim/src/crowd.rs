@@ -74,11 +74,9 @@ impl Crowd {
 
     fn run_action(&mut self, cluster: &mut Cluster, connection: ConnectionIndex, group: &str, action: Action) {
         let service = draw_element(&mut self.rng, &[Service::Agreed, Service::Agreed, Service::Agreed, Service::Safe]);
-        let is_daemon_full = cluster.get_node(self.host).is_some_and(|node| node.is_send_buffer_full());
         match action {
             _ if !cluster.is_open(connection) => {}
-            // A daemon stops reading requests while its send buffer is full.
-            Action::Join | Action::Leave if is_daemon_full => {}
+            Action::Join | Action::Leave if !cluster.can_change_membership(connection) => {}
             Action::Join => cluster.join_group(connection, group),
             Action::Leave => cluster.leave_group(connection, group),
             Action::Send => _ = cluster.send_message(connection, service, &[group], 20),

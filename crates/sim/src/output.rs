@@ -23,7 +23,7 @@ pub(crate) struct HostOutput<'a> {
     pub clients: &'a mut Clients,
     pub events: &'a mut Vec<ReportedEvent>,
     /// `None` is the multicast address.
-    pub destinations: &'a mut Vec<Option<HostIndex>>,
+    pub destinations: Vec<Option<HostIndex>>,
     pub copy_backlog: CopyBacklog,
     /// Datagrams and frames so far.
     pub output_count: u32,
@@ -44,7 +44,7 @@ impl Output for HostOutput<'_> {
         let datagram = Datagram::new(self.host, [header, body].concat());
         let (kind, byte_count, limit) = (datagram.kind, datagram.bytes.len(), self.max_datagram_bytes);
         assert!(byte_count <= limit, "a {kind} datagram has {byte_count} bytes, above max_datagram_bytes = {limit}");
-        for &destination in self.destinations.iter() {
+        for &destination in &self.destinations {
             self.transport.send_datagram(self.now, &datagram, destination);
             self.output_count += 1;
         }

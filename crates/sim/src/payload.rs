@@ -46,7 +46,7 @@ pub(crate) fn read_send_index(payload: &[u8]) -> u32 {
 }
 
 #[derive(Clone, Copy)]
-struct Copy {
+struct Reception {
     /// A bit for each section that the host has not read.
     missing_sections: u32,
     completed_at: Time,
@@ -54,7 +54,7 @@ struct Copy {
 
 struct SafeMessage {
     /// By host.
-    copies: Vec<Copy>,
+    receptions: Vec<Reception>,
     first_delivered_at: Time,
 }
 
@@ -78,18 +78,18 @@ impl SafePayloads {
             }
         }
         let missing_sections = u32::MAX >> (MAX_SECTION_COUNT - section_count);
-        let mut copies = vec![Copy { missing_sections, completed_at: Time::NEVER }; host_count];
-        copies[origin] = Copy { missing_sections: 0, completed_at: now };
-        self.messages.push(SafeMessage { copies, first_delivered_at: Time::NEVER });
+        let mut receptions = vec![Reception { missing_sections, completed_at: Time::NEVER }; host_count];
+        receptions[origin] = Reception { missing_sections: 0, completed_at: now };
+        self.messages.push(SafeMessage { receptions, first_delivered_at: Time::NEVER });
     }
 
     pub fn record_reception(&mut self, now: Time, host: HostIndex, marker: Marker) {
         // Other bytes can equal the magic bytes by chance, so the fields may be out of range.
         let Some(message) = self.messages.get_mut(marker.message_index as usize) else { return };
-        let copy = &mut message.copies[host];
-        copy.missing_sections &= !1u32.unbounded_shl(marker.section.into());
-        if copy.missing_sections == 0 {
-            copy.completed_at = copy.completed_at.min(now);
+        let reception = &mut message.receptions[host];
+        reception.missing_sections &= !1u32.unbounded_shl(marker.section.into());
+        if reception.missing_sections == 0 {
+            reception.completed_at = reception.completed_at.min(now);
         }
     }
 
@@ -101,7 +101,7 @@ impl SafePayloads {
         message.first_delivered_at = message.first_delivered_at.min(now);
         for &host in active_hosts {
             assert!(
-                message.copies[host].completed_at <= message.first_delivered_at,
+                message.receptions[host].completed_at <= message.first_delivered_at,
                 "P7.1: a safe message was delivered at {:?}, before the active daemon d{host} had received its payload",
                 message.first_delivered_at,
             );

@@ -22,7 +22,7 @@ pub(crate) fn run_quorum_faults(rng: &mut Rng, simulation: &mut Simulation) {
     let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
     temporary_faults.into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
     let restarted_count = if draw_chance(rng, 0.8) { majority.len() } else { rng.usize(..=majority.len()) };
-    restart_daemons(&mut simulation.cluster, draw_subset(rng, &majority, restarted_count));
+    simulation.cluster.restart_daemons(&draw_subset(rng, &majority, restarted_count));
     for _ in 0..rng.usize(..=3) {
         simulation.run_for(draw_log_duration(rng, suspicion_timeout / 100, 8 * suspicion_timeout));
         disturb_generations(rng, simulation, &minority, &majority);
@@ -81,14 +81,9 @@ fn disturb_generations(rng: &mut Rng, simulation: &mut Simulation, minority: &[H
     let host_count = if rng.bool() { side.len() } else { 1 };
     let hosts = draw_subset(rng, side, host_count);
     if draw_chance(rng, 0.3) {
-        return restart_daemons(&mut simulation.cluster, hosts);
+        return simulation.cluster.restart_daemons(&hosts);
     }
     let pause = simulation.cluster.inject_fault(Fault::Pause(hosts));
     simulation.run_for(draw_log_duration(rng, suspicion_timeout / 2, 16 * suspicion_timeout));
     simulation.cluster.heal_fault(pause);
-}
-
-fn restart_daemons(cluster: &mut Cluster, hosts: Vec<HostIndex>) {
-    let crash = cluster.inject_fault(Fault::Crash(hosts));
-    cluster.heal_fault(crash);
 }

@@ -1,13 +1,11 @@
-//! A cluster under a workload, and the drain and checks that end every run.
+//! A cluster under a workload, and the check of its history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ordercast_checker::{Analysis, End, Scenario, check_history};
+use ordercast_checker::{Analysis, Scenario, check_history};
 use ordercast_core::Time;
-use ordercast_wire::limits::MAX_GROUPS_PER_SEND;
-use ordercast_wire::request::Service;
 
 use crate::trace::trace;
 use crate::workload::Workload;
@@ -31,7 +29,7 @@ pub struct Report {
 
 pub struct Simulation {
     pub cluster: Cluster,
-    pub(crate) workload: Option<Workload>,
+    workload: Option<Workload>,
 }
 
 impl Simulation {
@@ -45,9 +43,14 @@ impl Simulation {
     /// Starts every daemon at once, and runs until the cluster has formed.
     pub fn form_cluster(parameters: Parameters) -> Self {
         let mut simulation = Self::new(parameters);
-        (0..simulation.cluster.hosts.len()).for_each(|host| simulation.cluster.start_daemon(host));
-        simulation.wait_until_formed();
+        simulation.start_cluster(simulation.cluster.hosts.len());
         simulation
+    }
+
+    /// Starts the daemons of the first `host_count` hosts at once, and runs until they have formed a cluster.
+    pub fn start_cluster(&mut self, host_count: usize) {
+        (0..host_count).for_each(|host| self.cluster.start_daemon(host));
+        self.wait_until_formed();
     }
 
     pub fn start_workload(&mut self, parameters: WorkloadParameters) {
@@ -62,11 +65,7 @@ impl Simulation {
 
     /// Closes every connection, and reconnects each client of the workload as soon as its name is free.
     pub fn reconnect_all_clients(&mut self) {
-        for connection in 0..self.cluster.clients.connections.len() {
-            if self.cluster.is_open(connection) {
-                self.cluster.close_connection(connection);
-            }
-        }
+        self.list_open_connections().into_iter().for_each(|connection| self.cluster.close_connection(connection));
         while self.list_open_connections().len() < self.get_workload_mut().client_count {
             self.run_for(Duration::from_millis(1));
             self.workload.as_mut().expect("a workload is running").connect_clients(&mut self.cluster);
@@ -119,7 +118,7 @@ impl Simulation {
         self.wait_until("the cluster has formed", self.get_recovery_timeout(), Cluster::is_formed)
     }
 
-    fn get_recovery_timeout(&self) -> Duration {
+    pub(crate) fn get_recovery_timeout(&self) -> Duration {
         RECOVERY_TIMEOUT + 3 * self.cluster.parameters.settings.removal_timeout
     }
 
@@ -135,7 +134,7 @@ impl Simulation {
         self.cluster.list_running_hosts().into_iter().take(20).map(describe_daemon).collect()
     }
 
-    fn list_open_connections(&self) -> Vec<ConnectionIndex> {
+    pub(crate) fn list_open_connections(&self) -> Vec<ConnectionIndex> {
         (0..self.cluster.clients.connections.len()).filter(|&index| self.cluster.is_open(index)).collect()
     }
 
@@ -158,52 +157,6 @@ impl Simulation {
         assert!(violations.is_empty(), "{}", violations.join("\n"));
         let datagram_counts = transport.count_datagrams();
         Report { analysis, events, datagram_counts, digest: transport.digest, end_time: now, iteration_count }
-    }
-
-    fn drain_connections(&mut self) {
-        let timeout = self.get_recovery_timeout();
-        self.cluster.clients.connections.iter_mut().for_each(|connection| connection.is_at_limit = false);
-        // Daemons take some time to notice that the last fault has ended their generation.
-        let sender = self.order_probes("probe").or_else(|| self.order_probes("second-probe"));
-        let sender = sender.expect("P10.4: clients were disconnected twice after the cluster had formed");
-        let get_address = |index: usize| self.cluster.clients.connections[index].direct_address.clone();
-        let addresses = Vec::from_iter(self.list_open_connections().into_iter().map(get_address));
-        for addresses in Vec::from_iter(addresses.iter().map(String::as_str)).chunks(MAX_GROUPS_PER_SEND) {
-            assert!(
-                self.cluster.send_message(sender, Service::Safe, addresses, 0),
-                "P10.4: an idle daemon refused a send"
-            );
-            self.wait_until("a final message is ordered", timeout, |cluster| {
-                cluster.get_unconfirmed_count(sender) == 0
-            });
-        }
-        let sender_id = Some(self.cluster.clients.connections[sender].connection_id);
-        self.wait_until("every connection has received the final message", timeout, |cluster| {
-            cluster.clients.connections.iter().all(|client| !client.is_open || client.last_sender_id == sender_id)
-        });
-        self.wait_until("every retained item is freed", timeout, |cluster| {
-            cluster.iterate_nodes().all(|node| node.get_counters().retained_bytes < 4096)
-        });
-        for connection in self.list_open_connections() {
-            self.cluster.clients.end_connection(self.cluster.now, connection, End::Drained);
-        }
-    }
-
-    /// Connects a new client to each daemon, makes a request on it, and waits until every request is ordered.
-    /// Returns one of the new connections, if all are still open.
-    fn order_probes(&mut self, name: &str) -> Option<ConnectionIndex> {
-        self.wait_until_formed();
-        let hosts = self.cluster.list_running_hosts();
-        let connect_probe = |host| self.cluster.connect_client(host, name).expect("an active daemon accepts clients");
-        let probes = Vec::from_iter(hosts.into_iter().map(connect_probe));
-        probes.iter().for_each(|&probe| self.cluster.leave_group(probe, "probe"));
-        self.wait_until("every request is ordered", self.get_recovery_timeout(), |cluster| {
-            cluster.clients.connections.iter().all(|client| !client.is_open || client.unconfirmed.is_empty())
-                && cluster.iterate_nodes().all(|node| node.get_counters().send_buffer_bytes == 0)
-        });
-        self.wait_until_formed();
-        let sender = probes[self.cluster.rng.usize(..probes.len())];
-        probes.iter().all(|&probe| self.cluster.is_open(probe)).then_some(sender)
     }
 
     fn build_scenario(&self) -> Scenario {

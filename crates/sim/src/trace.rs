@@ -1,6 +1,7 @@
 //! A readable log of a run, on standard output.
 
 use std::fmt::Arguments;
+use std::str::FromStr;
 
 use ordercast_core::Time;
 
@@ -15,6 +16,19 @@ pub enum TraceLevel {
     Clients,
     /// Each datagram, when it is read or lost.
     Datagrams,
+}
+
+impl FromStr for TraceLevel {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name {
+            "events" => Ok(Self::Events),
+            "clients" => Ok(Self::Clients),
+            "datagrams" => Ok(Self::Datagrams),
+            _ => Err(format!("the trace level {name:?} is not events, clients or datagrams")),
+        }
+    }
 }
 
 pub(crate) fn print_line(now: Time, text: Arguments<'_>) {

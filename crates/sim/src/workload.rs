@@ -151,9 +151,7 @@ impl Workload {
 
     /// Some of these requests are redundant: a join by a member, or a leave by a non-member.
     fn change_membership(&mut self, cluster: &mut Cluster, connection: ConnectionIndex) {
-        // A daemon stops reading requests while its send buffer is full.
-        let host = cluster.clients.connections[connection].host;
-        if cluster.get_node(host).is_some_and(|node| node.is_send_buffer_full()) {
+        if !cluster.can_change_membership(connection) {
             return;
         }
         let group =

@@ -11,7 +11,9 @@ use ordercast_sim::{
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, get_wait};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, get_wait,
+};
 
 const HOST_COUNT: usize = 30;
 
@@ -98,7 +100,7 @@ fn retention_limit_removes_a_leaf_only_after_it_has_stalled() {
 fn graceful_stop_loses_no_send_and_costs_at_most_100_ms() {
     for index in [0, 4, 12] {
         let mut loaded = start_cluster();
-        let host = [&loaded.ring[..], &loaded.leaves].concat()[index];
+        let host = loaded.get_host(index);
         let cluster = &mut loaded.simulation.cluster;
         let sender = cluster.connect_client(host, "sender").unwrap();
         for service in [Service::Agreed, Service::Safe].repeat(50) {
@@ -116,7 +118,7 @@ fn graceful_stop_loses_no_send_and_costs_at_most_100_ms() {
 fn joining_daemon_replaces_a_contact_that_has_failed() {
     let mut loaded = LoadedCluster::start_default(build_parameters(12));
     let host = loaded.leaves[0];
-    loaded.run_fault(Fault::Crash(vec![host]), Duration::ZERO);
+    loaded.simulation.cluster.restart_daemons(&[host]);
     let [_, contact] = loaded.simulation.run_until_trigger(Trigger::Datagram("Join"), SECOND).expect("it asks to join");
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![contact]));
     let is_active = |cluster: &Cluster| cluster.get_status(host).state == State::Active;
@@ -143,7 +145,7 @@ fn rolling_restart_disconnects_each_client_once() {
 fn four_crashes_disconnect_only_their_own_clients() {
     for indexes in [[0, 1, 2, 3], [5, 6, 7, 8], [0, 2, 4, 6], [7, 8, 0, 15]] {
         let loaded = start_cluster();
-        let hosts = indexes.map(|index| [&loaded.ring[..], &loaded.leaves].concat()[index]);
+        let hosts = indexes.map(|index| loaded.get_host(index));
         run_crash(loaded, &hosts).assert_max_wait(&hosts, 500 * MILLISECOND);
     }
 }
@@ -171,7 +173,7 @@ fn partitioned_minority_orders_nothing_and_loses_nothing() {
     for direction in 0..3 {
         let mut loaded = start_cluster();
         let minority = [&loaded.ring[..4], &loaded.leaves[..8]].concat();
-        let inbound = LinkRule::impair_inbound(&minority, Filter::All, Impairment::Loss(1.0));
+        let inbound = LinkRule::impair_inbound(&minority, Filter::All, BLOCKED);
         let fault = match direction {
             0 => Fault::Partition(minority.clone()),
             1 => Fault::Links(vec![inbound]),
@@ -285,19 +287,18 @@ fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
         parameters.failure_domain_count = 2;
         let mut simulation = Simulation::new(parameters);
         simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
-        (0..7).for_each(|host| simulation.cluster.start_daemon(host));
-        simulation.wait_until_formed();
+        simulation.start_cluster(7);
         let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(14));
         // A restarted leaf gets an upstream in its own failure domain.
         for leaf in loaded.leaves.clone() {
-            loaded.run_fault(Fault::Crash(vec![leaf]), Duration::ZERO);
+            loaded.simulation.cluster.restart_daemons(&[leaf]);
             loaded.simulation.run_for(SECOND);
         }
         let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
         assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
         loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
         loaded.simulation.run_for(resumed_ms * MILLISECOND);
-        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), Impairment::Loss(1.0));
+        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), BLOCKED);
         loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
         assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
     }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, build_uniform_loss};
 
 /// Each datagram can start a burst that drops all others too, so a storm of repair requests would sustain the loss.
 #[test]
@@ -52,4 +52,23 @@ fn large_ring_reforms_through_a_shallow_transmit_queue() {
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
     loaded.simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.list_ring_members().len() == 159);
     loaded.finish_without_healing().assert_only_affected(&[member]);
+}
+
+/// Once a proposal is accepted, each promise repeats it in several fragments, so an attempt needs many retransmissions.
+#[test]
+fn coordinators_of_a_large_lossy_ring_stop_preempting_each_other() {
+    for seed in 0..3 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(130, 130) };
+        (parameters.settings.max_datagram_bytes, parameters.network.delay) = (512, Duration::from_micros(50));
+        let mut simulation = Simulation::form_cluster(parameters);
+        let acceptance_loss = simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("Accepted"), 1.0));
+        simulation.cluster.inject_fault(Fault::Crash(vec![7]));
+        simulation.run_until_trigger(Trigger::Datagram("Accepted"), SECOND).expect("a voter accepts");
+        simulation.run_for(50 * MILLISECOND);
+        simulation.cluster.inject_fault(build_uniform_loss(Filter::All, 0.15));
+        simulation.run_for(300 * MILLISECOND);
+        simulation.cluster.heal_fault(acceptance_loss);
+        simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.list_ring_members().len() == 129);
+        simulation.finish_run();
+    }
 }

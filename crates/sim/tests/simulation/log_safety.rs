@@ -6,9 +6,8 @@ use ordercast_sim::{
     Fault, FaultId, Filter, HostIndex, HostSet, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters,
 };
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
 
-const BLOCKED: Impairment = Impairment::Loss(1.0);
 const ENTRIES: Filter = Filter::Kind("Entry");
 
 /// Enough messages that most token visits add an entry.

@@ -1,6 +1,6 @@
 //! Many clients of one daemon join, leave or disconnect at once, or one client floods their group.
 
-use ordercast_sim::{Cluster, Fault, HostIndex, Simulation};
+use ordercast_sim::{Cluster, HostIndex, Simulation};
 use ordercast_wire::request::Service;
 
 use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
@@ -104,8 +104,7 @@ fn message_of_another_client_overtakes_a_burst_to_a_dense_group() {
         );
         simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
         simulation.run_for(SECOND);
-        let crash = simulation.cluster.inject_fault(Fault::Crash(vec![host]));
-        simulation.cluster.heal_fault(crash);
+        simulation.cluster.restart_daemons(&[host]);
         simulation.wait_until_formed();
     }
     simulation.finish_run();

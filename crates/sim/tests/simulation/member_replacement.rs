@@ -1,10 +1,10 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
-use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
-};
+use ordercast_sim::{Cluster, Fault, Filter, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+};
 
 const HOST_COUNT: usize = 40;
 
@@ -68,7 +68,7 @@ fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
     let mut loaded = LoadedCluster::load_simulation(simulation, workload);
     let (member, learner) = (loaded.ring[4], loaded.leaves[0]);
     let cluster = &mut loaded.simulation.cluster;
-    cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::All, Impairment::Loss(0.002))]));
+    cluster.inject_fault(build_uniform_loss(Filter::All, 0.002));
     cluster.inject_fault(Fault::Crash(vec![member]));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), SECOND).expect("a transfer starts");
     loaded.run_fault(Fault::Pause(vec![learner]), 70 * MILLISECOND);
@@ -85,12 +85,12 @@ fn member_that_is_slow_during_a_transfer_stays() {
     loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
     // The member misses a few entries, and cannot request them for longer than two token timeouts.
-    let (member, blocked) = ([loaded.ring[2]], Impairment::Loss(1.0));
-    let request_rule = LinkRule::impair_outbound(&member, Filter::Kind("RepairRequest"), blocked);
+    let member = [loaded.ring[2]];
+    let request_rule = LinkRule::impair_outbound(&member, Filter::Kind("RepairRequest"), BLOCKED);
     let request_fault = loaded.simulation.cluster.inject_fault(Fault::Links(vec![request_rule]));
-    let transfer_rule = LinkRule::impair_all(Filter::Kind("TransferDown"), blocked);
+    let transfer_rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
     let transfer_fault = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
-    let entry_rule = LinkRule::impair_inbound(&member, Filter::Kind("Entry"), blocked);
+    let entry_rule = LinkRule::impair_inbound(&member, Filter::Kind("Entry"), BLOCKED);
     loaded.run_fault(Fault::Links(vec![entry_rule]), 10 * MILLISECOND);
     loaded.simulation.run_for(450 * MILLISECOND);
     [request_fault, transfer_fault].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
@@ -128,7 +128,7 @@ fn promoted_member_serves_the_items_that_were_retained_before_its_snapshot() {
 #[test]
 fn learner_that_gets_no_entry_from_one_member_is_promoted() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 3));
-    let rule = LinkRule::impair_pair(loaded.ring[1], loaded.leaves[0], Filter::Kind("Entry"), Impairment::Loss(1.0));
+    let rule = LinkRule::impair_pair(loaded.ring[1], loaded.leaves[0], Filter::Kind("Entry"), BLOCKED);
     loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.ring[2]]));
     let leaf = loaded.leaves[0];
@@ -144,14 +144,30 @@ fn promotion_that_meets_a_failing_repair_keeps_its_learner() {
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.ring[4]]));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
     let epoch = loaded.simulation.cluster.get_status(observer).ring_epoch;
-    let blocked = Impairment::Loss(1.0);
-    let entry_rule = LinkRule::impair_outbound(&[sole_holder], Filter::Kind("Entry"), blocked);
+    let entry_rule = LinkRule::impair_outbound(&[sole_holder], Filter::Kind("Entry"), BLOCKED);
     loaded.simulation.cluster.inject_fault(Fault::Links(vec![entry_rule]));
     // The transfer waits until the members have requested the missing entry many times.
-    loaded.run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("TransferUp"), blocked)]), 80 * MILLISECOND);
+    loaded.run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("TransferUp"), BLOCKED)]), 80 * MILLISECOND);
     let has_reformed = |cluster: &Cluster| cluster.get_status(observer).ring_epoch > epoch;
     loaded.simulation.wait_until("the ring has reformed", 200 * MILLISECOND, has_reformed);
     let ring = loaded.simulation.cluster.list_ring_members();
     assert!(ring.contains(&learner) && !ring.contains(&sole_holder), "{ring:?} lacks d{learner} or has d{sole_holder}");
     loaded.finish_run();
+}
+
+/// Many repairs need several attempts, and a learner must make them within half a token timeout to count as ready.
+#[test]
+fn learner_catches_up_while_entries_are_lost_on_every_link() {
+    for seed in 0..6 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(10) });
+        let (member, learner) = (loaded.ring[4], loaded.leaves[0]);
+        loaded.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("Entry"), 0.3));
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+        loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+        loaded.run_fault(build_uniform_loss(Filter::Kind("TransferDown"), 1.0), 100 * MILLISECOND);
+        let is_promoted = |cluster: &Cluster| cluster.list_ring_members().contains(&learner);
+        let duration = loaded.simulation.wait_until("the learner is a member", SECOND / 2, is_promoted);
+        println!("promoted after {duration:.0?}");
+        loaded.finish_run().assert_only_affected(&[member]);
+    }
 }

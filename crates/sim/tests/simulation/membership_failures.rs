@@ -6,7 +6,7 @@ use ordercast_core::Settings;
 use ordercast_core::status::{Event, RemovalReason, State};
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
 
 fn build_light_workload(client_count: usize) -> WorkloadParameters {
     WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(client_count) }
@@ -61,7 +61,7 @@ fn promotion_backoff_expires_while_a_daemon_is_healthy() {
 fn member_that_never_receives_a_decision_becomes_a_leaf() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(5, 3));
     let member = loaded.ring[1];
-    let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Decided"), Impairment::Loss(1.0));
+    let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Decided"), BLOCKED);
     loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
     loaded.run_fault(Fault::Pause(vec![member]), 300 * MILLISECOND);
     loaded.finish_without_healing().assert_no_disconnect();
@@ -113,7 +113,7 @@ fn reformation_handles_a_full_window_of_missing_entries() {
 fn restarted_daemon_replaces_its_old_incarnation_despite_stale_datagrams() {
     for index in [0, 4, 10] {
         let mut loaded = LoadedCluster::start_default(build_parameters(12));
-        let host = [&loaded.ring[..], &loaded.leaves].concat()[index];
+        let host = loaded.get_host(index);
         let late_copies = Impairment::Duplication { probability: 0.2, max_delay: SECOND };
         let rules = LinkRule::impair_inbound(&[host], Filter::All, late_copies).add_reverse_direction();
         loaded.run_fault(Fault::Noise(rules), 300 * MILLISECOND);
@@ -145,8 +145,7 @@ fn daemon_with_other_settings_is_rejected_with_the_field_name() {
     ];
     for (expected_field, change_settings) in changes {
         let mut simulation = Simulation::new(build_parameters(5));
-        (0..4).for_each(|host| simulation.cluster.start_daemon(host));
-        simulation.wait_until_formed();
+        simulation.start_cluster(4);
         let mut loaded = LoadedCluster::load_simulation(simulation, build_light_workload(4));
         change_settings(&mut loaded.simulation.cluster.get_config_mut(4).settings);
         loaded.simulation.cluster.start_daemon(4);
@@ -171,8 +170,7 @@ fn crash_of_a_joiner_during_any_exchange_leaves_no_state() {
         let mut parameters = build_parameters(5);
         parameters.settings.removal_timeout = SECOND;
         let mut simulation = Simulation::new(parameters);
-        (0..4).for_each(|host| simulation.cluster.start_daemon(host));
-        simulation.wait_until_formed();
+        simulation.start_cluster(4);
         let mut loaded = LoadedCluster::load_simulation(simulation, build_light_workload(200));
         loaded.simulation.cluster.start_daemon(4);
         let client = loaded.simulation.cluster.connect_client(4, "joiner").unwrap();
@@ -191,8 +189,7 @@ fn concurrent_joins_block_no_sender_while_one_daemon_is_slow() {
     parameters.configured_host_count = 5;
     parameters.tuning.send_buffer_bytes = 64 << 10;
     let mut simulation = Simulation::new(parameters);
-    (0..5).for_each(|host| simulation.cluster.start_daemon(host));
-    simulation.wait_until_formed();
+    simulation.start_cluster(5);
     let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(24));
     loaded.simulation.cluster.inject_fault(Fault::SlowCpu(vec![2], 20 * MILLISECOND));
     for host in 5..12 {

@@ -10,9 +10,9 @@ use ordercast_sim::{
 
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, get_wait};
-
-const BLOCKED: Impairment = Impairment::Loss(1.0);
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, get_wait,
+};
 
 /// About 50 MB/s, in bursts that fill a token visit.
 fn build_burst_workload(client_count: usize) -> WorkloadParameters {
@@ -72,8 +72,7 @@ fn tail_drop_of_bursts_causes_no_reformation() {
 #[test]
 fn lost_tokens_are_resent_within_a_few_round_trips() {
     let mut loaded = LoadedCluster::start_default(build_parameters(12));
-    loaded
-        .run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Token"), Impairment::Loss(0.01))]), 5 * SECOND);
+    loaded.run_fault(build_uniform_loss(Filter::Kind("Token"), 0.01), 5 * SECOND);
     let outcome = loaded.finish_run();
     outcome.assert_max_reformations(0);
     outcome.assert_max_wait(&[], 25 * MILLISECOND);
@@ -170,10 +169,7 @@ fn blocked_pair_settles_with_at_most_one_of_them_excluded() {
 fn repair_reaches_a_member_that_cannot_hear_its_successor() {
     let mut loaded = LoadedCluster::start_default(build_parameters(12));
     let pair = [loaded.ring[3], loaded.ring[4]];
-    loaded
-        .simulation
-        .cluster
-        .inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::All, Impairment::Loss(0.01))]));
+    loaded.simulation.cluster.inject_fault(build_uniform_loss(Filter::All, 0.01));
     loaded.run_fault(Fault::Links(vec![LinkRule::impair_pair(pair[1], pair[0], Filter::All, BLOCKED)]), 5 * SECOND);
     let outcome = loaded.finish_run();
     outcome.assert_only_affected(&pair);
@@ -188,7 +184,7 @@ fn degraded_host_cannot_blame_healthy_ones() {
         // With seed 8 the degraded host once coordinated a reformation, and excluded a member whose promises it lost.
         for (index, seed) in [(0, 0), (5, 0), (10, 0), (5, 8)] {
             let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(15) });
-            let host = [&loaded.ring[..], &loaded.leaves].concat()[index];
+            let host = loaded.get_host(index);
             loaded
                 .run_fault(Fault::Links(vec![LinkRule::impair_inbound(&[host], Filter::All, impairment)]), 6 * SECOND);
             let outcome = loaded.finish_run();
@@ -206,8 +202,7 @@ fn window_adapts_to_a_small_receive_buffer() {
     parameters.network.bytes_per_microsecond = 12_500;
     let mut simulation = Simulation::new(parameters);
     simulation.cluster.get_config_mut(4).tuning.receive_buffer_bytes = 104 << 10;
-    (0..9).for_each(|host| simulation.cluster.start_daemon(host));
-    simulation.wait_until_formed();
+    simulation.start_cluster(9);
     let outcome = LoadedCluster::load_simulation(simulation, build_burst_workload(18)).finish_run();
     outcome.assert_max_reformations(0);
     outcome.assert_only_affected(&[]);

@@ -1,6 +1,6 @@
 //! Random runs with fixed seeds.
 
-use ordercast_sim::{TraceLevel, run_seed};
+use ordercast_sim::{TraceLevel, run_seed, run_seed_with_crowd};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -33,7 +33,13 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[ignore = "a flat ring of 400 takes 20 s to 2 minutes to simulate"]
 fn slow_seeds_that_once_failed_pass() {
-    run_seeds(list_regression_seeds(true));
+    std::thread::scope(|scope| list_regression_seeds(true).for_each(|seed| _ = scope.spawn(move || run_seeds([seed]))));
+}
+
+#[test]
+#[ignore = "a flat ring of 327 takes about a minute to simulate"]
+fn slow_seed_forms_a_lossy_flat_ring_under_a_crowd() {
+    run_seed_with_crowd(8_000_674, true, TraceLevel::Off);
 }
 
 #[test]

@@ -7,21 +7,17 @@ use ordercast_checker::{End, Sample};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, ReformationReason};
 use ordercast_sim::{
-    Fault, HostIndex, Parameters, Report, ReportedEvent, Simulation, TraceLevel, WorkloadParameters, parse_host_name,
+    Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation, TraceLevel,
+    WorkloadParameters, parse_host_name,
 };
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const BLOCKED: Impairment = Impairment::Loss(1.0);
 
 /// Returns the default configuration.
 pub fn build_parameters(host_count: usize) -> Parameters {
-    let trace_level = match std::env::var("ORDERCAST_SIM_TRACE").as_deref() {
-        Err(_) => TraceLevel::Off,
-        Ok("events") => TraceLevel::Events,
-        Ok("clients") => TraceLevel::Clients,
-        Ok("datagrams") => TraceLevel::Datagrams,
-        Ok(value) => panic!("ORDERCAST_SIM_TRACE = {value:?} is not events, clients or datagrams"),
-    };
+    let trace_level = std::env::var("ORDERCAST_SIM_TRACE").map_or(TraceLevel::Off, |name| name.parse().unwrap());
     Parameters { trace_level, ..Parameters::new(host_count) }
 }
 
@@ -29,6 +25,11 @@ pub fn build_ring_parameters(host_count: usize, ring_size: usize) -> Parameters 
     let mut parameters = build_parameters(host_count);
     parameters.settings.ring_size = ring_size;
     parameters
+}
+
+/// Returns a loss on every link, for which no host counts as faulty.
+pub fn build_uniform_loss(filter: Filter, probability: f64) -> Fault {
+    Fault::Noise(vec![LinkRule::impair_all(filter, Impairment::Loss(probability))])
 }
 
 /// A formed cluster with a running workload, and the roles that it had before any fault.
@@ -57,6 +58,11 @@ impl LoadedCluster {
         let ring = simulation.cluster.list_ring_members();
         let leaves = (0..simulation.cluster.parameters.host_count).filter(|host| !ring.contains(host)).collect();
         Self { start: simulation.cluster.get_time(), simulation, ring, leaves }
+    }
+
+    /// Returns the host at `index` of the ring members, followed by the leaves.
+    pub fn get_host(&self, index: usize) -> HostIndex {
+        [&self.ring[..], &self.leaves].concat()[index]
     }
 
     /// Injects `fault`, and heals it after `duration`.

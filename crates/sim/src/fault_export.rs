@@ -1,0 +1,118 @@
+//! Describes a run's faults to the checker, which requires that one of them explains each disconnect (P6.4).
+
+use std::ops::RangeInclusive;
+
+use ordercast_checker::FaultKind;
+use ordercast_core::Time;
+use ordercast_core::status::{Event, Role, State};
+
+use crate::faults::FaultRecord;
+use crate::{Cluster, Fault, HostIndex, get_host_name};
+
+/// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
+pub(crate) struct Stall {
+    /// Each failed member whose process still exists, and the indexes of its faults. A restarted daemon is no voter.
+    returning_members: Vec<(Option<HostIndex>, Vec<usize>)>,
+    /// How many must return until the ring tolerates the remaining failures.
+    required_count: usize,
+}
+
+impl Cluster {
+    /// Evaluates the latest fault against `ring`, which is empty if no daemon was active.
+    pub(crate) fn find_stall(&self, ring: &[HostIndex]) -> Option<Stall> {
+        if ring.is_empty() {
+            return Some(Stall { returning_members: vec![(None, vec![self.faults.len() - 1])], required_count: 1 });
+        }
+        // A promotion that no learner has heard of is lost with the power of a ring's only member.
+        if matches!(self.faults.last()?.fault, Fault::PowerLoss(_))
+            && self.iterate_nodes().all(|node| node.get_role() == Role::Leaf)
+        {
+            return Some(Stall { returning_members: Vec::new(), required_count: 1 });
+        }
+        let (mut returning_members, mut lost_count) = (Vec::new(), 0);
+        for &host in ring {
+            let records = self.faults.iter().enumerate().filter(|(_, record)| record.hosts.contains(&host));
+            // The ring still lists the previous incarnation of a daemon that has restarted.
+            let state = self.get_node(host).map(|node| node.get_state());
+            let is_ending = records.clone().any(|(_, record)| {
+                record.fault.ends_process() && (record.end.is_none() || state == Some(State::Searching))
+            });
+            let other_faults = records.filter(|(_, record)| record.end.is_none() && !record.fault.ends_process());
+            let indexes = Vec::from_iter(other_faults.map(|(index, _)| index));
+            // A daemon that is paused or cut off during its graceful stop still votes when it returns.
+            if is_ending && (indexes.is_empty() || state != Some(State::Stopping)) {
+                lost_count += 1;
+            } else if !indexes.is_empty() {
+                returning_members.push((Some(host), indexes));
+            }
+        }
+        let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);
+        let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
+        (excess_count > 0).then_some(Stall { returning_members, required_count: excess_count })
+    }
+
+    /// Returns when enough voters had returned, or all that could. `index` is the fault that began the stall.
+    fn compute_stall_end(&self, index: usize, stall: &Stall) -> Option<Time> {
+        let start = self.faults[index].start;
+        let get_fault_end = |&other_index: &usize| match self.faults[other_index] {
+            // A member that was slow before has not stopped voting.
+            FaultRecord { fault: Fault::SlowCpu(..), .. } if other_index != index => start,
+            FaultRecord { end, .. } => end.unwrap_or(Time::NEVER),
+        };
+        let get_return_time = |indexes: &[usize]| indexes.iter().map(get_fault_end).fold(start, Time::max);
+        let return_times = stall.returning_members.iter().map(|(host, indexes)| (*host, get_return_time(indexes)));
+        let period = start..=return_times.clone().map(|(_, time)| time).max().unwrap_or(start);
+        // A member that the ring has excluded meanwhile returns as a leaf.
+        let voters = return_times.filter(|(host, _)| host.is_none_or(|host| !self.was_excluded(host, &period)));
+        let mut return_times = Vec::from_iter(voters.map(|(_, time)| time));
+        return_times.sort_unstable();
+        let end = return_times.into_iter().take(stall.required_count).next_back().unwrap_or(start);
+        (end != Time::NEVER).then_some(end)
+    }
+
+    fn was_excluded(&self, host: HostIndex, period: &RangeInclusive<Time>) -> bool {
+        let name = get_host_name(host);
+        let mut events = self.events.iter().filter(|reported| period.contains(&reported.time));
+        events.any(|reported| matches!(&reported.event, Event::Reformation { removed, .. } if removed.contains(&name)))
+    }
+
+    /// Returns the faults in the checker's terms.
+    pub(crate) fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
+        let mut faults = Vec::new();
+        let mut add_fault = |kind, hosts: &[HostIndex], start: Time, end: Option<Time>| {
+            let daemon_names = hosts.iter().copied().map(get_host_name).collect();
+            faults.push(ordercast_checker::Fault {
+                kind,
+                daemon_names,
+                start_ns: start.0,
+                end_ns: end.map(|end| end.0),
+            });
+        };
+        for (host, state) in self.hosts.iter().enumerate().filter(|(_, state)| state.first_started_at != Some(Time(0)))
+        {
+            add_fault(FaultKind::Degraded, &[host], Time(0), state.first_started_at);
+        }
+        for (index, record) in self.faults.iter().enumerate() {
+            let kind = match record.fault {
+                Fault::Pause(_) => FaultKind::Pause,
+                Fault::Crash(_) | Fault::PowerLoss(_) => FaultKind::Kill,
+                Fault::Stop(_) => FaultKind::Stop,
+                Fault::Partition(_) => FaultKind::Partition,
+                Fault::SlowCpu(..) | Fault::Links(_) => FaultKind::Degraded,
+                Fault::Noise(_) => continue,
+            };
+            add_fault(kind, &record.hosts, record.start, record.end);
+            if let Some(stall) = &record.stall {
+                let end = self.compute_stall_end(index, stall);
+                add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), record.start, end);
+            }
+        }
+        faults
+    }
+}
+
+impl Fault {
+    fn ends_process(&self) -> bool {
+        matches!(self, Self::Crash(_) | Self::PowerLoss(_) | Self::Stop(_))
+    }
+}

@@ -1,0 +1,41 @@
+//! Checks of a node's counters against its configured limits.
+
+use std::time::Duration;
+
+use ordercast_core::{Config, Node};
+use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
+
+/// What may be in flight above a configured limit: windows, and records that were accepted below the limit.
+const SLACK_BYTES: u64 = 64 * MAX_PAYLOAD_BYTES as u64;
+
+/// Checks that a node's queues are within their limits (P5.1, P6.5), and that it has rejected no other node's input.
+pub(crate) fn check_counters(node: &Node, config: &Config) {
+    let (counters, name, tuning) = (node.get_counters(), &config.name, &config.tuning);
+    let (send_bytes, send_limit) = (counters.send_buffer_bytes, tuning.send_buffer_bytes as u64);
+    assert!(send_bytes <= send_limit + 2 * MAX_PAYLOAD_BYTES as u64, "{name} has send_buffer_bytes = {send_bytes}");
+    let retention_limit = tuning.retention_bytes as u64 + SLACK_BYTES;
+    assert!(counters.retained_bytes <= retention_limit, "{name} has retained_bytes = {}", counters.retained_bytes);
+    assert!(counters.log_bytes <= retention_limit, "{name} has log_bytes = {}", counters.log_bytes);
+    assert_eq!(
+        counters.malformed_datagram_count, 0,
+        "{name} received a malformed datagram or a contradictory decision"
+    );
+}
+
+/// Checks that a refusal has its documented cause (P5.1). `unconfirmed` has the cost and the age of each unordered request
+/// of the daemon's open connections.
+pub(crate) fn check_refusal(node: &Node, config: &Config, unconfirmed: impl Iterator<Item = (usize, Duration)>) {
+    let (send_bytes, limit) = (node.get_counters().send_buffer_bytes as usize, config.tuning.send_buffer_bytes);
+    if send_bytes > limit {
+        return;
+    }
+    let (open_bytes, max_age) =
+        unconfirmed.fold((0, Duration::ZERO), |(sum, max), (cost, age)| (sum + cost, max.max(age)));
+    // A client cannot know when the requests of a closed connection were ordered.
+    let may_be_congested = max_age > 3 * config.settings.suspicion_timeout || open_bytes < send_bytes;
+    assert!(
+        may_be_congested && send_bytes > limit / 32,
+        "P5.1: {} refused a send with {send_bytes} of {limit} bytes in use, and no request older than {max_age:?}",
+        config.name,
+    );
+}

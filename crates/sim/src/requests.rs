@@ -1,0 +1,96 @@
+//! What a test or a workload can do as a client.
+
+use ordercast_core::{ConnectError, Node, Time};
+use ordercast_wire::event::ViewCause;
+use ordercast_wire::request::Service;
+
+use crate::clients::Clients;
+use crate::limits::check_refusal;
+use crate::{Cluster, ConnectionIndex, HostIndex};
+
+impl Cluster {
+    /// Whether the host's daemon reads client requests now.
+    pub fn is_serving(&self, host: HostIndex) -> bool {
+        self.hosts[host].pause_count == 0
+            && self.hosts[host].process.as_ref().is_some_and(|process| !process.is_stopping)
+    }
+
+    pub fn is_open(&self, connection: ConnectionIndex) -> bool {
+        self.clients.connections[connection].is_open
+    }
+
+    fn call_node<T>(&mut self, host: HostIndex, call: impl FnOnce(&mut Clients, Time, &mut Node) -> T) -> T {
+        assert!(self.is_serving(host), "the test used a client of d{host}, which is paused, stopping or down");
+        let process = self.hosts[host].process.as_mut().expect("it is serving");
+        let (result, wake_time) =
+            (call(&mut self.clients, self.now, &mut process.node), process.deferral.requests_until);
+        self.schedule_wakeup(host, wake_time);
+        result
+    }
+
+    fn get_connection_host(&self, connection: ConnectionIndex) -> HostIndex {
+        assert!(self.is_open(connection), "the test used the closed connection c{connection}");
+        self.clients.connections[connection].host
+    }
+
+    /// Connects a client that receives its own messages.
+    pub fn connect_client(&mut self, host: HostIndex, name: &str) -> Result<ConnectionIndex, ConnectError> {
+        self.connect_with_options(host, name, true, false)
+    }
+
+    pub(crate) fn connect_with_options(
+        &mut self,
+        host: HostIndex,
+        name: &str,
+        receives_own_messages: bool,
+        is_slow_reader: bool,
+    ) -> Result<ConnectionIndex, ConnectError> {
+        self.call_node(host, |clients, now, node| {
+            clients.open_connection(now, host, node, name, receives_own_messages, is_slow_reader)
+        })
+    }
+
+    /// Returns whether the send was accepted.
+    pub fn send_message(&mut self, sender: ConnectionIndex, service: Service, groups: &[&str], bytes: usize) -> bool {
+        let host = self.get_connection_host(sender);
+        let is_accepted =
+            self.call_node(host, |clients, now, node| clients.send_message(now, sender, node, service, groups, bytes));
+        if let Some(node) = self.get_node(host).filter(|_| !is_accepted) {
+            let connections = self.clients.list_open_connections(host).into_iter();
+            let requests = connections.flat_map(|index| &self.clients.connections[index].unconfirmed);
+            check_refusal(
+                node,
+                &self.hosts[host].config,
+                requests.map(|&(cost, submitted_at)| (cost, self.now - submitted_at)),
+            );
+        }
+        is_accepted
+    }
+
+    pub fn join_group(&mut self, connection: ConnectionIndex, group: &str) {
+        let host = self.get_connection_host(connection);
+        self.call_node(host, |clients, now, node| clients.change_membership(now, connection, node, group, true));
+    }
+
+    pub fn leave_group(&mut self, connection: ConnectionIndex, group: &str) {
+        let host = self.get_connection_host(connection);
+        self.call_node(host, |clients, now, node| clients.change_membership(now, connection, node, group, false));
+    }
+
+    pub fn close_connection(&mut self, connection: ConnectionIndex) {
+        let host = self.get_connection_host(connection);
+        self.call_node(host, |clients, now, node| {
+            clients.disconnect_client(now, connection, node, ViewCause::Disconnect)
+        });
+    }
+
+    /// Whether the connection's daemon reads a join or a leave now, which it does not while its send buffer is full.
+    pub(crate) fn can_change_membership(&self, connection: ConnectionIndex) -> bool {
+        self.get_node(self.get_connection_host(connection)).is_some_and(|node| !node.is_send_buffer_full())
+    }
+
+    /// Returns how many of the connection's requests have no position yet.
+    pub fn get_unconfirmed_count(&self, connection: ConnectionIndex) -> usize {
+        self.clients.connections[connection].unconfirmed.len()
+    }
+}
