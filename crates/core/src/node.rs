@@ -145,14 +145,10 @@ impl Node {
         }
     }
 
-    /// Whether unordered requests exceed the limit. The caller then refuses sends and stops reading requests.
+    /// Whether unordered requests exceed `send_buffer_bytes`, or a 32nd of it under overload and during a long stall.
+    /// The caller then refuses sends and stops reading requests.
     pub fn is_send_buffer_full(&self) -> bool {
-        self.lifecycle.clients.pending_bytes > self.get_send_buffer_limit()
-    }
-
-    /// Returns `send_buffer_bytes`, or a 32nd of it under overload and during a long stall.
-    pub fn get_send_buffer_limit(&self) -> usize {
-        self.lifecycle.clients.congestion.get_limit(self.config.tuning.send_buffer_bytes)
+        self.lifecycle.clients.is_send_buffer_full(self.config.tuning.send_buffer_bytes)
     }
 
     /// Starts a graceful stop. The caller has submitted every accepted request. It ends, within a timeout, in

@@ -215,7 +215,7 @@ impl Participant {
         }
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
-        let is_full = clients.pending_bytes > clients.congestion.get_limit(context.config.tuning.send_buffer_bytes);
+        let is_full = clients.is_send_buffer_full(context.config.tuning.send_buffer_bytes);
         clients.congestion.record_backlog(context.now, context.get_suspicion_timeout(), delay, is_full);
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.

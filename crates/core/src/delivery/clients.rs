@@ -120,6 +120,10 @@ impl Clients {
         }
     }
 
+    pub fn is_send_buffer_full(&self, send_buffer_bytes: usize) -> bool {
+        self.pending_bytes > self.congestion.get_limit(send_buffer_bytes)
+    }
+
     /// Decides without a lookup, because most items concern other daemons' connections.
     #[inline]
     pub(super) fn is_local(&self, connection_id: u64) -> bool {

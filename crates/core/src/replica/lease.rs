@@ -5,15 +5,14 @@
 //! a lease, and the other generation waits as long. A restarted daemon remembers nothing, so that duration can depend
 //! only on the configuration.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Machine;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::ring::{LeaseReport, Token};
-use crate::sequencer::Sequencer;
+use crate::ring::{LeaseReport, Ring, Token};
+use crate::sequencer::{Sequencer, Slot, UnlistedMembers};
 use crate::status::Event;
 use crate::stream::Streams;
 
@@ -31,39 +30,49 @@ fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
 
 /// Whether the unlisted members could commit entries, or reform the ring, without a configured host.
 fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
-    sequencer.unlisted_member_count >= context.config.settings.commit_copies.min(sequencer.ring.members.len() / 2 + 1)
+    let UnlistedMembers { count, max_run_length } = sequencer.unlisted_members;
+    max_run_length >= context.config.settings.commit_copies || count > sequencer.ring.members.len() / 2
 }
 
-/// For each daemon that has recently begun to count for quorum, the real time until which another generation may count it
-/// too. Ascending.
+/// The daemons that have recently been admitted or resumed, each with the real time until which another generation may
+/// count it too, in ascending order. No lease from before that event covers such a daemon.
 #[derive(Default)]
-pub(super) struct NewVoters(VecDeque<Time>);
+pub(super) struct NewVoters(Vec<(Slot, Time)>);
 
 impl NewVoters {
-    pub fn from_remaining_times(context: &Context, remaining_times: &[Duration]) -> Self {
-        Self(remaining_times.iter().map(|&remaining_time| context.get_real_time() + remaining_time).collect())
+    pub fn from_remaining_times(context: &Context, remaining_times: &[(Slot, Duration)]) -> Self {
+        Self(
+            remaining_times
+                .iter()
+                .map(|&(slot, remaining_time)| (slot, context.get_real_time() + remaining_time))
+                .collect(),
+        )
     }
 
-    pub fn list_remaining_times(&self, context: &Context) -> Vec<Duration> {
-        self.0.iter().map(|&deadline| deadline - context.get_real_time()).collect()
+    pub fn list_remaining_times(&self, context: &Context) -> Vec<(Slot, Duration)> {
+        self.0.iter().map(|&(slot, deadline)| (slot, deadline - context.get_real_time())).collect()
     }
 
-    pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer) {
-        self.remove_voters(context.get_real_time());
-        self.0.push_back(context.get_real_time() + get_lease_duration(context, sequencer));
+    pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
+        // A shorter host list can shorten the lease.
+        let deadline = self.get_last_deadline().max(context.get_real_time() + get_lease_duration(context, sequencer));
+        self.0.retain(|&(other_slot, _)| other_slot != slot);
+        self.0.push((slot, deadline));
     }
 
-    fn remove_voters(&mut self, max_deadline: Time) {
-        self.0.drain(..self.0.partition_point(|&deadline| deadline <= max_deadline));
+    fn get_last_deadline(&self) -> Time {
+        self.0.last().map_or(Time(0), |&(_, deadline)| deadline)
     }
 
     /// Whether the quorum would not exist without the voters whose wait has not ended.
     fn check_wait(&mut self, context: &Context, sequencer: &Sequencer, real_lease_end: Time) -> bool {
         // If each host has answered after the last one's admission, all were in this generation at one time.
-        let has_all_hosts = sequencer.voter_count == sequencer.hosts.len() && self.0.back() <= Some(&real_lease_end);
+        let has_all_hosts =
+            sequencer.voter_count == sequencer.hosts.len() && self.get_last_deadline() <= real_lease_end;
         let reduction = if has_all_hosts { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
-        self.remove_voters(context.get_real_time() + reduction);
-        !self.0.is_empty() && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(self.0.len()))
+        self.0.retain(|&(_, deadline)| deadline > context.get_real_time() + reduction);
+        let new_count = self.0.iter().filter(|&&(slot, _)| sequencer.is_voter(slot)).count();
+        new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
     }
 }
 
@@ -76,22 +85,25 @@ pub(super) struct QuorumLease {
     real_expires_at: Option<Time>,
     /// The end of the lease on all active daemons.
     real_ring_expires_at: Time,
-    /// The previous token visit, or else the promotion.
+    /// Whether [`can_run_without_hosts`] has held since the last complete round.
+    is_reduced: bool,
+    /// The previous token visit, or else a time before the promotion was decided.
     real_visited_at: Time,
     /// Since when the ring has been without a lease, until that is reported.
     lapsed_at: Option<Time>,
 }
 
 impl QuorumLease {
-    pub fn new(context: &Context) -> Self {
-        let real_now = context.get_real_time();
+    /// `real_prepared_at` precedes the decision of this member's first epoch.
+    pub fn new(context: &Context, real_prepared_at: Time) -> Self {
         Self {
             round: 1,
             round_started_at: context.now,
-            real_round_started_at: real_now,
+            real_round_started_at: context.get_real_time(),
             real_expires_at: None,
-            real_ring_expires_at: real_now,
-            real_visited_at: real_now,
+            real_ring_expires_at: real_prepared_at,
+            is_reduced: false,
+            real_visited_at: real_prepared_at,
             lapsed_at: None,
         }
     }
@@ -110,7 +122,7 @@ impl QuorumLease {
         let has_answered =
             |channel: &Channel| channel.heard_at >= Some(fresh_from) && channel.echoed_round == Some(self.round);
         if context.now >= fresh_from && leaves.all(|stream| has_answered(&stream.channel)) {
-            self.round = self.round.wrapping_add(1);
+            (self.round, self.is_reduced) = (self.round.wrapping_add(1), false);
             self.real_expires_at = Some(self.real_round_started_at + get_lease_duration(context, sequencer));
             (self.round_started_at, self.real_round_started_at) = (context.now, context.get_real_time());
         }
@@ -122,10 +134,10 @@ impl QuorumLease {
         &mut self,
         context: &mut Context,
         machine: &mut Machine,
+        ring: &Ring,
         token: &mut Token,
-        is_leader: bool,
     ) -> bool {
-        let (real_now, sequencer) = (context.get_real_time(), &machine.sequencer);
+        let (real_now, sequencer, is_leader) = (context.get_real_time(), &machine.sequencer, ring.index == Some(0));
         // Every other member has reported since then, so their remaining times count from then at the earliest.
         let reported_at = std::mem::replace(&mut self.real_visited_at, real_now);
         // A promoted member takes over leaves on the lease of the members before it.
@@ -133,13 +145,10 @@ impl QuorumLease {
             self.real_ring_expires_at = reported_at + token.partial_lease.remaining_time;
             self.real_ring_expires_at
         });
-        let reduction = if can_run_without_hosts(context, sequencer) {
-            get_lease_reduction(context, sequencer)
-        } else {
-            Duration::ZERO
-        };
+        self.is_reduced |= can_run_without_hosts(context, sequencer);
         let own_report = LeaseReport {
-            remaining_time: expires_at - (real_now + reduction),
+            remaining_time: expires_at - real_now,
+            is_reduced: self.is_reduced,
             is_waiting: machine.new_voters.check_wait(context, sequencer, self.real_ring_expires_at),
         };
         if is_leader {
@@ -148,9 +157,12 @@ impl QuorumLease {
         token.partial_lease = token.partial_lease.merge(own_report);
         let report = token.lease.merge(token.partial_lease);
         let ring_expires_at = reported_at + report.remaining_time;
-        let is_valid = ring_expires_at > real_now;
+        self.real_ring_expires_at = self.real_ring_expires_at.max(ring_expires_at);
+        // Until the ring change is applied, the sequencer describes the previous ring.
+        let is_reduced = report.is_reduced || sequencer.ring.epoch != ring.config.epoch;
+        let reduction = if is_reduced { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
+        let is_valid = ring_expires_at > real_now + reduction;
         if is_valid {
-            self.real_ring_expires_at = self.real_ring_expires_at.max(ring_expires_at);
             self.lapsed_at = None;
         } else if is_leader {
             self.report_lapse(context, get_lease_duration(context, sequencer) - reduction);

@@ -42,7 +42,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub(super) fn new(context: &mut Context, ring: Ring, machine: Machine) -> Self {
+    pub(super) fn new(context: &mut Context, ring: Ring, machine: Machine, real_prepared_at: Time) -> Self {
         let index = ring.index.expect("the ring lists this daemon");
         Self {
             incarnation: ring.config.members[index].incarnation,
@@ -50,7 +50,7 @@ impl Member {
             reformation: Reformation::new(context, index),
             streams: Streams::default(),
             monitor: Monitor::new(context.now),
-            lease: QuorumLease::new(context),
+            lease: QuorumLease::new(context, real_prepared_at),
             planner: Planner::default(),
             deliverable_times: VecDeque::new(),
             ring,
@@ -224,7 +224,8 @@ impl Member {
         if sequencer.ring.epoch == self.ring.config.epoch {
             self.lease.verify_leaves(context, sequencer, &mut self.streams);
         }
-        let has_lease = self.lease.visit_token(context, &mut self.machine, self.circulation.get_token_mut(), is_leader);
+        let has_lease =
+            self.lease.visit_token(context, &mut self.machine, &self.ring, self.circulation.get_token_mut());
         let sequencer = &self.machine.sequencer;
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
         self.streams.take_records(

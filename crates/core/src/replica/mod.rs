@@ -73,8 +73,8 @@ impl Machine {
             }
         }
         self.store.release_items(&self.sequencer);
-        for _ in 0..std::mem::take(&mut self.sequencer.effects.new_voter_count) {
-            self.new_voters.add_voter(context, &self.sequencer);
+        for slot in std::mem::take(&mut self.sequencer.effects.new_voters) {
+            self.new_voters.add_voter(context, &self.sequencer, slot);
         }
         if self.applied_seq < ring.get_deliverable_seq() {
             context.wake_now();
@@ -136,7 +136,7 @@ impl Replica {
         ring.install_config(context.now, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
-        self.stage = Stage::Member(Box::new(Member::new(context, ring, machine)));
+        self.stage = Stage::Member(Box::new(Member::new(context, ring, machine, context.get_real_time())));
     }
 
     pub fn get_member(&self) -> Option<&Member> {
@@ -215,7 +215,9 @@ impl Replica {
                 Stage::Member(member)
             }
             Stage::Learner(mut learner) if is_member => match learner.take_replica() {
-                Some((ring, machine)) => Stage::Member(Box::new(Member::new(context, ring, machine))),
+                Some((ring, machine)) => {
+                    Stage::Member(Box::new(Member::new(context, ring, machine, learner.real_loaded_at)))
+                }
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
                 None => self.end_stage(context.now, Stage::Learner(learner)),
             },

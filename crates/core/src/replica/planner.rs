@@ -268,7 +268,7 @@ impl Planner {
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
                 let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
-                (count_domain(daemon), is_domain_affected, daemon.failure_count, demoted_at)
+                (count_domain(daemon), is_domain_affected, daemon.failure_count, !daemon.is_configured, demoted_at)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

@@ -51,7 +51,7 @@ enum Part {
     GroupsEnd {
         applied_seq: u64,
         entry_offset: usize,
-        new_voter_times: Vec<Duration>,
+        new_voter_times: Vec<(Slot, Duration)>,
     },
     Item(Item),
     ItemsEnd,
@@ -237,6 +237,8 @@ pub(super) struct Learner {
     machine: Option<Machine>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
+    /// When they had, on the clock that includes pauses.
+    pub real_loaded_at: Time,
 }
 
 impl Learner {
@@ -248,6 +250,7 @@ impl Learner {
             sequencer: None,
             machine: None,
             older_items: Some(Archive::default()),
+            real_loaded_at: Time(0),
         }
     }
 
@@ -318,6 +321,7 @@ impl Learner {
             Part::ItemsEnd => {
                 let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
+                self.real_loaded_at = context.get_real_time();
             }
             Part::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);

@@ -60,6 +60,8 @@ impl Token {
 pub(crate) struct LeaseReport {
     /// The shortest lease.
     pub remaining_time: Duration,
+    /// Whether the lease ends early, because the ring could run on unlisted daemons alone.
+    pub is_reduced: bool,
     /// Whether a member waits for new voters.
     pub is_waiting: bool,
 }
@@ -67,7 +69,11 @@ pub(crate) struct LeaseReport {
 impl LeaseReport {
     pub fn merge(self, other: Self) -> Self {
         let remaining_time = self.remaining_time.min(other.remaining_time);
-        Self { remaining_time, is_waiting: self.is_waiting || other.is_waiting }
+        Self {
+            remaining_time,
+            is_reduced: self.is_reduced || other.is_reduced,
+            is_waiting: self.is_waiting || other.is_waiting,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The daemon table: admission, suspension, removal, acknowledgements and quorum.
+//! The daemon table: admission, suspension, removal and acknowledgements.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use super::groups::Connection;
 use super::{Change, DaemonSet, Sequencer, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
-use crate::item::{ClusterItem, QuorumState};
+use crate::item::ClusterItem;
 use crate::record::{Attachment, StateChange};
 use crate::status::{Event, RemovalReason};
 
@@ -22,7 +22,7 @@ pub(crate) struct Daemon {
     /// Whether it has acknowledged an item. An incarnation acknowledges in one generation only, so only then does it
     /// count for quorum.
     pub is_confirmed: bool,
-    is_configured: bool,
+    pub is_configured: bool,
     pub is_stopping: bool,
     /// The incarnation of the ring member that serves it. A ring member serves itself.
     pub upstream: u64,
@@ -39,7 +39,7 @@ pub(crate) struct Daemon {
     #[serde(skip)]
     pub(super) connections: BTreeMap<u64, Connection>,
     /// The last host list that this daemon proposed, while the cluster uses another.
-    proposed_hosts: Option<HostList>,
+    pub(super) proposed_hosts: Option<HostList>,
 }
 
 impl Sequencer {
@@ -161,7 +161,7 @@ impl Sequencer {
                 self.acked_positions[usize::from(slot)] = position;
                 if !std::mem::replace(&mut self.get_daemon_mut(slot).is_confirmed, true) {
                     has_confirmation = true;
-                    self.effects.new_voter_count += usize::from(self.get_daemon(slot).is_configured);
+                    self.record_new_voter(slot);
                 }
             }
         }
@@ -194,7 +194,10 @@ impl Sequencer {
                     self.demote_daemon(slot);
                     Event::Suspension { daemon, reason }
                 }
-                StateChange::Resume => Event::Resumption { daemon },
+                StateChange::Resume => {
+                    self.record_new_voter(slot);
+                    Event::Resumption { daemon }
+                }
                 StateChange::Remove(reason) => {
                     self.all_daemons.remove(slot);
                     Event::Removal { daemon, reason }
@@ -244,53 +247,5 @@ impl Sequencer {
             self.forgotten_removal_position = self.removals.pop_front().map_or(0, |(_, position)| position);
         }
         self.effects.changes.push(Change::Removed { slot, incarnation, address });
-    }
-
-    pub(super) fn propose_hosts(&mut self, slot: Slot, hosts: HostList) {
-        let is_current = hosts.digest == self.hosts.digest;
-        let daemon = self.get_daemon_mut(slot);
-        daemon.identity.hosts_digest = hosts.digest;
-        daemon.proposed_hosts = (!is_current).then_some(hosts);
-        self.update_quorum();
-    }
-
-    fn iterate_voting_daemons(&self) -> impl Iterator<Item = &Daemon> {
-        self.iterate_active_daemons().map(|(_, daemon)| daemon).filter(|daemon| daemon.is_confirmed)
-    }
-
-    /// Returns the host list that every active daemon has, if they are a majority of it as well as of the present one.
-    /// No other set of daemons can then form a quorum under either list.
-    fn find_agreed_hosts(&self) -> Option<HostList> {
-        let hosts = self.iterate_voting_daemons().find_map(|daemon| daemon.proposed_hosts.as_ref())?;
-        let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);
-        let count_listed =
-            || self.iterate_voting_daemons().filter(|daemon| hosts.contains(&daemon.identity.name)).count();
-        (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
-    }
-
-    fn count_voters(&self) -> usize {
-        self.iterate_voting_daemons().filter(|daemon| daemon.is_configured).count()
-    }
-
-    fn update_quorum(&mut self) {
-        let previous_state = self.get_quorum_state();
-        self.has_quorum = self.hosts.is_majority(self.count_voters());
-        if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
-            for daemon in self.daemons.iter_mut().flatten() {
-                daemon.is_configured = hosts.contains(&daemon.identity.name);
-                daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
-            }
-            self.hosts = hosts;
-        }
-        self.voter_count = self.count_voters();
-        let members = self.ring_members.iter().filter_map(|&incarnation| self.find_slot(incarnation));
-        self.unlisted_member_count = members.filter(|&slot| !self.get_daemon(slot).is_configured).count();
-        if self.get_quorum_state() != previous_state {
-            self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
-        }
-    }
-
-    fn get_quorum_state(&self) -> QuorumState {
-        QuorumState { has_quorum: self.has_quorum, host_count: self.hosts.len(), hosts_digest: self.hosts.digest }
     }
 }

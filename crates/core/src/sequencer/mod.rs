@@ -9,6 +9,7 @@ mod dense_groups;
 mod export;
 mod fan_out;
 mod groups;
+mod quorum;
 mod safe;
 mod topology;
 
@@ -34,6 +35,7 @@ pub(crate) use dense_groups::DenseGroups;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 use groups::Group;
+pub(crate) use quorum::UnlistedMembers;
 use safe::SafeMessages;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -57,8 +59,8 @@ pub(crate) enum Change {
 pub(crate) struct Effects {
     pub items: Vec<Item>,
     pub changes: Vec<Change>,
-    /// The configured daemons that have confirmed their admission, and count for quorum from now on.
-    pub new_voter_count: usize,
+    /// The daemons that count for quorum from now on, after their admission or a suspension.
+    pub new_voters: Vec<Slot>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,8 +72,7 @@ pub(crate) struct Sequencer {
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
-    /// The ring members that `hosts` does not list.
-    pub unlisted_member_count: usize,
+    pub unlisted_members: UnlistedMembers,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -108,7 +109,7 @@ impl Sequencer {
             hosts,
             has_quorum: false,
             voter_count: 0,
-            unlisted_member_count: 0,
+            unlisted_members: UnlistedMembers::default(),
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),

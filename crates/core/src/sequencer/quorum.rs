@@ -1,0 +1,84 @@
+//! Which daemons count for quorum, and changes of the host list.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Daemon, Sequencer, Slot};
+use crate::host_list::HostList;
+use crate::item::{ClusterItem, QuorumState};
+
+/// The ring members that `hosts` does not list.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct UnlistedMembers {
+    pub count: usize,
+    /// The most that are consecutive in token order.
+    pub max_run_length: usize,
+}
+
+impl Sequencer {
+    pub fn is_voter(&self, slot: Slot) -> bool {
+        !self.suspended_daemons.contains(slot)
+            && self.find_daemon(slot).is_some_and(|daemon| daemon.is_confirmed && daemon.is_configured)
+    }
+
+    pub(super) fn record_new_voter(&mut self, slot: Slot) {
+        if self.is_voter(slot) {
+            self.effects.new_voters.push(slot);
+        }
+    }
+
+    pub(super) fn propose_hosts(&mut self, slot: Slot, hosts: HostList) {
+        let is_current = hosts.digest == self.hosts.digest;
+        let daemon = self.get_daemon_mut(slot);
+        daemon.identity.hosts_digest = hosts.digest;
+        daemon.proposed_hosts = (!is_current).then_some(hosts);
+        self.update_quorum();
+    }
+
+    fn iterate_voting_daemons(&self) -> impl Iterator<Item = &Daemon> {
+        self.iterate_active_daemons().map(|(_, daemon)| daemon).filter(|daemon| daemon.is_confirmed)
+    }
+
+    /// Returns the host list that every active daemon has, if they are a majority of it as well as of the present one.
+    /// No other set of daemons can then form a quorum under either list.
+    fn find_agreed_hosts(&self) -> Option<HostList> {
+        let hosts = self.iterate_voting_daemons().find_map(|daemon| daemon.proposed_hosts.as_ref())?;
+        let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);
+        let count_listed =
+            || self.iterate_voting_daemons().filter(|daemon| hosts.contains(&daemon.identity.name)).count();
+        (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
+    }
+
+    fn count_voters(&self) -> usize {
+        self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot)).count()
+    }
+
+    fn count_unlisted_members(&self) -> UnlistedMembers {
+        let is_unlisted =
+            |&incarnation: &u64| self.find_slot(incarnation).is_some_and(|slot| !self.get_daemon(slot).is_configured);
+        let flags: Vec<_> = self.ring_members.iter().map(is_unlisted).collect();
+        // A run can continue from the last member to the first.
+        let max_run_length = flags.repeat(2).split(|&is_unlisted| !is_unlisted).map(<[_]>::len).max().unwrap_or(0);
+        UnlistedMembers { count: flags.iter().filter(|&&is_unlisted| is_unlisted).count(), max_run_length }
+    }
+
+    pub(super) fn update_quorum(&mut self) {
+        let previous_state = self.get_quorum_state();
+        self.has_quorum = self.hosts.is_majority(self.count_voters());
+        if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
+            for daemon in self.daemons.iter_mut().flatten() {
+                daemon.is_configured = hosts.contains(&daemon.identity.name);
+                daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
+            }
+            self.hosts = hosts;
+        }
+        self.voter_count = self.count_voters();
+        self.unlisted_members = self.count_unlisted_members();
+        if self.get_quorum_state() != previous_state {
+            self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
+        }
+    }
+
+    pub(super) fn get_quorum_state(&self) -> QuorumState {
+        QuorumState { has_quorum: self.has_quorum, host_count: self.hosts.len(), hosts_digest: self.hosts.digest }
+    }
+}
