@@ -137,6 +137,23 @@ impl Sampler {
         })
     }
 
+    /// The start of the samples from which the sustained loss derives.
+    fn get_period_start(&self) -> Time {
+        self.samples.iter().nth_back(LOSSY_SAMPLE_COUNT + 1).map_or(Time(0), |sample| sample.started_at)
+    }
+
+    /// Whether enough fragments were sent since about `start` to show that less than `permille` of them are lost.
+    fn is_loss_below(&self, permille: u16, start: Time) -> bool {
+        let first_index = self.samples.partition_point(|sample| sample.started_at <= start).saturating_sub(1);
+        let sum_counts = |get_count: fn(&Sample) -> u64| {
+            self.samples.range(first_index..).map(get_count).fold(0, u64::saturating_add)
+        };
+        let expected_count = sum_counts(|sample| sample.expected_count);
+        let lost_count = expected_count.saturating_sub(sum_counts(|sample| sample.received_count));
+        expected_count >= SAMPLE_FRAGMENT_COUNT / 2
+            && lost_count.saturating_mul(1000) / expected_count < permille.into()
+    }
+
     fn get_loss(&self, member_index: u16) -> Loss {
         let lowest = self.iterate_newest_first().take(LOSSY_SAMPLE_COUNT).min();
         Loss {
@@ -180,11 +197,15 @@ impl LossMeter {
     }
 
     pub fn build_report(&self, member_index: u16) -> LossReport {
-        let (inbound, mut outbound) = (self.others.get_loss(member_index), self.predecessor.get_loss(member_index));
+        let (mut inbound, mut outbound) = (self.others.get_loss(member_index), self.predecessor.get_loss(member_index));
         let max_permille = inbound.sustained_permille.max(outbound.sustained_permille);
         let recent_inbound_permille = self.others.iterate_newest_first().take(LOSSY_SAMPLE_COUNT).max();
         if recent_inbound_permille.is_none_or(|permille| permille > outbound.sustained_permille / 2) {
             outbound.sustained_permille = 0;
+        }
+        // This member's own link would lose the predecessor's fragments too.
+        if self.predecessor.is_loss_below(inbound.sustained_permille / 4, self.others.get_period_start()) {
+            inbound.sustained_permille = 0;
         }
         LossReport { inbound: LossTotal::new(inbound), outbound: LossTotal::new(outbound), max_permille }
     }
