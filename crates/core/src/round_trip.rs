@@ -39,6 +39,10 @@ impl RoundTrip {
         self.mean_ns = (7 * self.mean_ns + sample_ns) / 8;
     }
 
+    pub fn get_mean(&self) -> Duration {
+        Duration::from_nanos(self.mean_ns)
+    }
+
     /// The round trip without queueing.
     pub fn get_min(&self) -> Duration {
         Duration::from_nanos(self.min_ns.min(self.mean_ns))

@@ -67,7 +67,7 @@ impl Channel {
             pacing_us: 0,
             received_pacing_us: 0,
             is_delivery_behind: false,
-            sender: Sender::new(window_bytes),
+            sender: Sender::new(window_bytes, kind == Kind::StreamUp),
             receiver: Receiver::default(),
             kind,
             ack_at: Time::NEVER,

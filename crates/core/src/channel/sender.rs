@@ -24,6 +24,8 @@ pub(crate) struct Sender {
     /// The bytes from `acked_offset`.
     queue: ByteQueue,
     window_bytes: usize,
+    /// Whether this is one of the many leaves that send to one upstream.
+    is_leaf: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -49,10 +51,11 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(window_bytes: usize) -> Self {
+    pub fn new(window_bytes: usize, is_leaf: bool) -> Self {
         Self {
             queue: ByteQueue::default(),
             window_bytes,
+            is_leaf,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -155,7 +158,13 @@ impl Sender {
     }
 
     fn restart_timer(&mut self, context: &Context) {
-        let max_interval = context.get_max_retry_interval();
+        let mut max_interval = context.get_max_retry_interval();
+        // The probes of hundreds of leaves would keep an overloaded upstream from recovering. One that works again sends
+        // heartbeats, whose answers show it what is missing.
+        if self.is_leaf {
+            let backoff = self.round_trip.get_mean().max((context.now - self.advanced_at) / 4);
+            max_interval = backoff.clamp(max_interval, 5 * context.get_suspicion_timeout());
+        }
         self.timeout_at = if self.acked_offset < self.sent_offset {
             context.now + self.round_trip.get_timeout(self.timeout_count, max_interval) + self.peer_ack_delay
         } else if self.consumed_offset < self.sent_offset {

@@ -122,3 +122,17 @@ fn leaves_follow_an_upstream_in_their_failure_domain() {
         .filter(|(host, upstream)| host % failure_domain_count == parse_host_name(upstream) % failure_domain_count);
     assert_eq!(near_leaves.count(), host_count - 9);
 }
+
+#[test]
+fn leaves_back_off_from_an_upstream_that_does_not_answer() {
+    let count_datagrams = |pause: std::time::Duration| {
+        let mut parameters = build_ring_parameters(21, 1);
+        parameters.settings.commit_copies = 1;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), pause);
+        loaded.finish_run().report.datagram_counts["StreamUp"]
+    };
+    let probe_count = count_datagrams(8 * SECOND).saturating_sub(count_datagrams(3 * SECOND));
+    // One probe of each of 20 leaves every 20 ms would make 5,000.
+    assert!(probe_count < 1500, "the leaves sent {probe_count} datagrams in 5 s");
+}
