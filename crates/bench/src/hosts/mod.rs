@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -128,9 +128,16 @@ fn configure_stream(stream: &TcpStream) -> Result<()> {
     Ok(setsockopt(stream, sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_S)?)
 }
 
-fn accept_hosts(address: SocketAddr, host_count: usize, run_description: &str) -> Result<Vec<(usize, TcpStream)>> {
-    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    // All hosts can connect at once, and the kernel resets some connections beyond the default backlog of 128.
+    listen(&listener, Backlog::MAXALLOWABLE)?;
     listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+fn accept_hosts(address: SocketAddr, host_count: usize, run_description: &str) -> Result<Vec<(usize, TcpStream)>> {
+    let listener = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
     let mut links: Vec<(usize, TcpStream)> = Vec::new();
     let is_complete = wait_until(CONNECT_TIMEOUT, || {
         while links.len() + 1 < host_count {
@@ -169,4 +176,19 @@ fn connect_to_first_host(address: SocketAddr, greeting: &Greeting) -> Result<Tcp
     configure_stream(&stream)?;
     write_message(&mut stream, greeting)?;
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hundreds_of_hosts_can_connect_before_the_first_is_accepted() {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let max_backlog: usize =
+            std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap().trim().parse().unwrap();
+        for _ in 0..max_backlog.min(400) {
+            TcpStream::connect_timeout(&listener.local_addr().unwrap(), GREETING_TIMEOUT).unwrap();
+        }
+    }
 }
