@@ -247,7 +247,8 @@ impl Participant {
         let Some(number) = member.get_local_channel().map(|channel| channel.number) else { return };
         self.follow_attachment(context, clients, self.identity.address, number, true);
         let channel = self.replica.get_member_mut().and_then(|member| member.get_local_channel());
-        if let (Some(channel), Some(uplink)) = (channel, self.uplink.as_mut().filter(|uplink| uplink.number == number))
+        if let (Some(channel), Some(uplink)) =
+            (channel, self.uplink.as_mut().filter(|uplink| uplink.number == number && self.is_uplink_local))
         {
             let get_offsets = |channel: &Channel| (channel.receiver.received_offset, channel.sender.consumed_offset);
             let previous_offsets = get_offsets(channel);

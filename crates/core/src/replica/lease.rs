@@ -12,7 +12,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::ring::{LeaseReport, Ring, Token};
-use crate::sequencer::{Sequencer, Slot, UnlistedMembers};
+use crate::sequencer::{GuestMembers, Sequencer, Slot};
 use crate::status::Event;
 use crate::stream::Streams;
 
@@ -22,15 +22,15 @@ fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
     context.get_suspicion_timeout() * (12 + member_count as u32 / 8)
 }
 
-/// What a generation that has every configured host takes off its wait. Another ring can then only run on unlisted
-/// daemons, and such a ring takes as much off its lease.
+/// What a generation that has every configured host takes off its wait. Another ring can then only run on
+/// guests, and such a ring takes as much off its lease.
 fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
     get_lease_duration(context, sequencer) - 4 * context.get_suspicion_timeout()
 }
 
-/// Whether the unlisted members could commit entries, or reform the ring, without a configured host.
+/// Whether the guests on the ring could commit entries, or reform the ring, without a configured host.
 fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
-    let UnlistedMembers { count, max_run_length } = sequencer.unlisted_members;
+    let GuestMembers { count, max_run_length } = sequencer.guest_members;
     max_run_length >= context.config.settings.commit_copies || count > sequencer.ring.members.len() / 2
 }
 

@@ -60,7 +60,7 @@ impl Token {
 pub(crate) struct LeaseReport {
     /// The shortest lease.
     pub remaining_time: Duration,
-    /// Whether the lease ends early, because the ring could run on unlisted daemons alone.
+    /// Whether the lease ends early, because the ring could run on guests alone.
     pub is_reduced: bool,
     /// Whether a member waits for new voters.
     pub is_waiting: bool,

@@ -35,7 +35,7 @@ pub(crate) use dense_groups::DenseGroups;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 use groups::Group;
-pub(crate) use quorum::UnlistedMembers;
+pub(crate) use quorum::GuestMembers;
 use safe::SafeMessages;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -72,7 +72,7 @@ pub(crate) struct Sequencer {
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
-    pub unlisted_members: UnlistedMembers,
+    pub guest_members: GuestMembers,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -109,7 +109,7 @@ impl Sequencer {
             hosts,
             has_quorum: false,
             voter_count: 0,
-            unlisted_members: UnlistedMembers::default(),
+            guest_members: GuestMembers::default(),
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),

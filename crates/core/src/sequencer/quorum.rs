@@ -8,7 +8,7 @@ use crate::item::{ClusterItem, QuorumState};
 
 /// The ring members that `hosts` does not list.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct UnlistedMembers {
+pub(crate) struct GuestMembers {
     pub count: usize,
     /// The most that are consecutive in token order.
     pub max_run_length: usize,
@@ -52,13 +52,13 @@ impl Sequencer {
         self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot)).count()
     }
 
-    fn count_unlisted_members(&self) -> UnlistedMembers {
-        let is_unlisted =
+    fn count_guest_members(&self) -> GuestMembers {
+        let is_guest =
             |&incarnation: &u64| self.find_slot(incarnation).is_some_and(|slot| !self.get_daemon(slot).is_configured);
-        let flags: Vec<_> = self.ring_members.iter().map(is_unlisted).collect();
+        let flags: Vec<_> = self.ring_members.iter().map(is_guest).collect();
         // A run can continue from the last member to the first.
-        let max_run_length = flags.repeat(2).split(|&is_unlisted| !is_unlisted).map(<[_]>::len).max().unwrap_or(0);
-        UnlistedMembers { count: flags.iter().filter(|&&is_unlisted| is_unlisted).count(), max_run_length }
+        let max_run_length = flags.repeat(2).split(|&is_guest| !is_guest).map(<[_]>::len).max().unwrap_or(0);
+        GuestMembers { count: flags.iter().filter(|&&is_guest| is_guest).count(), max_run_length }
     }
 
     pub(super) fn update_quorum(&mut self) {
@@ -72,7 +72,7 @@ impl Sequencer {
             self.hosts = hosts;
         }
         self.voter_count = self.count_voters();
-        self.unlisted_members = self.count_unlisted_members();
+        self.guest_members = self.count_guest_members();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
         }
