@@ -31,6 +31,20 @@ Since then, runs at 2 to 4 times the sustainable rate have had no suspension. Th
 It keeps retransmitting its records, so it was never silent, and delayed safe messages for three times as long. Silence now also counts from the oldest data that the leaf has neither
 acknowledged nor requested again. The simulated wait fell from 301 to 102 ms, and from 433 to 231 ms for a minority that can only send.
 
+### Behind the upstream's own queue
+
+That rule suspended healthy leaves on real hosts, four times in 150 s of concentrated faults. Each had been heard within 19 ms. Its data waited 100 ms in the queue of a leader that was sending a snapshot over a full link.
+Each had lagged by 119 to 288 ms before its silence began, whereas a healthy leaf that is cut off has not. That earlier lag, up to 200 ms, no longer counts as silence.
+
+The leader also retransmitted 9,000 to 16,000 datagrams/s, mostly duplicates, because a leaf repeats its request every 20 ms. On a queueing path, a repeated request without progress now gets one segment.
+The two changes were measured together, in [the independent check](independent-check.md).
+
+## Probes of an overloaded upstream
+
+On 400 one-core hosts, a cold start with 60,000 immediate joins left one member with 399 leaves. It received 13,700 full datagrams/s and ordered nothing: each leaf repeated its last segment every 20 ms,
+at a round trip of 900 ms. A leaf's interval may now grow to its mean round trip or a quarter of the unanswered time, up to 500 ms. The simulator counted 4,746 probes from 20 leaves in 5 s before that.
+An upstream's interval stays at 20 ms, since it decides on suspensions.
+
 ## Heartbeats
 
 They are nearly the whole cost of an idle cluster: about 110 us at the leaf and 60 us at its upstream, on a virtual machine. Each figure is one run of 400 daemons, and the machine's speed varied between them.

@@ -26,6 +26,19 @@ With 4 MiB on each of 400 daemons, an overload leaves 1.6 GB of accepted sends: 
 and refuse sends during each reformation. The limit therefore drops to 128 KiB only while the oldest request is more than 300 ms old, which is longer than a reformation takes.
 Accepted sends then wait about 0.6 s under overload, and latency was back to normal in the second full second after a 10 s burst.
 
+### After a fault
+
+In the 30-minute check on 20 hosts, daemons refused sends for up to 5 s after two overlapping partitions. The fault had filled each daemon to exactly the lower limit. The slowest member's link had 5 to 20% to spare,
+so the backlog needed seconds to fall under 300 ms, and any burst meanwhile was refused.
+
+| Option | Result |
+| --- | --- |
+| Let the window grow up to a rotation of 67 ms instead of 33 | The first guess, and wrong. The link was the limit: the drain was no faster, three times as many packets were dropped, and healthy daemons were suspended |
+| A 16th of the buffer instead of a 32nd | Not built. The fault fills that too, and an overload's backlog doubles |
+| A backlog that stays below the lower limit for 300 ms gets the whole buffer, until its oldest request is 1 s old | Chosen. An overload reaches the limit all the time, so it keeps the lower one |
+
+[The independent check](independent-check.md) has the runs with it.
+
 ## Order within a backlog
 
 A member first took 16 KB from each of its daemons in turn, so after a stall the busiest daemon's sends waited longest. Turns are now in proportion to the backlogs, which approximates one FIFO.

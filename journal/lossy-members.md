@@ -32,6 +32,8 @@ On real processes at 100,000 sends/s, a member with 15% loss left after 253 ms, 
 - The reformation's probe of 48 requests first kept the right to overrule the measurement. A leader with 15% inbound loss then excluded a healthy member by chance. The probe now only checks a slow member.
 - On 400 one-core hosts, 4 healthy members were demoted for loss in one run. Late fragments were suspected, since a delay that grows for four samples read as a loss. A fragment is now
   credited to the sample that announced it. The simulator had shown no demotion at delays of 5 to 50 ms even before that, and the run on those hosts was not repeated, so the cause is not established.
+- In a ring of 5, a member with 15% outbound loss got a healthy one demoted for inbound loss in 2 of 200 seeds. Only two of the four others see that sender among "the rest", which halved their mean.
+  A member now reports no inbound loss while its predecessor's fragments arrive: 0 of 200. With 50% and 80% outbound loss, 6 of 400 seeds still demoted a healthy neighbor first.
 
 ## The token's round trip
 

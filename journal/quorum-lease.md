@@ -16,7 +16,7 @@ A daemon can join another generation after `removal_timeout` without contact, or
 | Abandon the generation after a pause of `removal_timeout` | Not built. It misses restarts, and pauses just below the timeout, and it disconnects the clients of a cluster that was paused as a whole |
 | Delay the founding of a generation | Not built. Restarted daemons can also give a quorum to a generation that already exists |
 | A lease of `removal_timeout` in real time, and a wait of 200 ms after new daemons form a quorum | 1 failure in 4,000 seeds: a round of verification ended before the member had taken over a failed member's leaves. With that fixed, 1 in 15,000: a ring paused for 700 ms while the other daemons restarted |
-| A lease of about 500 ms, and a wait of 400 ms | Chosen |
+| A lease of about 500 ms, and a wait of 400 ms | Chosen at first, and [replaced](#a-lease-that-does-not-depend-on-the-load) |
 
 The third option's flaw was that its lease was longer than its wait. A leaf that answered at time T cannot count in a
 generation that orders before T plus the wait, so the lease may be no longer than that.
@@ -39,10 +39,43 @@ that had left, so its quorum never lapsed and it did not wait. The wait now appl
 An epoch's first token carries no flag of the members that it has not yet visited, so a leader without leaves could order on its own lease. The first rotation now orders no client record.
 This gap was found by reading, and no test reproduces it.
 
+## A lease that does not depend on the load
+
+The lease had since been allowed to grow by four rotations and by the silence limit, so that slow and overloaded rings would not stall. The wait had not grown, which repeated the third option's flaw.
+No campaign showed it, because none made two generations run after a long slowdown. A schedule that does so failed P10.1 in 20 of 1,000 runs.
+
+A restarted daemon cannot know how slow the old ring is. The bound must therefore be a function of the configuration.
+
+| Option | Result |
+| --- | --- |
+| Cap the lease at the wait of 400 ms | Not built. A ring with a rotation over 130 ms, such as any large flat ring, could never order |
+| Wait for a long lease in every new generation | Not built. It is the least code, but every cold start would take 1.3 s, even of a single daemon |
+| Number the rounds in the token, so that each member times the whole ring's lease itself | Not built. A promoted member would have no lease for about four rotations, at every replacement |
+| A long lease and as long a wait, which drops to 400 ms once every host is present | Chosen |
+
+The lease is 12 suspicion timeouts, which outlasts the longest silence limit, plus one for every 8 members. A generation that holds every host at one time shows that any other ring consists of guests.
+A ring whose guests could commit or reform on their own therefore keeps the lease of 400 ms. "At one time" needs proof: a ring that resumes from a pause still lists daemons that have left,
+so each host must have answered after the last admission.
+
+The token now carries the shortest remaining lease instead of a flag. A flag is up to a rotation old when it is read. A member counts the remaining time from its own previous visit, which precedes every report.
+
+Rewriting it, and two independent readings, found further gaps. None had appeared in a run.
+
+| Gap | Fix |
+| --- | --- |
+| Promoted members knew nothing of earlier admissions, so the founder's crash ended the wait: an order at 0.31 s in a scripted test | The snapshot carries the remaining waits |
+| A member that took over leaves counted them as verified | At each epoch its lease drops to the ring's |
+| A promoted member counted that lease from its promotion, which a pause can delay | It counts from the end of its snapshot, which precedes the decision |
+| Rounds skip a suspended leaf, so after its resumption it counted under a round that it had not answered | A resumed daemon waits like a new one |
+
+Wrong guesses:
+
+- Any 5 guests on the ring first shortened the lease, which would have stopped a large flat ring with a few of them. Only 5 consecutive ones can commit.
+- The first two tests of the overlap could not fail. They delayed the leaves to raise the silence limit, and backpressure then kept the old ring from ordering. The test now slows the token and sends to an empty group.
+
 ## Cost and limits
 
-- The first sends of a new generation wait 4 `suspicion_timeout`, 400 ms by default. So can sends in a small cluster, if a daemon fails right after another has restarted.
+- The first sends of a new generation wait 400 ms, or 1.3 s if a host is absent. So do sends whose quorum depends on a daemon that has just been admitted or resumed.
 - One failure does not outlast the lease. In virtual time the longest wait after a ring member's crash is 130 to 140 ms.
-- The lease grows with the rotation time and with the silence limit on overloaded hosts, and the wait does not. There, a
-  majority that restarts behind a partition can overlap the old ring by the difference. Order within a generation does not
-  depend on the lease.
+- A ring whose rotation exceeds a third to a half of the lease orders nothing, and reports that.
+- The argument needs both generations to have the same `hosts` and `suspicion_timeout`, and clocks that run at about the same rate. Order within a generation does not depend on the lease.
