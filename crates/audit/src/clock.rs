@@ -83,6 +83,11 @@ impl Agreement {
     }
 }
 
+/// Two hosts can err in opposite directions, and half of `clock_error_ms` remains for the delay of a signal.
+fn get_max_error_ms(scenario: &Scenario) -> i64 {
+    (scenario.clock_error_ms / 4).into()
+}
+
 /// One agent's end of the exchange.
 pub struct Synchronizer<'a> {
     socket: UdpSocket,
@@ -92,7 +97,7 @@ pub struct Synchronizer<'a> {
 }
 
 impl<'a> Synchronizer<'a> {
-    /// On any host but the first, returns once the clock has had its first correction.
+    /// On any host but the first, returns once the clock is within the permitted error.
     pub fn start_exchange(
         scenario: &'a Scenario,
         recorder: &'a Recorder,
@@ -106,9 +111,11 @@ impl<'a> Synchronizer<'a> {
         let synchronizer = Self { socket, is_reference, scenario, recorder };
         if !is_reference {
             synchronizer.socket.connect((scenario.hosts[0], port))?;
-            let deadline_ms = recorder.clock.get_corrected_ms() + CONFIRMATION_TIMEOUT_MS;
-            while synchronizer.correct_clock().is_none() {
-                ensure!(recorder.clock.get_corrected_ms() < deadline_ms, "host 0 does not reply on clock_port {port}");
+            let started_at = Instant::now();
+            let max_error_ms = get_max_error_ms(scenario);
+            while synchronizer.correct_clock().is_none_or(|exchange| exchange.get_error_bound_ms() > max_error_ms) {
+                let elapsed_ms = started_at.elapsed().as_millis() as i64;
+                ensure!(elapsed_ms < CONFIRMATION_TIMEOUT_MS, "host 0 has no timely reply on clock_port {port}");
                 std::thread::sleep(REQUEST_INTERVAL);
             }
         }
@@ -117,8 +124,7 @@ impl<'a> Synchronizer<'a> {
 
     pub fn run_until_end(&self) {
         let clock = &self.recorder.clock;
-        // Two hosts can err in opposite directions, and half of `clock_error_ms` remains for the delay of a signal.
-        let max_error_ms = i64::from(self.scenario.clock_error_ms / 4);
+        let max_error_ms = get_max_error_ms(self.scenario);
         let mut agreement = Agreement { max_error_ms, confirmed_ms: clock.get_corrected_ms() };
         while clock.get_time_ms() < self.scenario.get_drain_end_ms() {
             if self.is_reference {
@@ -186,7 +192,8 @@ mod tests {
     #[test]
     fn a_clock_follows_the_first_host_and_never_decreases() {
         let hosts = vec![std::net::Ipv4Addr::LOCALHOST.into(); 3];
-        let (scenario, directory) = (Scenario { hosts, ..Scenario::default() }, tempfile::tempdir().unwrap());
+        let (scenario, directory) =
+            (Scenario { hosts, clock_error_ms: 4000, ..Scenario::default() }, tempfile::tempdir().unwrap());
         let [reference, behind, ahead] = [(0, 2000), (1, 1000), (2, 3000)].map(|(host_index, elapsed_s)| {
             let start = std::time::SystemTime::now() - Duration::from_secs(elapsed_s);
             Recorder::create_file(directory.path(), host_index, start).unwrap()
@@ -200,6 +207,7 @@ mod tests {
                 while !client.is_finished() {
                     server.answer_request();
                 }
+                client.join().unwrap().unwrap();
             });
             assert!(recorder.get_time_ms() >= previous_ms);
             let error_ms = recorder.clock.get_corrected_ms() - reference.clock.get_corrected_ms();

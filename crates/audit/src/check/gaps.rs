@@ -30,9 +30,11 @@ pub fn check_recipients(run: &Run, violations: &mut Vec<Violation>) {
             let mut expected = later_positions.iter().take_while(|&&position| position <= last_position);
             if let Some(&position) = expected.find(|position| connection.positions.binary_search(position).is_err()) {
                 let (event, daemon) = (&run.events[&(generation, position)], connection.daemon);
+                let received_position = connection.positions.last();
                 violations.push(build_violation!(
                     NoGap,
-                    "{membership:?} of group {group} on daemon {daemon} lacks position {position}: {event:?}"
+                    "{membership:?} of group {group} on daemon {daemon} lacks position {position}, and its last is \
+                     {received_position:?}: {event:?}"
                 ));
             }
         }
