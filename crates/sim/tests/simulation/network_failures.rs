@@ -35,6 +35,10 @@ fn late_entries_on_a_flat_ring_of_400_cause_bounded_repair() {
     delay_entries(&[400]);
 }
 
+fn count_entry_retransmissions(simulation: &Simulation) -> u64 {
+    simulation.cluster.iterate_nodes().map(|node| node.get_counters().entry_retransmission_count).sum()
+}
+
 fn delay_entries(host_counts: &[usize]) {
     for &host_count in host_counts {
         let mut parameters = build_ring_parameters(host_count, Settings::FLAT_RING);
@@ -42,14 +46,15 @@ fn delay_entries(host_counts: &[usize]) {
         parameters.network.delay = 50 * MILLISECOND / 1000;
         let workload = WorkloadParameters { mean_interval: 5 * MILLISECOND, ..WorkloadParameters::new(host_count) };
         let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        // Learners fetch their first entries by repair.
+        let formation_count = count_entry_retransmissions(&loaded.simulation);
         let member = loaded.ring[1];
         let delay = Impairment::Delay { probability: 1.0, min: 900 * MILLISECOND, max: 900 * MILLISECOND };
         loaded.run_fault(
             Fault::Links(vec![LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), delay)]),
             3 * SECOND,
         );
-        let nodes = loaded.simulation.cluster.iterate_nodes();
-        let retransmission_count: u64 = nodes.map(|node| node.get_counters().entry_retransmission_count).sum();
+        let retransmission_count = count_entry_retransmissions(&loaded.simulation) - formation_count;
         assert!(retransmission_count < 20_000, "{retransmission_count} retransmissions for 600 messages");
         let outcome = loaded.finish_run();
         outcome.assert_only_affected(&[member]);
