@@ -33,6 +33,7 @@ pub(super) struct Coordinator {
     pub expires_at: Time,
     plan: Option<Plan>,
     phase: Phase,
+    phase_started_at: Time,
     /// For each member, whether it has answered in this phase.
     has_replied: Vec<bool>,
     request_at: Time,
@@ -51,6 +52,12 @@ pub(super) fn get_phase_timeout(context: &Context, ring: &Ring) -> Duration {
 
 pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
     ring.round_trip.get_timeout(0, context.get_max_retry_interval()) + TIME_PER_MEMBER * ring.get_member_count() as u32
+}
+
+/// The further time that members get to answer while promoted ones may still be fetching the entries up to the cut.
+pub(super) fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
+    let has_rotated = ring.known_hop > ring.get_member_count() as u64;
+    context.get_suspicion_timeout() * u32::from(ring.config.reason == ReformationReason::Promotion && !has_rotated)
 }
 
 fn is_majority(has_replied: &[bool]) -> bool {
@@ -74,6 +81,7 @@ impl Coordinator {
             expires_at: context.now,
             plan,
             phase: Phase::PreVote,
+            phase_started_at: context.now,
             has_replied: Vec::new(),
             request_at: context.now,
             broadcast: None,
@@ -103,7 +111,7 @@ impl Coordinator {
     }
 
     fn begin_phase(&mut self, context: &Context, ring: &Ring, phase: Phase, timeout: Duration) {
-        self.phase = phase;
+        (self.phase, self.phase_started_at) = (phase, context.now);
         self.has_replied = vec![false; ring.get_member_count()];
         (self.request_at, self.expires_at) = (context.now, context.now + timeout);
     }
@@ -112,6 +120,7 @@ impl Coordinator {
         // After a token timeout, the silent members have already had their time.
         let suspicion_timeout = context.get_suspicion_timeout();
         let wait = 4 * get_retry_interval(context, ring)
+            + get_catch_up_time(context, ring)
             + if self.plan.is_some() { suspicion_timeout } else { suspicion_timeout / 20 };
         let phase =
             Phase::Prepare { promises: vec![None; ring.get_member_count()], wait, wait_until: context.now + wait };
@@ -135,7 +144,10 @@ impl Coordinator {
                 || is_link_suspect((index + member_count - 1) % member_count)
                 || remaining.as_ref().is_some_and(|remaining| remaining[index].is_none())
         };
-        (0..member_count).filter(is_suspect).collect()
+        // Or it lacks an entry that the holders cannot send. They come last, because the probe takes only the first few.
+        let max_aru = replies.iter().map(|promise| promise.aru).max().filter(|_| slow_plan.is_some());
+        let holders = (0..member_count).filter(|index| Some(replies[*index].aru) == max_aru && !is_suspect(index));
+        (0..member_count).filter(is_suspect).chain(holders).collect()
     }
 
     /// `lossy_index` is a member that the probe has identified as the cause of the failure.
@@ -197,11 +209,16 @@ impl Coordinator {
             Phase::Prepare { promises, wait_until, .. }
                 if has_quorum && (!self.has_replied.contains(&false) || context.check_deadline(*wait_until)) =>
             {
-                let promises = promises.clone();
+                let mut promises = promises.clone();
+                if !get_catch_up_time(context, ring).is_zero() {
+                    excuse_late_successors(&mut promises);
+                }
                 let suspect_indexes = self.list_suspects(context, ring, &promises);
                 if suspect_indexes.len() > 1 {
                     let probe = LossProbe::new(self.ballot.1.into(), suspect_indexes, &self.has_replied);
-                    let wait = context.get_suspicion_timeout() / 10 + get_retry_interval(context, ring);
+                    // On busy hosts the replies take about as long as the promises did, and must not count as lost.
+                    let reply_time = (2 * (context.now - self.phase_started_at)).min(context.get_suspicion_timeout());
+                    let wait = reply_time.max(context.get_suspicion_timeout() / 10 + get_retry_interval(context, ring));
                     let phase = Phase::Probe { promises, probe, wait_until: context.now + wait };
                     self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
                     context.wake_now();
@@ -209,7 +226,9 @@ impl Coordinator {
                     self.begin_accept(context, ring, &promises, None);
                 }
             }
-            Phase::Probe { promises, probe, wait_until } if context.check_deadline(*wait_until) => {
+            Phase::Probe { promises, probe, wait_until }
+                if probe.is_complete() || context.check_deadline(*wait_until) =>
+            {
                 self.begin_accept(context, ring, &promises.clone(), probe.find_lossy_index());
             }
             Phase::Accept { proposal, .. } if is_majority(&self.has_replied) => return Some(proposal.clone()),
@@ -244,6 +263,16 @@ impl Coordinator {
             },
         };
         Some((request, (0..self.has_replied.len()).filter(|&index| !self.has_replied[index]).collect()))
+    }
+}
+
+/// Withdraws each report of a silent successor that has since received the epoch's first token.
+fn excuse_late_successors(promises: &mut [Option<Promise>]) {
+    for index in 1..promises.len() {
+        // The member at `index` receives hop `index + 1`.
+        if let [Some(reporter), Some(successor)] = &mut promises[index - 1..=index] {
+            reporter.is_successor_silent &= successor.known_hop <= index as u64;
+        }
     }
 }
 

@@ -23,6 +23,7 @@ pub(crate) type Ballot = (u32, u16);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Promise {
     pub aru: u64,
+    pub known_hop: u64,
     pub accepted: Option<(Ballot, RingConfig)>,
     pub is_successor_silent: bool,
     /// Whether the entry after `aru` has been requested many times without an answer.
@@ -122,6 +123,7 @@ impl Reformation {
                         ballot,
                         Promise {
                             aru: ring.log.aru,
+                            known_hop: ring.known_hop,
                             accepted: self.accepted.clone(),
                             is_successor_silent,
                             is_repair_failing: ring.is_repair_failing(),
@@ -175,7 +177,8 @@ impl Reformation {
             // Under loss an attempt needs many retransmissions, and a fixed time would let each preempt the last.
             let timeout = coordinator::get_phase_timeout(context, ring)
                 + 4 * self.preempted_count * coordinator::get_retry_interval(context, ring);
-            self.backoff_until = context.now + timeout + context.draw_duration(timeout);
+            self.backoff_until =
+                context.now + coordinator::get_catch_up_time(context, ring) + timeout + context.draw_duration(timeout);
         }
     }
 

@@ -43,8 +43,16 @@ impl LossProbe {
         }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.lost_counts.iter().all(|&(_, lost_count)| lost_count == 0)
+    }
+
     /// Returns the suspect that loses significantly more than the other members, if there is one.
     pub fn find_lossy_index(&self) -> Option<usize> {
+        // Each of these members has just sent a promise, so the replies are late and not lost.
+        if self.lost_counts.iter().all(|&(_, lost_count)| lost_count == REQUEST_COUNT) {
+            return None;
+        }
         let &(worst_index, max_lost_count) = self.lost_counts.iter().max_by_key(|(_, lost_count)| lost_count)?;
         let others = self.lost_counts.iter().filter(|(index, _)| *index != worst_index);
         // A ring of two has no reference, so the loss cannot be attributed.

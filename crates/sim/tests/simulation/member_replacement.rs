@@ -171,3 +171,19 @@ fn learner_catches_up_while_entries_are_lost_on_every_link() {
         loaded.finish_run().assert_only_affected(&[member]);
     }
 }
+
+/// A promoted member answers nothing until it has the entries up to the cut, which takes a busy host a while.
+#[test]
+fn members_that_start_late_after_their_promotion_stay() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(13) });
+        let crashed = loaded.ring[5..].to_vec();
+        loaded.simulation.cluster.inject_fault(Fault::Crash(crashed.clone()));
+        for kind in ["TransferDown", "Accepted"] {
+            loaded.simulation.run_until_trigger(Trigger::Datagram(kind), SECOND).expect("a promotion is under way");
+        }
+        loaded.run_fault(Fault::Pause(loaded.leaves.clone()), 180 * MILLISECOND);
+        loaded.simulation.run_for(SECOND);
+        loaded.finish_run().assert_only_affected(&crashed);
+    }
+}

@@ -219,7 +219,7 @@ fn window_adapts_to_a_small_receive_buffer() {
 fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
     for (loss, is_inbound) in [(0.15, false), (0.5, false), (0.8, true), (0.8, false)] {
         // Each seed after 0 once had a healthy daemon suspended or excluded.
-        for seed in [0, 1, 5, 7, 15, 45] {
+        for seed in [0, 1, 5, 7, 9, 15, 20, 45] {
             println!("loss = {loss}, is_inbound = {is_inbound}, seed = {seed}");
             let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(60, 5) });
             let member = loaded.ring[2];
@@ -300,4 +300,20 @@ fn member_that_cannot_pass_the_token_does_not_exclude_every_successor() {
     let rule = LinkRule::impair_outbound(&[member], Filter::Kind("Token"), BLOCKED);
     loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
     loaded.finish_run().assert_only_affected(&[member, successor]);
+}
+
+#[test]
+fn coordinator_does_not_take_late_answers_for_its_own_loss() {
+    for seed in 0..12 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(4, 3) });
+        let (member, successor) = (loaded.ring[0], loaded.ring[1]);
+        let delay = Impairment::Delay { probability: 1.0, min: 30 * MILLISECOND, max: 30 * MILLISECOND };
+        loaded
+            .simulation
+            .cluster
+            .inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Promised"), delay)]));
+        let rule = LinkRule::impair_pair(member, successor, Filter::Kind("Token"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), SECOND / 2);
+        loaded.finish_run().assert_only_affected(&[successor]);
+    }
 }
