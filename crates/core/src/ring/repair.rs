@@ -80,7 +80,9 @@ impl Ring {
                 0 if is_before_cut => Duration::ZERO,
                 0 => self.repair.arrival_delay.get_timeout(0, max_interval) + margin,
                 // The answers to a learner can queue behind snapshots, so its timeout grows further than a member's.
-                _ if self.is_learner => self.round_trip.get_timeout(request_count, 2 * max_interval),
+                _ if self.is_learner => {
+                    (self.round_trip.get_timeout(request_count, 2 * max_interval) + 2 * margin).min(2 * max_interval)
+                }
                 _ => (self.round_trip.get_timeout(request_count - 1, max_interval) + margin).min(max_interval),
             };
             let has_fragment = entry.sender_index.is_some();
