@@ -11,6 +11,8 @@ use crate::stream::DaemonStream;
 
 /// Multiplies the silence limit of a member's leaves while its own link is lossy.
 const LOSSY_LINK_FACTOR: u32 = 4;
+/// In suspicion timeouts: how long a learner's data may delay that of a leaf.
+const LEARNER_DELAY_TIMEOUT_COUNT: u32 = 4;
 
 pub(super) enum Assessment {
     Unchanged,
@@ -28,16 +30,20 @@ pub(super) fn get_heartbeat_delay(context: &Context) -> Duration {
     context.get_suspicion_timeout() * 3 / 4
 }
 
-/// How long a leaf has failed to answer. One that sends, but reacts to no data, is silent too.
+/// How long a leaf has sent nothing, beyond what is normal.
 fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
+    // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
+    let excused_time = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
+    stream.get_silence(context.now).saturating_sub(excused_time)
+}
+
+/// How long a leaf has not reacted to data. It counts as silent then too, even if it sends.
+fn measure_unanswered_time(context: &Context, stream: &DaemonStream) -> Duration {
     let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
     let unanswered_time = context.now - unanswered_since.max(stream.timers_started_at);
     // Data waits in a queue, which can be this member's own, about as long as it did before the last answer.
     let queueing_time = stream.get_lag(context.now).saturating_sub(unanswered_time);
-    // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
-    let excused_time = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
-    let idle_silence = stream.get_silence(context.now).saturating_sub(excused_time);
-    idle_silence.max(unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout())))
+    unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout()))
 }
 
 /// The silence after which the active leaf of `stream` is suspended.
@@ -69,15 +75,21 @@ fn are_records_lost(context: &Context, circulation: &Circulation, stream: &Daemo
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
+/// `has_learners` is whether the ring has had a learner so recently that its data can still be in a queue.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
     circulation: &Circulation,
     stream: &DaemonStream,
     lossy_stream_count: usize,
+    has_learners: bool,
 ) -> Assessment {
     let (now, sender) = (context.now, &stream.channel.sender);
-    let (lag, silence) = (stream.get_lag(now), measure_silence(context, stream));
+    // A learner's snapshot and repairs can suddenly delay all data on a link. A leaf that has failed is silent anyway.
+    let excused_time = context.get_suspicion_timeout() * if has_learners { LEARNER_DELAY_TIMEOUT_COUNT } else { 0 };
+    let lag = stream.get_lag(now).saturating_sub(excused_time);
+    let silence =
+        measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(excused_time));
     let silence_limit = compute_silence_limit(context, sequencer, circulation, stream);
     let is_stuck = lag.min(now - stream.progress_at) > 3 * silence_limit
         && sender.acked_offset < sender.sent_offset

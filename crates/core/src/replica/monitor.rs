@@ -45,6 +45,8 @@ pub(super) struct Monitor {
     was_over_limit: bool,
     ack_at: Time,
     visited_at: Time,
+    /// When the token last listed a learner.
+    learners_seen_at: Option<Time>,
 }
 
 impl Monitor {
@@ -58,6 +60,7 @@ impl Monitor {
             was_over_limit: false,
             ack_at: now,
             visited_at: now,
+            learners_seen_at: None,
         }
     }
 
@@ -229,6 +232,9 @@ impl Monitor {
     ) -> Vec<ControlRecord> {
         let now = context.now;
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
+        if !circulation.get_token_mut().learners.is_empty() {
+            self.learners_seen_at = Some(now);
+        }
         let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
         let change_requests = &mut circulation.get_token_mut().change_requests;
         change_requests.merge(own_requests);
@@ -270,6 +276,8 @@ impl Monitor {
             stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
         };
         let lossy_stream_count = streams.as_slice().iter().filter(has_reported_loss).count();
+        let has_learners =
+            self.learners_seen_at.is_some_and(|seen_at| now - seen_at < 2 * context.get_suspicion_timeout());
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             if has_stalled {
@@ -283,7 +291,7 @@ impl Monitor {
                 if stream.is_local {
                     continue;
                 }
-                assess_active_leaf(context, sequencer, circulation, stream, lossy_stream_count)
+                assess_active_leaf(context, sequencer, circulation, stream, lossy_stream_count, has_learners)
             };
             match assessment {
                 Assessment::Unchanged => {}

@@ -1,6 +1,8 @@
 //! Links that lose nothing, but are long or busy.
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters, parse_host_name};
+use ordercast_sim::{
+    Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
+};
 
 use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
 
@@ -135,4 +137,23 @@ fn leaves_back_off_from_an_upstream_that_does_not_answer() {
     let probe_count = count_datagrams(8 * SECOND).saturating_sub(count_datagrams(3 * SECOND));
     // One probe of each of 20 leaves every 20 ms would make 5,000.
     assert!(probe_count < 1500, "the leaves sent {probe_count} datagrams in 5 s");
+}
+
+#[test]
+fn leaf_whose_data_is_delayed_during_a_replacement_stays_active() {
+    let workload = WorkloadParameters { mean_interval: MILLISECOND / 5, ..WorkloadParameters::new(24) };
+    let mut loaded = LoadedCluster::start_workload(build_ring_parameters(12, 3), workload);
+    let delay = Impairment::Delay { probability: 1.0, min: 350 * MILLISECOND, max: 350 * MILLISECOND };
+    let slow_transfer = Fault::Links(vec![LinkRule::impair_all(Filter::Kind("TransferDown"), delay)]);
+    let transfer_fault = loaded.simulation.cluster.inject_fault(slow_transfer);
+    let (crashed, leaf) = (loaded.ring[1], loaded.leaves[0]);
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed]));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+    loaded.simulation.run_for(20 * MILLISECOND);
+    loaded.run_fault(
+        Fault::Links(vec![LinkRule::impair_inbound(&[leaf], Filter::Kind("StreamDown"), delay)]),
+        350 * MILLISECOND,
+    );
+    loaded.simulation.cluster.heal_fault(transfer_fault);
+    loaded.finish_run().assert_only_affected(&[crashed]);
 }
