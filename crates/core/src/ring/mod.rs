@@ -183,7 +183,7 @@ impl Ring {
         };
         self.repair.peak_entry_bytes = self.repair.peak_entry_bytes.max(fragment.entry_bytes);
         // A learner's gap has no first transmission under way. Only a second answer shows that a request was early.
-        if self.is_learner && header.is_repair && self.log.get_entry(seq).is_some() {
+        if self.is_learner && header.is_repair && seq <= self.log.aru {
             self.repair.request_margin.record_spurious_request();
         }
         self.log.insert_fragment(now, fragment)?;
