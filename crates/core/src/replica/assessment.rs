@@ -11,8 +11,8 @@ use crate::stream::DaemonStream;
 
 /// Multiplies the silence limit of a member's leaves while its own link is lossy.
 const LOSSY_LINK_FACTOR: u32 = 4;
-/// In suspicion timeouts: how long a learner's data may delay that of a leaf.
-const LEARNER_DELAY_TIMEOUT_COUNT: u32 = 4;
+/// In suspicion timeouts: how long a burst may delay a leaf's data.
+const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
 
 pub(super) enum Assessment {
     Unchanged,
@@ -75,18 +75,18 @@ fn are_records_lost(context: &Context, circulation: &Circulation, stream: &Daemo
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
-/// `has_learners` is whether the ring has had a learner so recently that its data can still be in a queue.
+/// `is_link_busy` is whether it has recently sent bursts: to a learner, or to a leaf that acknowledged them late.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
     circulation: &Circulation,
     stream: &DaemonStream,
     lossy_stream_count: usize,
-    has_learners: bool,
+    is_link_busy: bool,
 ) -> Assessment {
     let (now, sender) = (context.now, &stream.channel.sender);
-    // A learner's snapshot and repairs can suddenly delay all data on a link. A leaf that has failed is silent anyway.
-    let excused_time = context.get_suspicion_timeout() * if has_learners { LEARNER_DELAY_TIMEOUT_COUNT } else { 0 };
+    // A burst can suddenly delay all data on one path. A leaf that has failed is silent anyway.
+    let excused_time = context.get_suspicion_timeout() * if is_link_busy { BURST_DELAY_TIMEOUT_COUNT } else { 0 };
     let lag = stream.get_lag(now).saturating_sub(excused_time);
     let silence =
         measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(excused_time));

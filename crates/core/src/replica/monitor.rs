@@ -45,8 +45,8 @@ pub(super) struct Monitor {
     was_over_limit: bool,
     ack_at: Time,
     visited_at: Time,
-    /// When the token last listed a learner.
-    learners_seen_at: Option<Time>,
+    /// Until when bursts can fill the queues on the paths to this member's leaves.
+    link_busy_until: Time,
 }
 
 impl Monitor {
@@ -60,7 +60,7 @@ impl Monitor {
             was_over_limit: false,
             ack_at: now,
             visited_at: now,
-            learners_seen_at: None,
+            link_busy_until: now,
         }
     }
 
@@ -232,9 +232,7 @@ impl Monitor {
     ) -> Vec<ControlRecord> {
         let now = context.now;
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
-        if !circulation.get_token_mut().learners.is_empty() {
-            self.learners_seen_at = Some(now);
-        }
+        self.detect_bursts(context, streams, !circulation.get_token_mut().learners.is_empty());
         let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
         let change_requests = &mut circulation.get_token_mut().change_requests;
         change_requests.merge(own_requests);
@@ -260,6 +258,16 @@ impl Monitor {
         records
     }
 
+    fn detect_bursts(&mut self, context: &Context, streams: &Streams, has_learners: bool) {
+        let has_acked_late = |stream: &DaemonStream| {
+            !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
+        };
+        // The backlog of a fault takes seconds to drain, whereas a learner's data ends with its promotion.
+        let timeout_count =
+            if streams.as_slice().iter().any(has_acked_late) { 30 } else { 2 * u32::from(has_learners) };
+        self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
+    }
+
     fn assess_daemons(
         &mut self,
         context: &Context,
@@ -276,8 +284,6 @@ impl Monitor {
             stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
         };
         let lossy_stream_count = streams.as_slice().iter().filter(has_reported_loss).count();
-        let has_learners =
-            self.learners_seen_at.is_some_and(|seen_at| now - seen_at < 2 * context.get_suspicion_timeout());
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             if has_stalled {
@@ -291,7 +297,14 @@ impl Monitor {
                 if stream.is_local {
                     continue;
                 }
-                assess_active_leaf(context, sequencer, circulation, stream, lossy_stream_count, has_learners)
+                assess_active_leaf(
+                    context,
+                    sequencer,
+                    circulation,
+                    stream,
+                    lossy_stream_count,
+                    now < self.link_busy_until,
+                )
             };
             match assessment {
                 Assessment::Unchanged => {}

@@ -157,3 +157,20 @@ fn leaf_whose_data_is_delayed_during_a_replacement_stays_active() {
     loaded.simulation.cluster.heal_fault(transfer_fault);
     loaded.finish_run().assert_only_affected(&[crashed]);
 }
+
+#[test]
+fn leaf_whose_data_is_delayed_after_a_resumption_stays_active() {
+    let workload = WorkloadParameters { mean_interval: MILLISECOND / 5, ..WorkloadParameters::new(24) };
+    let mut parameters = build_ring_parameters(12, 1);
+    parameters.settings.commit_copies = 1;
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let (paused, leaf) = (loaded.leaves[0], loaded.leaves[1]);
+    loaded.run_fault(Fault::Pause(vec![paused]), SECOND);
+    loaded.simulation.run_for(2 * SECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 350 * MILLISECOND, max: 350 * MILLISECOND };
+    loaded.run_fault(
+        Fault::Links(vec![LinkRule::impair_inbound(&[leaf], Filter::Kind("StreamDown"), delay)]),
+        350 * MILLISECOND,
+    );
+    loaded.finish_run().assert_only_affected(&[paused]);
+}
