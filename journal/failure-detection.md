@@ -37,7 +37,18 @@ That rule suspended healthy leaves on real hosts, four times in 150 s of concent
 Each had lagged by 119 to 288 ms before its silence began, whereas a healthy leaf that is cut off has not. That earlier lag, up to 200 ms, no longer counts as silence.
 
 The leader also retransmitted 9,000 to 16,000 datagrams/s, mostly duplicates, because a leaf repeats its request every 20 ms. On a queueing path, a repeated request without progress now gets one segment.
-The two changes were measured together, in [the independent check](independent-check.md).
+Together, the two changes cut the retransmissions to 1,000 to 3,000/s, and the false suspensions only from 4 to 2.
+
+The remaining ones had no earlier lag. A bare probe showed that one pair of hosts stalled for 0.15 to 0.35 s at once, and in all 10 logged cases the leaf had been heard within 20 ms.
+
+| A leaf that is still heard gets another 400 ms | Result |
+| --- | --- |
+| On a learner's host | Not built. The leader's own queue delays other hosts too |
+| While the ring has a learner | A wrong guess: the next run had a case without one, 1.5 s after 40 leaves had resumed |
+| Always | Not built. Every leaf that receives nothing would delay safe messages for 0.5 s |
+| While the ring has a learner, or for 3 s after one of the upstream's leaves acknowledged late | Chosen. Only answers can set it, so a leaf that receives nothing cannot |
+
+A learner's repair timeout also grows while it gets duplicate answers. [The independent check](independent-check.md) has the runs.
 
 ## Probes of an overloaded upstream
 
