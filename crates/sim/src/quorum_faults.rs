@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::random::{draw_chance, draw_duration, draw_log_duration, draw_subset};
-use crate::{Cluster, Fault, FaultId, Filter, HostIndex, HostSet, Impairment, LinkRule, Simulation};
+use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset};
+use crate::{Cluster, Fault, FaultId, Filter, HostIndex, HostSet, Impairment, LinkRule, Simulation, Trigger};
 
 /// A slowdown grows in this many steps, because a sudden one would cause a token timeout.
 const SLOWDOWN_STEP_COUNT: u32 = 8;
@@ -19,6 +19,9 @@ pub(crate) fn run_quorum_faults(rng: &mut Rng, simulation: &mut Simulation) {
     let majority = Vec::from_iter((0..simulation.cluster.hosts.len()).filter(|host| !minority.contains(host)));
     let temporary_faults = slow_down_hosts(rng, simulation, &minority, &majority);
 
+    if rng.bool() {
+        begin_handover(rng, simulation, &minority, &majority);
+    }
     let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
     temporary_faults.into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
     let restarted_count = if draw_chance(rng, 0.8) { majority.len() } else { rng.usize(..=majority.len()) };
@@ -72,6 +75,30 @@ fn slow_down_hosts(
         simulation.run_for(3 * suspicion_timeout);
     }
     majority_faults
+}
+
+/// Makes the quorum depend on few leaves, and runs until some of them change their upstream or their state.
+fn begin_handover(rng: &mut Rng, simulation: &mut Simulation, minority: &[HostIndex], majority: &[HostIndex]) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    let absent_count = rng.usize(..=majority.len() / 2);
+    let absence = simulation.cluster.inject_fault(Fault::Crash(draw_subset(rng, majority, absent_count)));
+    simulation.run_for(draw_duration(rng, Duration::ZERO, 15 * suspicion_timeout));
+    let delay = draw_log_duration(rng, suspicion_timeout, 24 * suspicion_timeout);
+    let impairment = Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    let faults = [
+        Fault::Stop(vec![draw_element(rng, minority)]),
+        Fault::Pause(vec![draw_element(rng, majority)]),
+        Fault::Links(vec![LinkRule::impair_inbound(minority, Filter::All, impairment)]),
+    ];
+    let fault = simulation.cluster.inject_fault(faults[rng.usize(..faults.len())].clone());
+    if rng.bool() {
+        simulation.run_for(draw_duration(rng, Duration::ZERO, 8 * suspicion_timeout));
+        simulation.cluster.heal_fault(fault);
+    }
+    let trigger = Trigger::Datagram(draw_element(rng, &["Decided", "Decided", "Accept", "Reattach", "Join"]));
+    simulation.run_until_trigger(trigger, 5 * suspicion_timeout);
+    simulation.cluster.heal_fault(absence);
+    simulation.cluster.heal_fault(fault);
 }
 
 /// Pauses or restarts one daemon, or one side of the partition.

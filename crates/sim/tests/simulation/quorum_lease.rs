@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
-use ordercast_sim::{Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Simulation};
+use ordercast_sim::{
+    Cluster, ConnectionIndex, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Simulation, Trigger,
+};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -15,6 +17,17 @@ fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Durat
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
     let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
     simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered)
+}
+
+/// Connects a client to each of `hosts`, which sends every 10 ms for `duration`. Returns the connections.
+fn send_periodically(simulation: &mut Simulation, hosts: &[HostIndex], duration: Duration) -> Vec<ConnectionIndex> {
+    let senders = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
+    for _ in 0..duration.as_millis() / 10 {
+        // Messages for absent daemons would stop a ring by backpressure, so the group has no member.
+        senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        simulation.run_for(10 * MILLISECOND);
+    }
+    senders
 }
 
 /// Adds `step_count` times 10 ms to each hop of the present ring, too gradually for a token timeout.
@@ -44,15 +57,8 @@ fn restart_leaves_of_slow_ring(offset: Duration) {
     simulation.run_for(offset);
     let cluster = &mut simulation.cluster;
     cluster.inject_fault(Fault::Partition(ring.clone()));
-    let crash = cluster.inject_fault(Fault::Crash(leaves.clone()));
-    cluster.heal_fault(crash);
-    // Messages for the leaves would stop the old ring by backpressure, so the group has no member.
-    let senders =
-        Vec::from_iter(ring.iter().chain(&leaves).map(|&host| cluster.connect_client(host, "sender").unwrap()));
-    for _ in 0..200 {
-        senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
-        simulation.run_for(10 * MILLISECOND);
-    }
+    cluster.restart_daemons(&leaves);
+    let senders = send_periodically(&mut simulation, &[&ring[..], &leaves].concat(), 2 * SECOND);
     let get_generation = |host| simulation.cluster.get_status(host).generation.expect("the daemon is admitted");
     assert_ne!(get_generation(ring[0]), get_generation(leaves[0]));
     assert!(simulation.cluster.get_unconfirmed_count(senders[ring.len()]) < 10, "the new generation does not order");
@@ -123,4 +129,59 @@ fn ring_that_is_too_slow_for_the_lease_reports_it() {
     slow_down_token(&mut loaded.simulation, 9);
     loaded.simulation.run_for(3 * SECOND);
     assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::SlowRing { .. })), 1);
+}
+
+/// The decision and the first token wait in the learner's socket, so the lease in that token is older than it seems.
+#[test]
+fn member_that_learns_its_promotion_late_inherits_no_expired_lease() {
+    let mut parameters = build_ring_parameters(7, 2);
+    parameters.settings.commit_copies = 1;
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_cluster(5);
+    simulation.run_for(2 * SECOND);
+    let [leader, stopped] = simulation.cluster.list_ring_members()[..] else {
+        unreachable!("the ring has two members")
+    };
+    let stop = simulation.cluster.inject_fault(Fault::Stop(vec![stopped]));
+    let [_, learner] = simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer");
+    while simulation.run_until_trigger(Trigger::Datagram("Decided"), SECOND).expect("a decision")[1] != learner {}
+    let learner_pause = simulation.cluster.inject_fault(Fault::Pause(vec![learner]));
+    simulation.run_for(5 * MILLISECOND);
+    let cluster = &mut simulation.cluster;
+    // The other leaf now belongs to the learner, and has not heard of this epoch. It is a voter of both generations.
+    let is_current = |host: &HostIndex| cluster.get_status(*host).ring_epoch == cluster.get_status(leader).ring_epoch;
+    let mut leaves = (0..5).filter(|host| ![leader, stopped, learner].contains(host));
+    let kept_leaf = leaves.find(is_current).expect("the leader keeps a leaf");
+    let minority = [leader, learner, kept_leaf];
+    let majority = Vec::from_iter((0..7).filter(|host| !minority.contains(host)));
+    let pause = cluster.inject_fault(Fault::Pause(vec![leader, kept_leaf]));
+    cluster.inject_fault(Fault::Partition(minority.to_vec()));
+    cluster.heal_fault(stop);
+    cluster.restart_daemons(&majority);
+    let senders = send_periodically(&mut simulation, &majority, 2 * SECOND);
+    assert!(simulation.cluster.get_unconfirmed_count(senders[0]) < 10, "the new generation does not order");
+    [pause, learner_pause].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+    send_periodically(&mut simulation, &minority, SECOND);
+    simulation.finish_run();
+}
+
+/// The leaf's last acknowledgements arrive after it has restarted and joined another generation.
+#[test]
+fn leaf_that_is_resumed_on_late_datagrams_restores_no_quorum() {
+    let mut parameters = build_ring_parameters(3, 1);
+    parameters.settings.commit_copies = 1;
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_cluster(2);
+    simulation.run_for(2 * SECOND);
+    let (member, majority) = (0, [1, 2]);
+    assert_eq!(simulation.cluster.list_ring_members(), [member]);
+    let delay = Impairment::Delay { probability: 1.0, min: 3 * SECOND, max: 3 * SECOND };
+    simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(&[member], Filter::All, delay)]));
+    simulation.run_for(SECOND);
+    simulation.cluster.inject_fault(Fault::Partition(vec![member]));
+    simulation.cluster.restart_daemons(&majority);
+    let senders = send_periodically(&mut simulation, &[0, 1, 2], 4 * SECOND);
+    assert!(simulation.cluster.get_unconfirmed_count(senders[1]) < 10, "the new generation does not order");
+    assert!(simulation.cluster.events.iter().any(|reported| matches!(reported.event, Event::Resumption { .. })));
+    simulation.finish_run();
 }
