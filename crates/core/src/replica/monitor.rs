@@ -24,6 +24,10 @@ const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
+/// In suspicion timeouts: how long bursts can go on after a late acknowledgement. A fault's backlog takes seconds to drain.
+const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
+/// Likewise after the token last listed a learner.
+const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;
 
 /// The `ack_count` and the attachment of a suspended daemon, and since when each has been that.
 struct Progress {
@@ -262,9 +266,11 @@ impl Monitor {
         let has_acked_late = |stream: &DaemonStream| {
             !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
         };
-        // The backlog of a fault takes seconds to drain, whereas a learner's data ends with its promotion.
-        let timeout_count =
-            if streams.as_slice().iter().any(has_acked_late) { 30 } else { 2 * u32::from(has_learners) };
+        let timeout_count = if streams.as_slice().iter().any(has_acked_late) {
+            BACKLOG_BURST_TIMEOUT_COUNT
+        } else {
+            LEARNER_BURST_TIMEOUT_COUNT * u32::from(has_learners)
+        };
         self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
     }
 

@@ -49,7 +49,6 @@ enum Part {
     Groups(Bytes),
     /// The learner now applies entries.
     GroupsEnd {
-        applied_seq: u64,
         entry_offset: usize,
         new_voter_times: Vec<(Slot, Duration)>,
     },
@@ -84,7 +83,7 @@ impl Snapshot {
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
         let new_voter_times = new_voters.list_remaining_times(context);
-        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { applied_seq, entry_offset, new_voter_times }];
+        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { entry_offset, new_voter_times }];
         Self {
             parts: [start].into_iter().chain(chunks).chain(ends).collect(),
             applied_seq,
@@ -230,6 +229,8 @@ pub(super) struct Learner {
     pub channel: Channel,
     /// Present from the first part.
     pub ring: Option<Ring>,
+    /// The last entry that the snapshot includes.
+    snapshot_seq: u64,
     state: Vec<u8>,
     /// Present while its groups arrive.
     sequencer: Option<Sequencer>,
@@ -246,6 +247,7 @@ impl Learner {
         Self {
             channel: Channel::new(Kind::TransferUp, leader, incarnation, number),
             ring: None,
+            snapshot_seq: 0,
             state: Vec::new(),
             sequencer: None,
             machine: None,
@@ -303,7 +305,9 @@ impl Learner {
     /// Returns whether the part is done, or else must be loaded again later.
     fn load_part(&mut self, context: &mut Context, part: Part) -> Result<bool, Malformed> {
         match part {
+            Part::Start { .. } if self.ring.is_some() || self.machine.is_some() => return Err(Malformed),
             Part::Start { config, applied_seq, round_trip } => {
+                self.snapshot_seq = applied_seq;
                 self.ring = Some(Ring::create_learner(context.now, config, applied_seq, round_trip));
             }
             Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
@@ -312,10 +316,10 @@ impl Learner {
                 sequencer.reserve_groups(group_count)?;
             }
             Part::Groups(chunk) => self.sequencer.as_mut().ok_or(Malformed)?.import_groups(&chunk)?,
-            Part::GroupsEnd { applied_seq, entry_offset, new_voter_times } => {
+            Part::GroupsEnd { entry_offset, new_voter_times } => {
                 let sequencer = self.sequencer.take().ok_or(Malformed)?;
                 let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
-                self.machine = Some(Machine::new(sequencer, applied_seq, entry_offset, new_voters));
+                self.machine = Some(Machine::new(sequencer, self.snapshot_seq, entry_offset, new_voters));
             }
             Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
             Part::ItemsEnd => {
