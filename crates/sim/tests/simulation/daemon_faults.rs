@@ -1,14 +1,8 @@
 //! What clients see when daemons pause, crash, stop, are partitioned or are overloaded, in the default configuration.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use ordercast_checker::End;
 use ordercast_core::status::{Event, State};
-use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
-    get_host_name,
-};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{
@@ -250,73 +244,6 @@ fn minority_with_the_whole_ring_stops_ordering() {
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }
 
-/// The simulator's check for two ordering components decides this test.
-#[test]
-fn ring_that_resumes_beside_a_new_generation_orders_nothing() {
-    for ring_size in [1, 3] {
-        for extra_ms in (0..900).step_by(100) {
-            let mut parameters = build_ring_parameters(9, ring_size);
-            (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, ring_size.div_ceil(2));
-            let mut loaded = LoadedCluster::start_default(parameters);
-            loaded.run_fault(Fault::Pause(loaded.ring.clone()), (900 + extra_ms) * MILLISECOND);
-            loaded.finish_run();
-        }
-    }
-}
-
-#[test]
-fn ring_that_resumes_into_a_reformation_orders_nothing() {
-    for seed in 0..12 {
-        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
-        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
-        let mut loaded = LoadedCluster::start_default(parameters);
-        let crashed = loaded.ring.remove(1 + seed as usize % 2);
-        loaded.run_fault(Fault::Crash(vec![crashed]), 300 * MILLISECOND);
-        loaded.simulation.run_until_trigger(Trigger::Datagram("Prepare"), SECOND).expect("a promotion starts");
-        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
-        loaded.finish_run();
-    }
-}
-
-/// The leader has no leaf to verify, so its own lease is valid again before the other members suspend their leaves.
-#[test]
-fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
-    for resumed_ms in (50..100).step_by(10) {
-        let mut parameters = build_ring_parameters(7, 3);
-        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
-        parameters.failure_domain_count = 2;
-        let mut simulation = Simulation::new(parameters);
-        simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
-        simulation.start_cluster(7);
-        let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(14));
-        // A restarted leaf gets an upstream in its own failure domain.
-        for leaf in loaded.leaves.clone() {
-            loaded.simulation.cluster.restart_daemons(&[leaf]);
-            loaded.simulation.run_for(SECOND);
-        }
-        let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
-        assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
-        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
-        loaded.simulation.run_for(resumed_ms * MILLISECOND);
-        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), BLOCKED);
-        loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
-        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
-    }
-}
-
-#[test]
-fn restarted_majority_orders_nothing_until_the_partitioned_ring_has_stopped() {
-    for pause_ms in (0..800).step_by(50) {
-        let mut parameters = build_ring_parameters(9, 3);
-        parameters.settings.removal_timeout = 2 * SECOND;
-        let mut loaded = LoadedCluster::start_default(parameters);
-        loaded.simulation.cluster.inject_fault(Fault::Partition(loaded.ring.clone()));
-        loaded.run_fault(Fault::Crash(loaded.leaves.clone()), Duration::ZERO);
-        loaded.run_fault(Fault::Pause(loaded.ring.clone()), pause_ms * MILLISECOND);
-        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
-    }
-}
-
 #[test]
 fn loss_of_the_ring_majority_gives_notices_and_a_new_generation() {
     let mut loaded = start_cluster();
@@ -377,19 +304,6 @@ fn overload_ends_in_refusals_without_a_loss_of_throughput() {
 }
 
 #[test]
-fn lossy_ring_member_leaves_the_ring_and_stays_out() {
-    let mut loaded = start_cluster();
-    let member = loaded.ring[2];
-    let rules = LinkRule::impair_inbound(&[member], Filter::All, Impairment::Loss(0.15)).add_reverse_direction();
-    loaded.run_fault(Fault::Links(rules), 15 * SECOND);
-    assert!(!loaded.simulation.cluster.list_ring_members().contains(&member));
-    let outcome = loaded.finish_run();
-    assert_eq!(outcome.list_blamed_hosts(), BTreeSet::from([member]));
-    outcome.assert_max_reformations(2);
-    outcome.assert_no_disconnect();
-}
-
-#[test]
 fn host_list_changes_one_host_at_a_time() {
     let mut loaded = LoadedCluster::start_default(Parameters { configured_host_count: 3, ..build_parameters(5) });
     for configured_hosts in [&[0, 1, 2, 3][..], &[0, 1, 2, 3, 4], &[1, 2, 3, 4], &[2, 3, 4]] {
@@ -418,17 +332,4 @@ fn idle_daemon_accepts_a_burst_after_a_host_list_change() {
     let sender = simulation.cluster.connect_client(1, "sender").unwrap();
     (0..20).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100_000)));
     simulation.finish_run();
-}
-
-#[test]
-fn stale_datagrams_do_not_renew_the_quorum_of_a_resumed_ring() {
-    let mut parameters = build_ring_parameters(9, 3);
-    parameters.settings.removal_timeout = SECOND;
-    let mut loaded = LoadedCluster::start_default(parameters);
-    loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
-    for _ in 0..20 {
-        loaded.simulation.cluster.replay_datagrams(&loaded.ring);
-        loaded.simulation.run_for(20 * MILLISECOND);
-    }
-    assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }

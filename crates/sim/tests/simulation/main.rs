@@ -7,6 +7,7 @@ mod daemon_faults;
 mod large_ring;
 mod log_safety;
 mod mass_changes;
+mod member_blame;
 mod member_replacement;
 mod membership_failures;
 mod network_failures;

@@ -6,10 +6,11 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 use ordercast_sim::{
     Cluster, ConnectionIndex, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Simulation, Trigger,
+    WorkloadParameters, get_host_name,
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
 /// Returns how long a message that is sent now on `host` waits for its position.
 fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Duration {
@@ -184,4 +185,84 @@ fn leaf_that_is_resumed_on_late_datagrams_restores_no_quorum() {
     assert!(simulation.cluster.get_unconfirmed_count(senders[1]) < 10, "the new generation does not order");
     assert!(simulation.cluster.events.iter().any(|reported| matches!(reported.event, Event::Resumption { .. })));
     simulation.finish_run();
+}
+
+/// The simulator's check for two ordering components decides this test.
+#[test]
+fn ring_that_resumes_beside_a_new_generation_orders_nothing() {
+    for ring_size in [1, 3] {
+        for extra_ms in (0..900).step_by(100) {
+            let mut parameters = build_ring_parameters(9, ring_size);
+            (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, ring_size.div_ceil(2));
+            let mut loaded = LoadedCluster::start_default(parameters);
+            loaded.run_fault(Fault::Pause(loaded.ring.clone()), (900 + extra_ms) * MILLISECOND);
+            loaded.finish_run();
+        }
+    }
+}
+
+#[test]
+fn ring_that_resumes_into_a_reformation_orders_nothing() {
+    for seed in 0..12 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let crashed = loaded.ring.remove(1 + seed as usize % 2);
+        loaded.run_fault(Fault::Crash(vec![crashed]), 300 * MILLISECOND);
+        loaded.simulation.run_until_trigger(Trigger::Datagram("Prepare"), SECOND).expect("a promotion starts");
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
+        loaded.finish_run();
+    }
+}
+
+/// The leader has no leaf to verify, so its own lease is valid again before the other members suspend their leaves.
+#[test]
+fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
+    for resumed_ms in (50..100).step_by(10) {
+        let mut parameters = build_ring_parameters(7, 3);
+        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
+        parameters.failure_domain_count = 2;
+        let mut simulation = Simulation::new(parameters);
+        simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
+        simulation.start_cluster(7);
+        let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(14));
+        // A restarted leaf gets an upstream in its own failure domain.
+        for leaf in loaded.leaves.clone() {
+            loaded.simulation.cluster.restart_daemons(&[leaf]);
+            loaded.simulation.run_for(SECOND);
+        }
+        let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
+        assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
+        loaded.simulation.run_for(resumed_ms * MILLISECOND);
+        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
+        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+    }
+}
+
+#[test]
+fn restarted_majority_orders_nothing_until_the_partitioned_ring_has_stopped() {
+    for pause_ms in (0..800).step_by(50) {
+        let mut parameters = build_ring_parameters(9, 3);
+        parameters.settings.removal_timeout = 2 * SECOND;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        loaded.simulation.cluster.inject_fault(Fault::Partition(loaded.ring.clone()));
+        loaded.run_fault(Fault::Crash(loaded.leaves.clone()), Duration::ZERO);
+        loaded.run_fault(Fault::Pause(loaded.ring.clone()), pause_ms * MILLISECOND);
+        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+    }
+}
+
+#[test]
+fn stale_datagrams_do_not_renew_the_quorum_of_a_resumed_ring() {
+    let mut parameters = build_ring_parameters(9, 3);
+    parameters.settings.removal_timeout = SECOND;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    loaded.run_fault(Fault::Pause(loaded.ring.clone()), 2 * SECOND);
+    for _ in 0..20 {
+        loaded.simulation.cluster.replay_datagrams(&loaded.ring);
+        loaded.simulation.run_for(20 * MILLISECOND);
+    }
+    assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }

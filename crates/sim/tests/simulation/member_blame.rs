@@ -1,0 +1,138 @@
+//! A ring member with a bad link leaves the ring, and no healthy daemon is excluded or suspended in its stead.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, WorkloadParameters};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+#[test]
+fn lossy_ring_member_leaves_the_ring_and_stays_out() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(30));
+    let member = loaded.ring[2];
+    let rules = LinkRule::impair_inbound(&[member], Filter::All, Impairment::Loss(0.15)).add_reverse_direction();
+    loaded.run_fault(Fault::Links(rules), 15 * SECOND);
+    assert!(!loaded.simulation.cluster.list_ring_members().contains(&member));
+    let outcome = loaded.finish_run();
+    assert_eq!(outcome.list_blamed_hosts(), BTreeSet::from([member]));
+    outcome.assert_max_reformations(2);
+    outcome.assert_no_disconnect();
+}
+
+#[test]
+fn degraded_host_cannot_blame_healthy_ones() {
+    let delay = Impairment::Delay { probability: 1.0, min: Duration::ZERO, max: 3 * SECOND };
+    for impairment in [Impairment::Loss(0.8), delay] {
+        // With seed 8 the degraded host once coordinated a reformation, and excluded a member whose promises it lost.
+        for (index, seed) in [(0, 0), (5, 0), (10, 0), (5, 8)] {
+            let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(15) });
+            let host = loaded.get_host(index);
+            loaded
+                .run_fault(Fault::Links(vec![LinkRule::impair_inbound(&[host], Filter::All, impairment)]), 6 * SECOND);
+            let outcome = loaded.finish_run();
+            outcome.assert_only_affected(&[host]);
+            outcome.assert_max_reformations(2);
+            outcome.assert_max_wait(&[host], SECOND);
+        }
+    }
+}
+
+#[test]
+fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
+    for (loss, is_inbound) in [(0.15, false), (0.5, false), (0.8, true), (0.8, false)] {
+        // Each seed after 0 once had a healthy daemon suspended or excluded.
+        for seed in [0, 1, 5, 7, 9, 15, 20, 45] {
+            println!("loss = {loss}, is_inbound = {is_inbound}, seed = {seed}");
+            let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(60, 5) });
+            let member = loaded.ring[2];
+            let rule = LinkRule::impair_inbound(&[member], Filter::All, Impairment::Loss(loss));
+            loaded.run_fault(Fault::Links(vec![if is_inbound { rule } else { rule.reverse_direction() }]), 2 * SECOND);
+            let outcome = loaded.finish_run();
+            outcome.assert_only_affected(&[member]);
+            outcome.assert_no_disconnect();
+        }
+    }
+}
+
+#[test]
+fn member_that_loses_datagrams_in_either_direction_leaves_the_ring_promptly() {
+    let cases = [(0.15, false, true), (0.5, false, true), (0.15, true, false), (0.15, true, true)];
+    for (loss, is_inbound, is_outbound) in cases {
+        for index in [0, 1, 8] {
+            let workload = WorkloadParameters { mean_interval: MILLISECOND / 10, ..WorkloadParameters::new(24) };
+            let mut loaded = LoadedCluster::start_workload(build_parameters(12), workload);
+            let member = loaded.ring[index];
+            let rule = LinkRule::impair_inbound(&[member], Filter::All, Impairment::Loss(loss));
+            let rules = [is_inbound.then(|| rule.clone()), is_outbound.then(|| rule.reverse_direction())];
+            loaded.simulation.cluster.inject_fault(Fault::Links(rules.into_iter().flatten().collect()));
+            let duration = loaded
+                .simulation
+                .wait_until("the member has left", SECOND, |cluster| !cluster.list_ring_members().contains(&member));
+            println!("loss = {loss}, is_inbound = {is_inbound}, is_outbound = {is_outbound}: {duration:.0?}");
+            loaded.finish_run().assert_only_affected(&[member]);
+        }
+    }
+}
+
+#[test]
+fn loss_on_every_link_demotes_no_member_when_it_ends() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(12) });
+        let rule = LinkRule::impair_all(Filter::Kind("Entry"), Impairment::Loss(0.2));
+        loaded.run_fault(Fault::Noise(vec![rule]), SECOND);
+        // From now on only one member sends, so it receives almost nothing that would renew its samples.
+        loaded.simulation.get_workload_mut().mean_interval = 100 * SECOND;
+        let sender = loaded.simulation.cluster.connect_client(loaded.ring[4], "sender").unwrap();
+        for _ in 0..10 {
+            assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["nobody"], 200_000));
+            loaded.simulation.run_for(100 * MILLISECOND);
+        }
+        loaded.finish_run().assert_max_reformations(0);
+    }
+}
+
+#[test]
+fn member_that_cannot_pass_the_token_does_not_exclude_every_successor() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(9));
+    let (member, successor) = (loaded.ring[2], loaded.ring[3]);
+    let rule = LinkRule::impair_outbound(&[member], Filter::Kind("Token"), BLOCKED);
+    loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
+    loaded.finish_run().assert_only_affected(&[member, successor]);
+}
+
+#[test]
+fn coordinator_does_not_take_late_answers_for_its_own_loss() {
+    for seed in 0..12 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(4, 3) });
+        let (member, successor) = (loaded.ring[0], loaded.ring[1]);
+        let delay = Impairment::Delay { probability: 1.0, min: 30 * MILLISECOND, max: 30 * MILLISECOND };
+        loaded
+            .simulation
+            .cluster
+            .inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Promised"), delay)]));
+        let rule = LinkRule::impair_pair(member, successor, Filter::Kind("Token"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), SECOND / 2);
+        loaded.finish_run().assert_only_affected(&[successor]);
+    }
+}
+
+#[test]
+fn members_that_cannot_send_entries_leave_the_ring() {
+    let cases = [&[0][..], &[4], &[2, 3, 6]].into_iter().flat_map(|indexes| [(indexes, false), (indexes, true)]);
+    for (indexes, is_two_way) in cases {
+        let mut loaded = LoadedCluster::start_default(build_parameters(9));
+        let hosts = Vec::from_iter(indexes.iter().map(|&index| loaded.ring[index]));
+        let rule = LinkRule::impair_outbound(&hosts, Filter::LargerThan(1200), BLOCKED);
+        let outbound = loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule.clone()]));
+        // By then the members hold entries of their own that the others lack.
+        loaded.simulation.run_for(20 * MILLISECOND);
+        loaded.run_fault(Fault::Links(Vec::from_iter(is_two_way.then(|| rule.reverse_direction()))), 3 * SECOND);
+        loaded.simulation.cluster.heal_fault(outbound);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&hosts);
+        outcome.assert_no_disconnect();
+        outcome.assert_max_wait(&hosts, SECOND);
+    }
+}
