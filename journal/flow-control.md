@@ -37,7 +37,10 @@ so the backlog needed seconds to fall under 300 ms, and any burst meanwhile was 
 | A 16th of the buffer instead of a 32nd | Not built. The fault fills that too, and an overload's backlog doubles |
 | A backlog that stays below the lower limit for 300 ms gets the whole buffer, until its oldest request is 1 s old | Chosen. An overload reaches the limit all the time, so it keeps the lower one |
 
-[The independent check](independent-check.md) has the runs with it.
+The first guess was also right, for other rings. A later one rotated in 35 ms without any backlog, so its window never grew. It ordered 421 to 448 Mbit/s against 425 offered, without a dropped packet,
+and the backlog stayed at the limit. Up to a rotation of 67 ms the window may now grow by 640 KiB, a third of what harmed the full links. In the simulator that lowers the longest wait from 354 to 165 ms.
+
+[The independent check](independent-check.md) has the runs with both changes.
 
 ## Order within a backlog
 

@@ -32,6 +32,14 @@ fn window_grows_when_hops_take_longer_than_their_minimum() {
     assert_load_is_held(parameters, 6);
 }
 
+#[test]
+fn window_grows_on_a_ring_whose_idle_rotation_is_slow() {
+    let mut parameters = build_ring_parameters(9, 9);
+    // A rotation takes more than a third of `suspicion_timeout`, even without load.
+    (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 4, 5 * MILLISECOND);
+    assert_load_is_held(parameters, 3);
+}
+
 fn assert_load_is_held(parameters: Parameters, operations_per_millisecond: u32) {
     let outcome =
         LoadedCluster::start_workload(parameters, build_bulk_workload(operations_per_millisecond)).finish_run();
