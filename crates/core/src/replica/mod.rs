@@ -68,7 +68,7 @@ impl Machine {
                     self.store.push_item(item);
                 }
             }
-            if self.entry_offset == entry.len() {
+            if self.entry_offset >= entry.len() {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
             }
         }
