@@ -215,30 +215,40 @@ fn ring_that_resumes_into_a_reformation_orders_nothing() {
     }
 }
 
-/// The leader has no leaf to verify, so its own lease is valid again before the other members suspend their leaves.
 #[test]
 fn leader_without_leaves_orders_nothing_in_the_first_rotation_of_an_epoch() {
-    for resumed_ms in (50..100).step_by(10) {
-        let mut parameters = build_ring_parameters(7, 3);
-        (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
-        parameters.failure_domain_count = 2;
-        let mut simulation = Simulation::new(parameters);
-        simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
-        simulation.start_cluster(7);
-        let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(14));
-        // A restarted leaf gets an upstream in its own failure domain.
-        for leaf in loaded.leaves.clone() {
-            loaded.simulation.cluster.restart_daemons(&[leaf]);
-            loaded.simulation.run_for(SECOND);
-        }
-        let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
-        assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
-        loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
-        loaded.simulation.run_for(resumed_ms * MILLISECOND);
-        let rule = LinkRule::impair_pair(loaded.ring[1], loaded.ring[2], Filter::Kind("Token"), BLOCKED);
-        loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
-        assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+    (50..100).step_by(10).for_each(|delay_ms| reform_resumed_ring(3, delay_ms * MILLISECOND));
+}
+
+#[test]
+fn leader_that_takes_over_every_leaf_does_not_count_them_as_verified() {
+    (50..100).step_by(10).for_each(|delay_ms| reform_resumed_ring(2, delay_ms * MILLISECOND));
+}
+
+/// Resumes a ring beside a new generation, and breaks the link to its last member after `delay`. The leader has no leaf
+/// to verify, so its own lease is valid again before the other members suspend their leaves.
+fn reform_resumed_ring(ring_size: usize, delay: Duration) {
+    let host_count = 2 * ring_size + 1;
+    let mut parameters =
+        Parameters { failure_domain_count: ring_size - 1, ..build_ring_parameters(host_count, ring_size) };
+    (parameters.settings.removal_timeout, parameters.settings.commit_copies) = (SECOND, 2);
+    let mut simulation = Simulation::new(parameters);
+    simulation.cluster.get_config_mut(0).failure_domain = "leader".into();
+    simulation.start_cluster(host_count);
+    let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(2 * host_count));
+    // A restarted leaf gets an upstream in its own failure domain.
+    for leaf in loaded.leaves.clone() {
+        loaded.simulation.cluster.restart_daemons(&[leaf]);
+        loaded.simulation.run_for(SECOND);
     }
+    let get_upstream = |&leaf: &HostIndex| loaded.simulation.cluster.get_status(leaf).upstream;
+    assert!(loaded.ring[0] == 0 && loaded.leaves.iter().all(|leaf| get_upstream(leaf) != Some(get_host_name(0))));
+    loaded.run_fault(Fault::Pause(loaded.ring.clone()), 3 * SECOND);
+    loaded.simulation.run_for(delay);
+    let [.., sender, receiver] = loaded.ring[..] else { unreachable!("the ring has two or more members") };
+    let rule = LinkRule::impair_pair(sender, receiver, Filter::Kind("Token"), BLOCKED);
+    loaded.run_fault(Fault::Links(vec![rule]), 200 * MILLISECOND);
+    assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }
 
 #[test]
