@@ -1,11 +1,11 @@
 //! The hosts of a simulated cluster, and their processes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_checker::End;
-use ordercast_core::status::{Event, Role, State, Status};
+use ordercast_core::status::{Event, Role, State, Status, SuspensionReason};
 use ordercast_core::{Config, CopyBacklog, Node, Time};
 
 use crate::clients::Clients;
@@ -118,16 +118,41 @@ impl Cluster {
 
     /// Whether the running daemons, and no others, are active in one generation with a complete ring.
     pub fn is_formed(&self) -> bool {
+        self.is_one_generation(true)
+    }
+
+    pub(crate) fn is_one_generation(&self, requires_complete_ring: bool) -> bool {
         let nodes = Vec::from_iter(self.iterate_nodes());
         let mut first_ring_id = None;
         nodes.iter().all(|node| node.get_state() == State::Active)
             && nodes.iter().map(|node| node.get_status()).all(|status| {
                 let ring_id = (status.generation, status.ring_epoch);
-                status.is_ring_complete
+                (status.is_ring_complete || !requires_complete_ring)
                     && (status.role == Role::RingMember) == status.ring.contains(&status.name)
                     && (status.active_daemon_count, status.daemons.len()) == (nodes.len(), nodes.len())
                     && *first_ring_id.get_or_insert(ring_id) == ring_id
             })
+    }
+
+    /// Returns when every daemon may be promoted again. The backoff is 5 suspicion timeouts after a daemon's first
+    /// failure, and doubles with each of the next 6.
+    pub(crate) fn compute_backoff_end(&self) -> Time {
+        let (mut failure_counts, mut backoff_end) = (BTreeMap::new(), Time(0));
+        for ReportedEvent { time, host, event } in &self.events {
+            let names = match event {
+                Event::Suspension { daemon, reason } if *reason != SuspensionReason::ExcludedFromRing => {
+                    std::slice::from_ref(daemon)
+                }
+                Event::Reformation { removed, .. } => removed,
+                _ => &[],
+            };
+            for name in names {
+                let failure_count: &mut u32 = failure_counts.entry((host, name)).or_default();
+                let backoff = 5 * self.parameters.settings.suspicion_timeout * (1 << (*failure_count).min(6));
+                (*failure_count, backoff_end) = (*failure_count + 1, backoff_end.max(*time + backoff));
+            }
+        }
+        backoff_end
     }
 
     /// Starts a process, unless the host has one.

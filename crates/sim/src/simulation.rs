@@ -14,6 +14,9 @@ use crate::{Cluster, ConnectionIndex, HostIndex, Parameters, ReportedEvent, Trig
 /// The time that a cluster has to recover after the last fault, beyond three times its `removal_timeout` (P10.4).
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// In suspicion timeouts: the time for a promotion once its backoff has ended.
+const PROMOTION_TIMEOUT_COUNT: u32 = 5;
+
 /// A run that has passed every check.
 pub struct Report {
     pub analysis: Analysis,
@@ -114,8 +117,18 @@ impl Simulation {
         self.cluster.now - start
     }
 
+    /// Every daemon must be active within the recovery timeout. Only a promotion's backoff may keep the ring incomplete
+    /// for longer.
     pub fn wait_until_formed(&mut self) -> Duration {
-        self.wait_until("the cluster has formed", self.get_recovery_timeout(), Cluster::is_formed)
+        let (start, timeout) = (self.cluster.now, self.get_recovery_timeout());
+        let is_formed = |cluster: &Cluster| cluster.is_one_generation(cluster.now < start + timeout);
+        self.wait_until("the cluster has formed", timeout, is_formed);
+        if !self.cluster.is_formed() {
+            let promotion_time = PROMOTION_TIMEOUT_COUNT * self.cluster.parameters.settings.suspicion_timeout;
+            let timeout = self.cluster.compute_backoff_end() + promotion_time - self.cluster.now;
+            self.wait_until("the ring is complete", timeout, Cluster::is_formed);
+        }
+        self.cluster.now - start
     }
 
     pub(crate) fn get_recovery_timeout(&self) -> Duration {
