@@ -1,6 +1,6 @@
 //! The hosts of a simulated cluster, and their processes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -16,7 +16,7 @@ use crate::parameters::build_host_list;
 use crate::process::Process;
 use crate::trace::trace;
 use crate::transport::Transport;
-use crate::{Parameters, parse_host_name};
+use crate::{Parameters, get_host_name, parse_host_name};
 
 #[derive(Clone, Debug)]
 pub struct ReportedEvent {
@@ -134,25 +134,33 @@ impl Cluster {
             })
     }
 
-    /// Returns when every daemon may be promoted again. The backoff is 5 suspicion timeouts after a daemon's first
-    /// failure, and doubles with each of the next 6.
-    pub(crate) fn compute_backoff_end(&self) -> Time {
-        let (mut failure_counts, mut backoff_end) = (BTreeMap::new(), Time(0));
-        for ReportedEvent { time, host, event } in &self.events {
-            let names = match event {
-                Event::Suspension { daemon, reason } if *reason != SuspensionReason::ExcludedFromRing => {
-                    std::slice::from_ref(daemon)
-                }
-                Event::Reformation { removed, .. } => removed,
-                _ => &[],
-            };
-            for name in names {
-                let failure_count: &mut u32 = failure_counts.entry((host, name)).or_default();
-                let backoff = 5 * self.parameters.settings.suspicion_timeout * (1 << (*failure_count).min(6));
-                (*failure_count, backoff_end) = (*failure_count + 1, backoff_end.max(*time + backoff));
-            }
-        }
-        backoff_end
+    /// Returns when enough leaves may be promoted to complete the ring.
+    pub(crate) fn compute_refill_time(&self) -> Time {
+        let (ring, hosts) = (self.list_ring_members(), self.list_running_hosts());
+        let missing_count = self.parameters.settings.ring_size.min(hosts.len()).saturating_sub(ring.len());
+        let leaves = hosts.into_iter().filter(|host| !ring.contains(host));
+        let mut backoff_ends = Vec::from_iter(leaves.map(|leaf| self.compute_backoff_end(leaf)));
+        backoff_ends.sort_unstable();
+        backoff_ends.into_iter().take(missing_count).next_back().unwrap_or_default()
+    }
+
+    /// The backoff before a promotion is 5 suspicion timeouts after a daemon's first failure, and doubles with each of
+    /// the next 6.
+    fn compute_backoff_end(&self, leaf: HostIndex) -> Time {
+        let name = get_host_name(leaf);
+        let failures = self.events.iter().filter(|reported| match &reported.event {
+            Event::Suspension { daemon, reason } => *daemon == name && *reason != SuspensionReason::ExcludedFromRing,
+            Event::Reformation { removed, .. } => removed.contains(&name),
+            _ => false,
+        });
+        // Every daemon reports each failure, so they are counted for each reporter.
+        let mut failure_counts = vec![0u32; self.hosts.len()];
+        let backoff_ends = failures.map(|reported| {
+            failure_counts[reported.host] += 1;
+            let exponent = (failure_counts[reported.host] - 1).min(6);
+            reported.time + 5 * self.parameters.settings.suspicion_timeout * (1 << exponent)
+        });
+        backoff_ends.max().unwrap_or_default()
     }
 
     /// Starts a process, unless the host has one.

@@ -125,7 +125,7 @@ impl Simulation {
         self.wait_until("the cluster has formed", timeout, is_formed);
         if !self.cluster.is_formed() {
             let promotion_time = PROMOTION_TIMEOUT_COUNT * self.cluster.parameters.settings.suspicion_timeout;
-            let timeout = self.cluster.compute_backoff_end() + promotion_time - self.cluster.now;
+            let timeout = self.cluster.compute_refill_time() + promotion_time - self.cluster.now;
             self.wait_until("the ring is complete", timeout, Cluster::is_formed);
         }
         self.cluster.now - start
