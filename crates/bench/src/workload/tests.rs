@@ -21,6 +21,12 @@ fn every_bundled_workload_is_valid() {
 }
 
 #[test]
+fn example_in_the_format_description_is_valid() {
+    let (_, text) = include_str!("../../../../workloads/FORMAT.md").split_once("```toml\n").unwrap();
+    crate::plan::Plan::new(Workload::parse(text.split_once("```").unwrap().0, &[]).unwrap()).unwrap();
+}
+
+#[test]
 fn byte_order_mark_and_crlf_change_nothing() {
     let text = format!("\u{feff}{}", SMALL.replace('\n', "\r\n"));
     assert_eq!(Workload::parse(&text, &[]).unwrap(), load_small_workload(&[]).unwrap());
