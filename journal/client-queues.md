@@ -65,10 +65,9 @@ the boundary against such a process.
 
 ## Fuzzing
 
-No target in `fuzz/` found a crash or a hang.
+Neither target found a crash or a hang. [The datagram target](fuzzing.md) has its own entry.
 
 | Target | Time | Inputs |
 | --- | --- | --- |
 | `frames` | 5 min, with AddressSanitizer | 25,700,000 |
 | `queue` | 5 min, with AddressSanitizer | 553,000 |
-| `datagrams` | 4 min with AddressSanitizer and 7 min without, on 3 cores | 708,000. Its coverage was still growing |

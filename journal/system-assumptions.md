@@ -9,7 +9,7 @@ Each assumption below was compared with its source: Debian 12's man pages (6.03)
 | --- | --- | --- |
 | A full UDP send buffer is a short loss | A few dead neighbors hold it for 3 s at a time | [Replace the sending socket](#dead-neighbors-fill-the-send-buffer) |
 | The programs run on Linux 5.1 | `bench` enabled rustix's `linux_5_11` feature. Cargo unifies features, so the client library in the same binary called `epoll_pwait2` unconditionally. Found in rustix's source; no older kernel was run | The generator calls `epoll_wait`, and `ppoll` only when that is empty |
-| `socket_mode` controls access to the default daemon | Its datagrams had a public key. A second daemon that was configured as its guest received its clients' messages | A daemon without `hosts` draws a random key |
+| `socket_mode` controls access to the default daemon | Its datagrams had a public key. A second daemon that was configured as its guest received its clients' messages | A daemon without `hosts` draws a random key. Loopback `hosts` use [a private key file](datagram-encryption.md#the-key-without-key_file) |
 | `CLOCK_MONOTONIC` counts every pause | It stops during a suspend (clock_gettime(2)) | `CLOCK_BOOTTIME`, with [a test](#clock-tests) |
 | `LD_PRELOAD` steps the daemon's wall clock in a test | rustix calls the vDSO directly, so the test changed only the log's timestamps | The clocks are read through the C library |
 
