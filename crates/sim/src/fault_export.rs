@@ -1,6 +1,7 @@
 //! Describes a run's faults to the checker, which requires that one of them explains each disconnect (P6.4).
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
@@ -8,6 +9,9 @@ use ordercast_core::status::{Event, Role, State};
 
 use crate::faults::FaultRecord;
 use crate::{Cluster, Fault, HostIndex, get_host_name};
+
+/// The target for 400 daemons. See `journal/cold-start.md`.
+const MAX_COLD_START_DURATION: Duration = Duration::from_secs(5);
 
 /// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
 pub(crate) struct Stall {
@@ -76,6 +80,14 @@ impl Cluster {
         events.any(|reported| matches!(&reported.event, Event::Reformation { removed, .. } if removed.contains(&name)))
     }
 
+    /// Returns the time of the first quorum, if that is within its limit but too late for clients that connected at once.
+    fn find_long_cold_start(&self) -> Option<Time> {
+        let quorum =
+            self.events.iter().find(|reported| matches!(reported.event, Event::QuorumChange { has_quorum: true }))?;
+        let excused_durations = self.parameters.settings.removal_timeout..MAX_COLD_START_DURATION;
+        excused_durations.contains(&(quorum.time - Time(0))).then_some(quorum.time)
+    }
+
     /// Returns the faults in the checker's terms.
     pub(crate) fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
         let mut faults = Vec::new();
@@ -91,6 +103,9 @@ impl Cluster {
         for (host, state) in self.hosts.iter().enumerate().filter(|(_, state)| state.first_started_at != Some(Time(0)))
         {
             add_fault(FaultKind::Degraded, &[host], Time(0), state.first_started_at);
+        }
+        if let Some(end) = self.find_long_cold_start() {
+            add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), Time(0), Some(end));
         }
         for (index, record) in self.faults.iter().enumerate() {
             let kind = match record.fault {
