@@ -227,7 +227,8 @@ impl Planner {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;
             let Some(slot) = machine.sequencer.find_slot(learner.incarnation) else { continue };
-            self.transfers.push(Transfer::new(context.now, learner, slot, number, snapshot.clone()));
+            let has_failed = machine.sequencer.get_daemon(slot).failure_count > 0;
+            self.transfers.push(Transfer::new(context.now, learner, slot, number, snapshot.clone(), has_failed));
             if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
                 >= MAX_CONCURRENT_SNAPSHOT_BYTES
             {

@@ -98,7 +98,8 @@ struct Checkpoint {
     end_offset: u64,
     seq: u64,
     written_at: Time,
-    follows_snapshot: bool,
+    /// Whether its consumption shows that the learner keeps up.
+    is_conclusive: bool,
 }
 
 /// The leader's end.
@@ -116,6 +117,8 @@ pub(super) struct Transfer {
     item_positions: Option<Range<u64>>,
     checkpoint: Option<Checkpoint>,
     next_checkpoint_at: Time,
+    /// A learner that has failed before must show that it receives entries, by applying one beyond its snapshot.
+    min_ready_seq: u64,
     /// How long the learner took for the last checkpoint after the whole snapshot.
     checkpoint_delay: Option<Duration>,
     /// The leader's log keeps the entries after this one.
@@ -123,7 +126,7 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(now: Time, learner: Peer, slot: Slot, number: u64, snapshot: Snapshot) -> Self {
+    pub fn new(now: Time, learner: Peer, slot: Slot, number: u64, snapshot: Snapshot, has_failed: bool) -> Self {
         Self {
             learner,
             slot,
@@ -134,6 +137,7 @@ impl Transfer {
             item_positions: Some(0..snapshot.position),
             checkpoint: None,
             next_checkpoint_at: now,
+            min_ready_seq: snapshot.applied_seq + u64::from(has_failed),
             checkpoint_delay: None,
             consumed_seq: snapshot.applied_seq,
         }
@@ -204,17 +208,19 @@ impl Transfer {
         if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.end_offset <= sender.consumed_offset)
         {
             self.consumed_seq = checkpoint.seq;
-            self.checkpoint_delay = checkpoint.follows_snapshot.then(|| now - checkpoint.written_at);
+            self.checkpoint_delay = checkpoint.is_conclusive.then(|| now - checkpoint.written_at);
         }
         if self.parts.is_empty()
             && self.checkpoint.is_none()
             && context.check_deadline(self.next_checkpoint_at)
             && let Some(output) = sender.reserve_frame()
         {
-            let (seq, follows_snapshot) = (ring.commit_seq, self.item_positions.is_none());
+            let seq = ring.commit_seq;
+            // In an idle ring there is no entry to wait for.
+            let is_conclusive = self.item_positions.is_none() && (seq >= self.min_ready_seq || seq >= ring.log.aru);
             write_part(output, &Part::Checkpoint(seq));
             self.checkpoint =
-                Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, follows_snapshot });
+                Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, is_conclusive });
             self.next_checkpoint_at = now + context.get_suspicion_timeout() / 10;
         }
     }
