@@ -54,6 +54,10 @@ impl LossProbe {
             return None;
         }
         let &(worst_index, max_lost_count) = self.lost_counts.iter().max_by_key(|(_, lost_count)| lost_count)?;
+        // Beside a member that loses nothing, this needs neither a suspicion nor a comparison with a second lossy one.
+        if max_lost_count >= REQUEST_COUNT / 2 && self.lost_counts.iter().any(|&(_, lost_count)| lost_count == 0) {
+            return Some(worst_index);
+        }
         let others = self.lost_counts.iter().filter(|(index, _)| *index != worst_index);
         // A ring of two has no reference, so the loss cannot be attributed.
         let reference_lost_count = others.map(|&(_, lost_count)| lost_count).max()?;
