@@ -13,9 +13,9 @@ const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;
 const LOCAL_PATH_DELAY_US: u32 = 2500;
 /// A full window grows by up to this while its rotations are short, because the hops' delays then limit the rate.
 const MAX_GROWTH_BYTES: usize = 2 * BASE_WINDOW_BYTES;
-/// The limit while slower rotations lose entries. That suggests a full link, where a larger window only adds to the loss.
-const MAX_LOSSY_GROWTH_BYTES: usize = 640 << 10;
-const FULL_LINK_LOSS_PERMILLE: u16 = 5;
+/// A slower rotation can be due to the delays or to a full link. This drains a backlog in one case, and adds little to the
+/// queue in the other.
+const MAX_SLOW_GROWTH_BYTES: usize = 640 << 10;
 pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;
 
 /// One member's view of the window, and its terms in the token's sums from its previous visit.
@@ -53,11 +53,9 @@ impl Window {
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
         let rotation = context.now - std::mem::replace(&mut self.visited_at, context.now);
-        let is_lossless = token.summary.is_some_and(|summary| summary.loss.max_permille < FULL_LINK_LOSS_PERMILLE);
         let max_bytes = match context.get_suspicion_timeout() / 3 {
             short_rotation if rotation <= short_rotation => MAX_GROWTH_BYTES,
-            short_rotation if rotation <= 2 * short_rotation && is_lossless => MAX_GROWTH_BYTES,
-            short_rotation if rotation <= 2 * short_rotation => MAX_LOSSY_GROWTH_BYTES,
+            short_rotation if rotation <= 2 * short_rotation => MAX_SLOW_GROWTH_BYTES,
             _ => 0,
         };
         if self.growth_bytes > max_bytes {
