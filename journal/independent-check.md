@@ -107,7 +107,7 @@ UDP probe to every other host, to tell the network's delays from the protocol's.
 The first guess for the rising RSS was a leak that grew with the number of reformations. A member's anonymous memory does keep a high-water mark: 52 to 63 MiB when new,
 100 to 115 after a minute, and 145 to 165 after congestion, with 4 MiB of log and items. It did not grow further.
 
-## The final code
+## The check of 85dc096
 
 ### One machine
 
@@ -156,7 +156,92 @@ The longest latency between unaffected daemons in the two passing `full` runs, i
 | Highest descriptor count | 422 | 423 | 422 | 422 | 422 | 423 |
 
 The RSS peaks are ring members that retained 57 to 106 MB for suspended daemons. The median passes `FlatResources`, but still rose by 1.2 MiB in the last 20 minutes.
-That may be the growing number of former members and learners, which keep up to 50 MiB; it was not examined. The metrics listener adds one descriptor to the first run's count.
+The guess that former members caused that was wrong; [memory-retention.md](memory-retention.md) has the cause. The metrics listener adds one descriptor to the first run's count.
+
+## The causes of those 17 violations
+
+### One clock
+
+In seed 704 the hosts' clocks came to differ by 170 ms, so no fixed `clock_error_ms` suits a long run.
+
+| Option | Result |
+| --- | --- |
+| A larger `clock_error_ms` | Rejected. It shortens the checked part of every fault |
+| Measure the offsets, and correct the histories afterwards (not built) | The agents would still begin one partition at different times |
+| A time daemon on each host (not built) | The check could not tell whether it had worked |
+| Each agent follows the first host's clock, by 10 UDP exchanges per second | Chosen. It corrects only the difference that an exchange proves, so a delayed datagram moves no clock. `ClockAgreement` fails a run whose clock was off by 25 ms or unconfirmed for 10 s. No limit changed |
+
+The first version began after any one exchange. On 400 hosts the first datagram can be slow, and the next correction was reported, 98 and 130 times, all within 2 s of the start.
+An agent now begins only after an exchange within the bound.
+
+### Refusals and healthy leaves
+
+Two concentrated fault lists reproduced both in 150 s, on 20 hosts of 6 cores at 70,000 sends/s. *Partitions* (seed 801) has 18 overlapping partitions of 2 or 3 hosts and crashes of 2 ring members.
+*Replacements* (seed 802) has 45 or 46 stops and partitions of a ring member and pauses of a host. Most builds also logged the state behind each suspension. Each row is one run.
+
+| Hosts | Code | List | Refused sends | `Liveness` | `HealthyIsActive` |
+| --- | --- | --- | --- | --- | --- |
+| A | b631d78 | Partitions | 816,000 | 8 | 0 |
+| A | The same again | Partitions | 381,000 | 0 | 0 |
+| A | With the whole window growth up to a rotation of 67 ms, instead of 33 | Partitions | 653,000 | 2 | 3 |
+| A | 8483f55 | Replacements | 278,000 | 0 | 4 |
+| B | ae78433: a draining backlog gets the whole send buffer, known queueing is no silence, fewer repeated retransmissions | Replacements | 90,000 | 0 | 2 |
+| B | ae78433 | Partitions | 387,000 | 0 | 2 |
+| B | d94d269: an allowance while there is a learner | Replacements | 182,000 | 0 | 0 |
+| B | 2b2abc6: that allowance after any burst | Partitions | 356,000 | 24 | 0 |
+| B | e69a0cc, with 640 KiB of growth up to 67 ms | Partitions | 345,000 | 0 | 0 |
+
+The first two rows show how much the draw of ring members matters, so one clean run proves little. The mechanisms below were observed directly.
+
+| Symptom | Evidence | Cause |
+| --- | --- | --- |
+| Refusals after a fault | The refusing daemons held 131 KB, the lower send limit. In seed 704 and one repetition, they refused at a burst that was probably a safe message of 1 MiB | A fault fills every daemon to exactly that limit, and the backlog then drains for seconds without room for a burst |
+| A slow drain, with loss | 4 of the 20 hosts A saturated at 900 to 950 Mbit/s, with half of their cores idle, and dropped up to 20,000 packets/s from their queues. The load alone needs 830 to 900 | The slowest member's link |
+| A slow drain, without loss | The log grew by 421 to 448 Mbit/s against a load of 425, with no drop or throttled visit, at rotations of 35 to 36 ms. At 33.9 ms it grew by 515 | The window lost all its growth above 33 ms, on a ring that took 35 ms without any backlog |
+| Healthy leaves suspended as silent | In all 8 logged cases the upstream had heard the leaf within 20 ms, and had 130 to 260 KB in flight. The probe between the two hosts was 85 to 203 ms late. In 7 cases the leaf shared a host with a learner | A burst delayed the data on one path for longer than the silence limit, and an acknowledgement that does not advance counted as silence |
+| Those delays grew | The leader retransmitted 9,000 to 16,000 stream datagrams/s, once while its host dropped 189 in all | A leaf repeats a request every 20 ms, and each was answered in full behind a queue of 100 ms |
+
+Two guesses were half wrong. The first blamed only the window, and the whole growth then tripled the dropped packets, from 0.5 to 1.6 million, without a faster drain. The second blamed only the links,
+until the run with 24 violations showed the window again. With 2 ms of added jitter and 110,000 sends/s offered, the smaller growth raised the accepted rate from 56,000-61,000 to 71,000-74,000 (two runs each).
+
+## The check of 2dd933f
+
+| Scenario | Commit | Seed | Faults | Accepted sends/s | Deliveries | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `full` | 2b2abc6 | 811 | 13 | 149,985 | 119 million | None |
+| `full` | 2dd933f | 813 | 13 | 149,344 | 119 million | None |
+| `full` | 2dd933f | 814 | 12 | 149,611 | 118 million | None |
+| `namespaces` | 2dd933f | 815 | 12 | 1,954 | 1.5 million | None |
+
+The hosts B [held 110,000 sends/s](several-hosts.md#the-window-was-the-limit) once, so `hosts.toml` ran at 77,000, with seed 812.
+**It reported 1,499 violations, and did not pass.** None was of order, gaps, loss, views, safe delivery, disconnect causes or the clocks.
+It had 159 faults, 135.0 million accepted and 3.4 million refused sends, and 1,529 million deliveries, in one generation.
+From 13 minutes on, 20 further virtual machines ran the comparison below, and may have shared physical machines with these.
+
+| Violations | What happened | Assessment |
+| --- | --- | --- |
+| 1,491 `Liveness` | 1,485 are refusals, in 112 different seconds, and all came within 5 s of a time when host 1 had a ring member. That was so for 58% of the run. Host 1 dropped packets from about 950 Mbit/s, and the load needs about 900. For 200 s, while 3 or 4 members' hosts also had 0.4 to 1.0 cores of steal time, the log grew by 402 to 423 Mbit/s against a load of 468 | Real. A member whose link is full, but which loses under 5%, stays on the ring and limits the whole cluster. 70% of the best ring's rate was more than the worst ring's |
+| 7 `HealthyIsActive`, 1 `PauseIsContained` | Two instants. At each, one host's tunnel had a TCP timeout, and the probe from it to one other host was 0.17 and 0.86 s late. The daemons were resumed within 1 s | Probably outages of one path, which the check did not inject |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 203 longest-lived processes, MiB | 16.7 | 18.2 | 19.3 | 19.7 | 19.6 | 19.8 |
+| Highest RSS of any daemon, MiB | 256 | 283 | 275 | 226 | 291 | 270 |
+| Median and highest descriptor count | 422, 423 | 422, 423 | 422, 423 | 422, 422 | 422, 423 | 422, 422 |
+
+### A larger window did not help
+
+Three rules for the window's growth at rotations of 33 to 67 ms ran on a further 20 hosts. The first column is the benchmark with 1 ms of added jitter and 130,000 sends/s offered,
+two runs each. The others are one run of the partition list at 77,000 sends/s, without jitter, where the links were the limit.
+
+| Growth | Accepted sends/s | `Liveness` | Refused sends | Packets dropped by the hosts |
+| --- | --- | --- | --- | --- |
+| 640 KiB (2dd933f, kept) | 65,000, 74,000 | 8 | 738,000 | 0.29 million |
+| 2 MiB | 89,000, 91,000 | 14 | 984,000 | 1.3 million |
+| 2 MiB while the sustained loss is under 0.5%, or else 640 KiB | 79,000, 85,000 | 35 | 831,000 | 1.6 million |
+
+With 2 MiB, the replacement list had no violation, 755,000 refusals and 1.9 million dropped packets. A larger window gains where delay is the limit, and only adds loss where a link is.
+Not tried: fewer leaves for a member with a full link, its demotion, and the [relay](several-hosts.md#relaying-through-leaves) under faults.
 
 ## Changes to the simulator's checks
 
@@ -167,6 +252,11 @@ Each was read independently of its author, against the rule of 1e2f937.
 | 20a04be, 54f771f, 3e5be7e | An excused stall ends when enough voters have returned | At least as strict |
 | 8151914 | A restart can begin a new ordering interval of a generation | It newly permits two generations to order in turn without a reported loss of quorum. Simultaneous ordering is still detected |
 | 3e5be7e, b6d1a37 | A power loss that leaves no ring member excuses a stall | A relaxation. The first version applied after any promotion, and was narrowed. The guarantees now state the limit |
+| b6d1a37, c01dffc | The narrowed excuse, read again | Its condition was right, but it lasted until the power returned, so a cluster that never founded a new generation would have passed. It now lasts as long as after a crash |
+| 69f9d01 | The test of late entries counts retransmissions from the fault's start | The same limit, on the quantity that the test names. It no longer bounds the repairs during formation |
+| f631f84 | One seed in 16 runs a new schedule | No check changed, and no earlier regression seed is among them |
+| 4bf33a7, ec20523 | A promotion's backoff may delay a complete ring | A relaxation. The first version accepted any daemon's backoff, and was narrowed to that of the leaves which the ring needs |
+| 5fd7ddf | A first quorum that comes after `removal_timeout`, but within 5 s, explains a disconnect | A relaxation. It cannot apply with the default `removal_timeout` |
 
 ## Promises that the check lacked
 

@@ -102,8 +102,15 @@ A leader that served learners sent 2.3 Gbit/s here, so the links could not be th
 | 8151914, on those hosts | 100,000 | all | 24.9 | 1,634 | 0.76 |
 | 8151914 | 110,000 | 108,300 | 32.9 | 1,724 | 0.77 |
 | 85dc096 | 100,000 | all | 25.2 | 1,613 | 0.76 |
+| 8483f55, on a third set of hosts | 100,000 | all | 32.4 | 1,646 | 0.76 |
+| ae78433, on a fourth | 100,000 | all | 29.0 | 1,604 | 0.77 |
+| ae78433 | 110,000 | 98,700 | 34.1 | 1,486 | 0.74 |
+| 2dd933f, on those hosts | 100,000 | all | 23.3 | 1,602 | 0.73 |
+| 2dd933f | 110,000 | all | 28.2 | 1,776 | 0.81 |
+| 2dd933f | 120,000 | 103,100 | 36.2 | 1,602 | 0.74 |
 
-**The highest rate held is 100,000 sends/s**, with agreed latencies of 43 / 112 ms and safe ones of 100 / 226 ms in the last run.
+**The highest rate held is 110,000 sends/s**, once, with agreed latencies of 56 / 140 ms and safe ones of 128 / 283 ms. At 100,000 they were 39 / 69 and 93 / 141 ms.
+The rate depends on which hosts the ring draws: on the slowest ones [the link is the limit](independent-check.md#refusals-and-healthy-leaves).
 The fixed window raised the peak RSS of a ring member from 130 to 235-275 MiB, and backpressure then stopped 9 to 15 visits per second.
 
 ### Relaying through leaves
@@ -173,5 +180,27 @@ The checker found no violation in either run.
 - Most exclusions came within 7 s, in which the ring shrank to 4 members and latency reached 5 s. No loss was injected, and no kernel dropped a datagram.
   The cause is not established. The hosts may have stalled, and the loss meter counted fragments that were more than a rotation late as lost.
 - In the overloaded run, the median wait was 5 s and the longest 30 s, and SIGTERM of a ring member took 10 s.
-- The loss meter was changed afterwards, and these runs were not repeated.
 - Both runs also lost healthy ring members during the initial joins, which took 25 to 27 s.
+
+### The same hosts, with the cause of each removal
+
+These builds logged the votes and probes behind each reformation. Each ring member's host recorded its CPU use and a bare UDP probe to the other members.
+All runs offered 7,000 sends/s. The audit's clients, unlike the benchmark's, join as soon as their daemon runs, while the ring still has one member.
+
+| Code | Workload | Result |
+| --- | --- | --- |
+| 8483f55 | `torvane-faults.toml` | No violation, and no healthy daemon suspended during the load. 5 healthy members were removed before it. Agreed 86 / 614 ms, longest 1,248 |
+| 133b66d | The audit's `hosts.toml`, seed 803, `setup_s` 40, `load_s` 130 | **Congestion collapse for 100 s**, until a new generation. 102,566 connections got `no_quorum` |
+| ae78433 | The same | The ring was complete after 0.7 s, and no send was refused. A ring member's host lost power, was destroyed, and was replaced 49 s later; its daemon was admitted in 0.1 s. **5,128 `Drain` and 1 `HealthyIsActive`** |
+
+| Event | Evidence | Cause |
+| --- | --- | --- |
+| The healthy leader removed for `packet_loss`, during the initial joins | All three probed members "lost" 48 of 48 replies. Their cores were saturated, and the bare probe was 30 to 50 ms late | The loss probe waited about 12 ms, and counted late replies as lost. This probably explains the four such demotions above |
+| 4 members excluded 0.15 s after their promotion | They were running, but their promises missed the short wait after a token timeout. They had never communicated with each other | Probably the delay of a first contact |
+| The collapse | A ring of two removed the 8-core founder for a broken link, although its probe lost nothing. That left one member of one core with 399 leaves. It got 8% of the core, and received 13,700 datagrams/s of 1.2 KB while nothing was ordered | By that rate, each leaf sent a full probe about every 20 ms, although the round trip was 0.9 s. A leaf now backs off |
+| `Drain`, and 3 healthy members removed as slow or lossy | All but one came when the 60,000 clients sent their safe markers at once, which they had 6 s to complete. That one, and the suspended leaf, came during the initial joins | Overload of the single cores |
+
+- The collapse depends on a race between the first promotion and the joins, so one run without it does not prove the fix.
+- Neither audit run had a wrong order or a gap. The collapsed run reported 146 `NoGap`, all of them events after the connection's last, at the end of an incomplete drain,
+  and 105 `Removal`, all `daemon_failed` views for daemons without an injected fault. Its histories lack one host, which was destroyed.
+- The loss probe and the wait for promises were changed afterwards, in 1fd50ff. That code has not run on 400 hosts.
