@@ -40,7 +40,18 @@ so the backlog needed seconds to fall under 300 ms, and any burst meanwhile was 
 The first guess was also right, for other rings. A later one rotated in 35 ms without any backlog, so its window never grew. It ordered 421 to 448 Mbit/s against 425 offered, without a dropped packet,
 and the backlog stayed at the limit. Up to a rotation of 67 ms the window may now grow by 640 KiB, a third of what harmed the full links. In the simulator that lowers the longest wait from 354 to 165 ms.
 
-[The independent check](independent-check.md) has the runs with both changes.
+That did not suffice at 77,000 sends/s, which is 70% of what the best ring on those hosts held. Two larger windows were tried between 33 and 67 ms, on 20 other hosts. The fault list ran once for each.
+
+| Growth | Accepted with 1 ms of jitter and no fault, sends/s | Partitions on full links: `Liveness` reports, refusals, dropped packets |
+| --- | --- | --- |
+| 640 KiB (chosen) | 65,000 to 74,000 | 8, 738,000, 0.29 million |
+| 2 MiB | 89,000 to 91,000 | 14, 984,000, 1.3 million |
+| 2 MiB while under 0.5% of the entries are lost. Committed and reverted | 79,000 to 85,000 | 35, 831,000, 1.6 million |
+
+**Wrong guess:** that a larger window would make a full link lose over 5%, so that the ring would replace that member. None was replaced, and the loss of entries did not identify a full link either.
+
+The window cannot solve this. One host's link carried 950 Mbit/s and the load needed 900, and nearly all refusals fell while that host was on the ring. [The independent check](independent-check.md) has the runs.
+Not built: taking leaves from a member whose streams keep queueing, or replacing that member, while the window stays full. The larger window would then cost less too.
 
 ## Order within a backlog
 
