@@ -243,6 +243,42 @@ two runs each. The others are one run of the partition list at 77,000 sends/s, w
 With 2 MiB, the replacement list had no violation, 755,000 refusals and 1.9 million dropped packets. A larger window gains where delay is the limit, and only adds loss where a link is.
 Not tried: fewer leaves for a member with a full link, its demotion, and the [relay](several-hosts.md#relaying-through-leaves) under faults.
 
+## The check of 1c8776c
+
+This is 2dd933f plus two fixes from the simulator's campaign. The window's rule is the same.
+
+| Scenario | Seed | Faults | Accepted sends/s | Deliveries | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `full` | 816 | 13 | 149,256 | 119 million | None |
+| `full` | 817 | 13 | 149,658 | 120 million | None |
+| `namespaces` | 818 | 12 | 1,948 | 1.6 million | None |
+
+`hosts.toml` ran again on the same hosts, with the same rate, seed and external faults, and no other virtual machines of ours.
+**It reported 2,897 violations, and did not pass.** None was of order, gaps, loss, views, safe delivery, disconnect causes or the clocks.
+No 30-minute run of this code was made at 70,000 sends/s, so these counts cannot be compared with the 17 of 85dc096.
+
+| Figure | Value |
+| --- | --- |
+| Faults | 159: 46 pauses, 29 crashes, 12 stops, 30 two-way and 29 one-way partitions, 13 lossy links |
+| Of those, applied outside the agents | 21, among them 6 power losses |
+| Monitored | 134.2 million accepted sends, 4.2 million refused, 1,521 million deliveries, 160 million views, in one generation |
+| Median latency per minute | 44 to 958 ms. In the last 4 minutes it was over 900 ms, and about 67,000 sends/s were accepted |
+| Longest latency between unaffected daemons, per fault | Median 696 ms, 90th percentile 1,533 ms, maximum 2,659 ms |
+
+| Violations | What happened | Assessment |
+| --- | --- | --- |
+| 2,893 `Liveness` | 2,884 are refusals, in 210 different seconds. All but 4 came within 5 s of a time when host 1 had a ring member, which it had for 66% of the run. The log then grew by as little as 398 Mbit/s against a load of 468, at rotations of 37 to 41 ms. 7 are reconnections of 3.0 to 5.8 s, and 2 deliveries after 3.1 to 3.2 s | Real, with the same cause as before: such a ring cannot carry this load |
+| 3 `HealthyIsActive` | Three leaves of host 1 were suspended for 0.3 s at one instant. Its tunnel had a TCP timeout, and the probe from it to one other host was 0.2 s late | Probably an outage of one path |
+| 1 `FailureIsReported` | One of a paused daemon's connections got `DaemonSilent` after 15.003 s. The limit is 15 s, and the others took 10.9 to 14.0 s | Probably the agent's polling. The library samples every 1.375 s, but only when it is called, which is once per second here. That can add 2.4 s at each end of the 11 s. The limit was left unchanged |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 206 longest-lived processes, MiB | 17.0 | 18.5 | 19.1 | 19.7 | 20.1 | 20.3 |
+| Highest RSS of any daemon, MiB | 260 | 390 | 245 | 251 | 322 | 329 |
+| Median and highest descriptor count | 422, 422 | 422, 422 | 422, 422 | 422, 422 | 422, 423 | 422, 423 |
+
+Both runs pass `FlatResources`. In this one the median still rose by 1.2 MiB in the last 15 minutes, by less in each interval, so the run does not show where it ends.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
