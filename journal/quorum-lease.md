@@ -37,7 +37,7 @@ The wait first applied only when a new daemon gave a quorum to a generation that
 that had left, so its quorum never lapsed and it did not wait. The wait now applies whenever the quorum depends on a daemon that was admitted in the last 400 ms.
 
 An epoch's first token carries no flag of the members that it has not yet visited, so a leader without leaves could order on its own lease. The first rotation now orders no client record.
-This gap was found by reading, and no test reproduces it.
+This gap was found by reading, and a scripted test reproduced it later.
 
 ## A lease that does not depend on the load
 

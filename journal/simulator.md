@@ -48,10 +48,10 @@ None had a wrong order, a gap or a duplicate. Every seed below now passes and is
 | 2095444 | A proposal of 400 members to 99 voters overflowed a transmit queue of 256 KiB, and each retransmission lost the same fragments | Send it in paced bursts | `large_ring_reforms_through_a_shallow_transmit_queue` |
 | 2028915 | A joining daemon kept asking a contact that had failed. The trial was 267 ms in this seed, not the presumed 1 s | The same request goes to another member after 100 ms | `joining_daemon_replaces_a_contact_that_has_failed` |
 | 3025468 | A storm of repair requests in a ring of 330 | `ring-repair.md` | `loss_that_grows_with_the_traffic_causes_no_repair_storm` |
-| 3025468 | A reformation that met a failing repair dropped its promotion, and each new epoch caused that loss again. The wrong guess was a slow member | Keep the planned members | None |
+| 3025468 | A reformation that met a failing repair dropped its promotion, and each new epoch caused that loss again. The wrong guess was a slow member | Keep the planned members | `promotion_that_meets_a_failing_repair_keeps_its_learner` |
 | 3206229 | The founder sent 399 snapshots at once, and lost its quorum | `member-replacement.md` | `founder_of_a_large_ring_keeps_its_leaves_during_their_transfers` |
 | 3212575 | A quorum that depended on a restarted daemon did not wait for other leases | `quorum-lease.md` | `quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases` |
-| 3239758 | An upstream's bad link suspended a healthy leaf, and a retention limit of 94 KB removed it 43 ms later | 8 MiB beyond the limit while it acknowledges | None |
+| 3239758 | An upstream's bad link suspended a healthy leaf, and a retention limit of 94 KB removed it 43 ms later | 8 MiB beyond the limit while it acknowledges | `retention_limit_removes_a_leaf_only_after_it_has_stalled` |
 
 A real flat ring showed one more: with a rotation above 200 ms, a suspended leaf was moved to another upstream before any could order its acknowledgement. The limit now includes the token timeout.
 
@@ -62,6 +62,33 @@ The checks changed five times, and `independent-check.md` has the review of each
 - It also took a member that the ring had excluded meanwhile for a voter that had returned (seed 5060307).
 - In seed 5068675 the founder lost power at the instant of its first promotion, and the decision was dropped in flight. The check now excuses a power loss that leaves no ring member. This is a relaxation.
 - In seed 3212575 the two generations alternated and did not overlap. A restart now ends a generation's interval, if every other generation has lost its quorum. This is a relaxation too.
+
+### The campaigns after the new lease
+
+One seed in 16 now restarts a majority behind the partition of a ring that has been slowed (`quorum_faults.rs`). Select them with `--first 1 --step 32`.
+The old lease fails 28 of 1,000 such seeds. Without the wait of a resumed daemon, 5 of 2,000 fail. None of 2,000 detects a lease that is dated from a late promotion, so only a scripted test covers that.
+
+| Seeds | Core | Failed |
+| --- | --- | --- |
+| 65,000 from 5,200,000 and 25,000 with two generations, in eight runs | While it was changing | None |
+| 6,000,000 to 6,099,999 | e69a0cc, and again 2dd933f | 6067270 |
+| The same, with that check corrected | 2dd933f | None |
+| 6,100,000 to 6,199,999 | 0f978ee | 6143046, 6158428 |
+| 6,200,000 to 6,299,999 | 1c8776c | None. The run was cut off before its slowest seed had ended, so all 185 clusters of over 80 daemons and the last 60 seeds were repeated singly. Seed 6282653 took 174 s |
+
+None had a wrong order, a gap, a duplicate or two generations that ordered at once.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 6067270 | A daemon had failed six times, so its promotion waited 22.6 s. The check allowed 20.6 s for a complete ring | The ring may stay incomplete until the backoff of the missing members ends. The first form let any daemon's backoff excuse it, and was narrowed after a review. This is a relaxation |
+| 6143046 | 400 daemons under burst loss took 1.9 s to their first quorum, and `removal_timeout` was 0.8 s. The notices to early clients were right | A cold start of up to 5 s excuses them, if it outlasts `removal_timeout`. This is a relaxation |
+| 6158428 | Two members of five lost 80%. Each was the other's reference in the probe, so a healthy member was excluded, and removed during the stall that followed | A member that loses half of its replies, beside one that loses none, is now the verdict. With two such members, a healthy daemon was blamed in 92 of 100 runs at 80% outbound loss and is now in 21. For both directions it is 26 and 3, and for 50% outbound 6 and 4 |
+
+`lossy-formation.md` has seed 8000674.
+
+`late_entries_on_a_flat_ring_of_400_cause_bounded_repair` runs only on request, and had been failing unnoticed with 44,423 retransmissions against a limit of 20,000. About 21,000 were the learners' repairs during its setup,
+which it no longer counts. The rest was a defect. No entry was committed between a snapshot and its first checkpoint, so the member whose entries were 900 ms late counted as ready twice more, and each reformation of 400 members cost 5,000 to 11,000 repairs.
+A daemon that has failed must now apply an entry beyond its snapshot, and 31,750 became 12,162.
 
 ## Design
 
@@ -98,7 +125,16 @@ The two changes were made together and not measured separately.
 | `no-safe-wait` | not run | not run | 6 tests in `log_safety` |
 | `no-lease` | not run | not run | 2 tests in `daemon_faults` |
 
-All 12 patches, these and `early-refusal`, were detected again on 85dc096.
+Seven more patches were added later:
+
+| Patch | Detected by |
+| --- | --- |
+| `early-refusal` | The check of each refusal, in several tests |
+| `dropped-promotion`, `early-removal` | The tests of seeds 3025468 and 3239758 above |
+| `no-voter-wait`, `no-resumption-wait`, `late-promotion`, `no-takeover-limit` | Tests in `quorum_lease` |
+
+All 18 were detected on 2dd933f. One more let a leader order in an epoch's first rotation. The old lease failed its test, but the new one is limited at each epoch, which makes that rule redundant.
+The patch survived, and showed that this limit had no test. `no-takeover-limit` replaces it.
 
 A ninth patch in those campaigns let a new epoch inherit its leader's commit window. No seed failed, and by inspection none
 can: the leader's own old `aru` stays in the window until the window has been replaced, and it is at most the cut. The patch
@@ -210,5 +246,5 @@ operations per second. `cargo test -p ordercast-sim -- --nocapture` prints them.
 ## Known limits
 
 - On a flat ring of hundreds under heavy loss, the last learners are promoted a few at a time, over several seconds.
-- Heavy loss at one member had a healthy daemon suspended in 2 of 160 runs, described in the review above. Both causes are fixed, but the 160 runs were not repeated.
+- Heavy loss at one member blamed no healthy daemon in 800 runs. With two such members of five it still does.
 - A generation tolerates fewer failures while its ring is incomplete, and none between its founding and its first promotion.
