@@ -279,6 +279,22 @@ No 30-minute run of this code was made at 70,000 sends/s, so these counts cannot
 
 Both runs pass `FlatResources`. In this one the median still rose by 1.2 MiB in the last 15 minutes, by less in each interval, so the run does not show where it ends.
 
+### The healthy leaves of those two runs
+
+"Probably an outage" was mostly a wrong guess. The daemons' logs put two of the three instants directly after a promotion, on the path from the leaves to the new member.
+
+| Run | Promotion | Stalled path | Its sender | Suspended |
+| --- | --- | --- | --- | --- |
+| 2dd933f, 839 s | On host 8 | 9 to 8, by 0.17 s | 54 Mbit/s, no drop, 9 TCP segments resent | 4 leaves, 0.30 s after the promotion |
+| 1c8776c, 1,156 s | On host 12 | 1 to 12, by 0.20 s | 45 Mbit/s, no drop, 31 segments resent | 3 leaves, 0.17 s after it |
+| 2dd933f, 1,785 s | None | 10 to 8, by 0.86 s | A ring member: 1,022 Mbit/s, drops, 0.9 cores of steal time | 2 leaves, and the member on host 8 |
+
+That is 2 of 212 promotions. The likely trigger is the product's own burst: about 43 moved leaves each resubmit 64 KiB of their backlog at once. No packet capture confirms it.
+The allowance for a first contact ended with the first datagram, and did not apply to a daemon that had ever failed.
+
+An excuse for suspensions during a recorded stall of a bare probe was considered, and rejected. A stall that the product causes looks the same as an outside one, even on a single path
+from an idle host, so the excuse would have hidden these two. `HealthyIsActive` and `PauseIsContained` are unchanged.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
