@@ -38,7 +38,14 @@ pub(crate) struct Connection {
     active_hosts: Vec<HostIndex>,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendCounts {
+    pub accepted: u64,
+    pub refused: u64,
+}
+
 pub(crate) struct Clients {
+    pub send_counts: SendCounts,
     pub connections: Vec<Connection>,
     pub recorder: Recorder,
     pub safe_payloads: SafePayloads,
@@ -56,6 +63,7 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn new(parameters: &Parameters, rng: Rng) -> Self {
         Self {
+            send_counts: SendCounts::default(),
             connections: Vec::new(),
             recorder: Recorder::new(),
             safe_payloads: SafePayloads::default(),
@@ -123,6 +131,7 @@ impl Clients {
         let connection = &mut self.connections[index];
         let (host, send_index, is_refused) = (connection.host, connection.send_count, node.is_send_buffer_full());
         connection.send_count += 1;
+        *if is_refused { &mut self.send_counts.refused } else { &mut self.send_counts.accepted } += 1;
         // The bytes of a refused payload go nowhere, so a short one saves time.
         let byte_count = if is_refused { 0 } else { byte_count };
         let mut payload = build_payload(&mut self.rng, send_index, byte_count, service == Service::Safe);

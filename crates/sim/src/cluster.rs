@@ -8,10 +8,10 @@ use ordercast_checker::End;
 use ordercast_core::status::{Event, Role, State, Status, SuspensionReason};
 use ordercast_core::{Config, CopyBacklog, Node, Time};
 
-use crate::clients::Clients;
+use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
 use crate::limits::check_counters;
-use crate::network::HostIndex;
+use crate::network::{HostIndex, LinkUsage};
 use crate::parameters::build_host_list;
 use crate::process::Process;
 use crate::trace::trace;
@@ -97,6 +97,20 @@ impl Cluster {
     /// If `host` has no process.
     pub fn get_status(&self, host: HostIndex) -> Status {
         self.get_node(host).expect("the host has a process").get_status()
+    }
+
+    /// Returns the upstream that `host` follows, if it is a leaf that has one.
+    pub fn get_upstream(&self, host: HostIndex) -> Option<HostIndex> {
+        self.get_node(host)?.get_status().upstream.map(|name| parse_host_name(&name))
+    }
+
+    pub fn get_link_usage(&self, host: HostIndex) -> LinkUsage {
+        self.transport.network.usages[host]
+    }
+
+    /// Returns how many sends the daemons have accepted and refused so far.
+    pub fn get_send_counts(&self) -> SendCounts {
+        self.clients.send_counts
     }
 
     /// Returns the configuration that the host's next process starts with.

@@ -114,7 +114,7 @@ impl Cluster {
                 Fault::Stop(_) => FaultKind::Stop,
                 Fault::Partition(_) => FaultKind::Partition,
                 Fault::SlowCpu(..) | Fault::Links(_) => FaultKind::Degraded,
-                Fault::Noise(_) => continue,
+                Fault::Noise(_) | Fault::SlowLink(..) => continue,
             };
             add_fault(kind, &record.hosts, record.start, record.end);
             if let Some(stall) = &record.stall {

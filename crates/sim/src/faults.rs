@@ -7,7 +7,7 @@ use ordercast_core::Time;
 
 use crate::fault_export::Stall;
 use crate::trace::trace;
-use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkRule};
+use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -27,6 +27,8 @@ pub enum Fault {
     Links(Vec<LinkRule>),
     /// Mild impairments that must cause no disconnect. No host counts as faulty.
     Noise(Vec<LinkRule>),
+    /// These hosts transmit with their own rate and queue. That must cause no disconnect, so no host counts as faulty.
+    SlowLink(Vec<HostIndex>, LinkCapacity),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +66,9 @@ impl Cluster {
                 }
             }
             Fault::SlowCpu(hosts, time) => hosts.iter().for_each(|&host| self.hosts[host].iteration_time += *time),
+            Fault::SlowLink(hosts, capacity) => {
+                hosts.iter().for_each(|&host| self.transport.network.set_capacity(index, host, *capacity));
+            }
             Fault::Links(rules) | Fault::Noise(rules) => {
                 rules.iter().for_each(|rule| self.transport.network.add_rule(index, rule.clone()));
             }
@@ -109,6 +114,7 @@ impl Cluster {
                 }
             }
             Fault::SlowCpu(hosts, time) => hosts.iter().for_each(|&host| self.hosts[host].iteration_time -= time),
+            Fault::SlowLink(..) => self.transport.network.remove_capacities(index),
             Fault::Partition(_) | Fault::Links(_) | Fault::Noise(_) => self.transport.network.remove_rules(index),
         }
     }
@@ -145,7 +151,7 @@ impl Fault {
             | Self::Partition(hosts)
             | Self::SlowCpu(hosts, _) => hosts.clone(),
             Self::Links(rules) => Vec::from_iter(BTreeSet::from_iter(rules.iter().flat_map(list_impaired_hosts))),
-            Self::Noise(_) => Vec::new(),
+            Self::Noise(_) | Self::SlowLink(..) => Vec::new(),
         }
     }
 }

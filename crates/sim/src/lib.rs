@@ -35,10 +35,12 @@ mod trace;
 mod transport;
 mod workload;
 
-pub use clients::ConnectionIndex;
+pub use clients::{ConnectionIndex, SendCounts};
 pub use cluster::{Cluster, ReportedEvent};
 pub use faults::{Fault, FaultId};
-pub use network::{Filter, HostIndex, HostSet, Impairment, LinkRule, MULTICAST_ADDRESS, NetworkParameters};
+pub use network::{
+    Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,
+};
 pub use parameters::{Parameters, get_host_name, parse_host_name};
 pub use random_run::{run_seed, run_seed_with_crowd};
 pub use simulation::{Report, Simulation};

@@ -49,6 +49,20 @@ impl Default for NetworkParameters {
     }
 }
 
+/// Replaces one host's transmit rate and queue size in [`NetworkParameters`].
+#[derive(Clone, Copy, Debug)]
+pub struct LinkCapacity {
+    pub bytes_per_microsecond: u64,
+    pub transmit_queue_bytes: u64,
+}
+
+/// Totals of one host's transmit queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkUsage {
+    pub sent_bytes: u64,
+    pub dropped_bytes: u64,
+}
+
 #[derive(Clone, Debug)]
 pub enum HostSet {
     All,
@@ -158,11 +172,15 @@ struct ActiveRule {
 }
 
 pub(crate) struct Network {
+    /// By host.
+    pub usages: Vec<LinkUsage>,
     parameters: NetworkParameters,
     rng: Rng,
     rules: Vec<ActiveRule>,
     /// For each host, the time at which its transmit queue is empty.
     transmit_ends: Vec<Time>,
+    /// For each host, the capacities that faults have set, with their ids. The last one applies.
+    capacities: Vec<Vec<(usize, LinkCapacity)>>,
     /// For each link, at `source * host_count + destination`, the arrival time of its last in-order datagram.
     last_arrivals: Vec<Time>,
 }
@@ -170,7 +188,8 @@ pub(crate) struct Network {
 impl Network {
     pub fn new(parameters: NetworkParameters, host_count: usize, rng: Rng) -> Self {
         let (transmit_ends, last_arrivals) = (vec![Time(0); host_count], vec![Time(0); host_count * host_count]);
-        Self { parameters, rng, rules: Vec::new(), transmit_ends, last_arrivals }
+        let (usages, capacities) = (vec![LinkUsage::default(); host_count], vec![Vec::new(); host_count]);
+        Self { usages, parameters, rng, rules: Vec::new(), transmit_ends, capacities, last_arrivals }
     }
 
     pub fn add_rule(&mut self, fault_id: usize, rule: LinkRule) {
@@ -181,13 +200,30 @@ impl Network {
         self.rules.retain(|active| active.fault_id != fault_id);
     }
 
+    /// Datagrams that are already queued keep their departure times.
+    pub fn set_capacity(&mut self, fault_id: usize, host: HostIndex, capacity: LinkCapacity) {
+        self.capacities[host].push((fault_id, capacity));
+    }
+
+    pub fn remove_capacities(&mut self, fault_id: usize) {
+        self.capacities.iter_mut().for_each(|capacities| capacities.retain(|&(id, _)| id != fault_id));
+    }
+
+    fn get_capacity(&self, host: HostIndex) -> LinkCapacity {
+        let NetworkParameters { bytes_per_microsecond, transmit_queue_bytes, .. } = self.parameters;
+        let default = LinkCapacity { bytes_per_microsecond, transmit_queue_bytes };
+        self.capacities[host].last().map_or(default, |&(_, capacity)| capacity)
+    }
+
     /// Returns the time at which the datagram has left `source`, or `None` if the transmit queue is full.
     pub fn enqueue_datagram(&mut self, now: Time, source: HostIndex, byte_count: usize) -> Option<Time> {
-        let NetworkParameters { bytes_per_microsecond, transmit_queue_bytes, .. } = self.parameters;
-        let start = self.transmit_ends[source].max(now);
+        let LinkCapacity { bytes_per_microsecond, transmit_queue_bytes } = self.get_capacity(source);
+        let (start, usage) = (self.transmit_ends[source].max(now), &mut self.usages[source]);
         if (start.0 - now.0) * bytes_per_microsecond / 1000 > transmit_queue_bytes {
+            usage.dropped_bytes += byte_count as u64;
             return None;
         }
+        usage.sent_bytes += byte_count as u64;
         self.transmit_ends[source] = Time(start.0 + byte_count as u64 * 1000 / bytes_per_microsecond);
         Some(self.transmit_ends[source])
     }

@@ -4,6 +4,7 @@
 
 mod copy_backlog;
 mod daemon_faults;
+mod full_links;
 mod large_ring;
 mod log_safety;
 mod mass_changes;
