@@ -78,8 +78,8 @@ impl Channel {
         RawDescriptors { event: self.get_wakeup().as_fd(), socket: self.stream.as_fd() }
     }
 
-    pub fn get_sample_interval(&self) -> Duration {
-        self.liveness.get_sample_interval()
+    pub fn get_check_interval(&self) -> Duration {
+        self.liveness.get_check_interval()
     }
 
     #[inline]
@@ -107,7 +107,7 @@ impl Channel {
             return Ok(true);
         }
         if !std::mem::take(&mut self.has_recent_event) {
-            self.sample_liveness_if_due(Instant::now());
+            self.sample_liveness(Instant::now());
         }
         let Some(ending) = self.get_ending() else { return Ok(false) };
         // The daemon may have published its last events between the two checks above.
@@ -162,7 +162,7 @@ impl Channel {
         if let Carrier::Socket(socket) = &mut self.carrier {
             socket.read_credit_if_due(&self.stream, now);
         }
-        self.sample_liveness_if_due(now);
+        self.sample_liveness(now);
         match self.get_ending() {
             None => Ok(()),
             // An application that stopped at the final error would skip the remaining events.
@@ -243,20 +243,23 @@ impl Channel {
     }
 
     #[inline]
-    pub fn sample_liveness_if_due(&mut self, now: Instant) {
-        if self.liveness.is_sample_due(now) {
-            self.sample_liveness(now);
+    pub fn sample_liveness(&mut self, now: Instant) {
+        self.liveness.record_sample(now, self.get_progress_count());
+        if self.liveness.is_check_due() {
+            self.check_liveness(now);
         }
     }
 
-    /// Checks the heartbeat, and releases idle memory.
-    pub fn sample_liveness(&mut self, now: Instant) {
+    /// Ends the connection to a lost or silent daemon, and releases idle memory.
+    pub fn check_liveness(&mut self, now: Instant) {
         match &mut self.carrier {
             Carrier::SharedMemory(memory) => memory.release_idle_memory(),
             Carrier::Socket(socket) => socket.shrink_buffers(),
         }
+        self.liveness.record_sample(now, self.get_progress_count());
+        self.liveness.record_check();
         // With a live daemon, shared memory needs no system call here.
-        if !self.liveness.record_sample(now, self.get_progress_count()) {
+        if self.liveness.is_heartbeat_late() {
             self.check_socket();
             self.liveness.record_sample(now, self.get_progress_count());
         }
@@ -265,6 +268,7 @@ impl Channel {
         }
     }
 
+    #[inline]
     fn get_progress_count(&self) -> u64 {
         match &self.carrier {
             Carrier::SharedMemory(memory) => memory.get_heartbeat_count(),

@@ -95,6 +95,7 @@ impl ClientChannel {
         }
     }
 
+    #[inline]
     pub fn get_heartbeat_count(&self) -> u64 {
         self.status.get_heartbeat_count()
     }

@@ -60,6 +60,7 @@ impl StatusReader {
         self.0.prefetch(0);
     }
 
+    #[inline]
     pub fn get_heartbeat_count(&self) -> u64 {
         self.0.get_word(HEARTBEAT_COUNT).load(Relaxed)
     }

@@ -134,7 +134,7 @@ while connection.get_members("depot/7").is_none() {
     /// Returns the descriptors for a process that has thousands of connections in its own edge-triggered epoll.
     /// This saves two descriptors per connection and one system call per wake-up.
     ///
-    /// After an edge on `socket`, call [`Connection::check_daemon`]. After any edge, and every few seconds to detect a
+    /// After an edge on `socket`, call [`Connection::check_daemon`]. After any edge, and every second to detect a
     /// silent daemon, call [`Connection::try_receive_ref`] until it returns `None`.
     ///
     #[doc = example!(r#"
@@ -167,7 +167,7 @@ assert!(connection.try_receive_ref()?.is_none());
         Ok(match &mut self.poller {
             Some(poller) => poller,
             poller => {
-                poller.insert(Poller::new(self.channel.get_raw_descriptors(), self.channel.get_sample_interval())?)
+                poller.insert(Poller::new(self.channel.get_raw_descriptors(), self.channel.get_check_interval())?)
             }
         })
     }
@@ -179,7 +179,7 @@ assert!(connection.try_receive_ref()?.is_none());
             self.check_daemon();
         }
         if readiness.is_timer_expired {
-            self.channel.sample_liveness(Instant::now());
+            self.channel.check_liveness(Instant::now());
         }
         Ok(())
     }

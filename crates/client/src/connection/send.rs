@@ -126,7 +126,7 @@ assert!(connection.is_flushed()?);
         }
         let watch_result = self.channel.watch_confirmations(self.sent_bytes, self.sent_bytes);
         // The daemon confirms before it ends a connection, so the ending is read first.
-        self.channel.sample_liveness_if_due(Instant::now());
+        self.channel.sample_liveness(Instant::now());
         let ending = self.channel.get_ending();
         if self.get_unordered_bytes() == 0 {
             return Ok(true);
