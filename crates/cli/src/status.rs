@@ -90,6 +90,9 @@ fn describe_event(event: &Event) -> String {
             format!("configuration mismatch: {field} is {local_value} here and {peer_value} at {peer}")
         }
         Event::MulticastFallback => "multicast datagrams do not arrive, so the ring uses unicast".to_owned(),
+        Event::LeafShareChange { percent } => {
+            format!("this ring member takes {percent}% of the usual number of leaves")
+        }
         Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

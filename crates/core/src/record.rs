@@ -107,6 +107,8 @@ pub(crate) enum ControlRecord {
     Reattach(Attachment, u64),
     /// The first entry of each epoch. Every member derives it from the decision.
     RingChange(RingChange),
+    /// Sets a ring member's `leaf_share`, and moves leaves accordingly.
+    SetLeafShare(Attachment, u8),
 }
 
 impl ControlRecord {

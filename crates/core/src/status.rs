@@ -183,4 +183,9 @@ pub enum Event {
     SlowRing {
         lease_ms: u64,
     },
+    /// This ring member now asks for `percent` of the usual number of leaves. Less than 100 means that its link or CPU
+    /// has limited the cluster.
+    LeafShareChange {
+        percent: u32,
+    },
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Machine;
+use super::leaf_share::LeafShare;
 use super::lease::QuorumLease;
 use super::monitor::Monitor;
 use super::planner::Planner;
@@ -36,6 +37,7 @@ pub(crate) struct Member {
     reformation: Reformation,
     streams: Streams,
     monitor: Monitor,
+    leaf_share: LeafShare,
     lease: QuorumLease,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
     deliverable_times: VecDeque<(u64, Time)>,
@@ -50,6 +52,7 @@ impl Member {
             reformation: Reformation::new(context, index),
             streams: Streams::default(),
             monitor: Monitor::new(context.now),
+            leaf_share: LeafShare::default(),
             lease: QuorumLease::new(context, real_prepared_at),
             planner: Planner::default(),
             deliverable_times: VecDeque::new(),
@@ -220,6 +223,11 @@ impl Member {
         {
             add_record(&record.encode());
         }
+        if let Some(slot) = sequencer.find_slot(self.incarnation)
+            && let Some(record) = self.leaf_share.poll_change(context, sequencer, &mut self.circulation, slot)
+        {
+            add_record(&record.encode());
+        }
         // Until the ring change is applied, the leaves of a former member have no upstream that verifies them.
         if sequencer.ring.epoch == self.ring.config.epoch {
             self.lease.verify_leaves(context, sequencer, &mut self.streams);
@@ -236,6 +244,7 @@ impl Member {
             add_record,
         );
         let mut load = self.monitor.measure_load(context, sequencer, &self.streams);
+        load.queueing = self.leaf_share.measure_queueing(&self.streams);
         let max_apply_lag = context.get_suspicion_timeout() / 4 + self.circulation.get_rotation_time();
         let is_applying_late = self.get_apply_lag(context.now) > max_apply_lag;
         let is_log_full = self.ring.log.byte_count > MAX_LOG_BYTES && self.planner.get_pinned_seq() == u64::MAX;

@@ -4,6 +4,7 @@ mod assessment;
 mod batcher;
 mod garbage;
 mod health;
+mod leaf_share;
 mod lease;
 mod member;
 mod monitor;

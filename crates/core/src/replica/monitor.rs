@@ -338,6 +338,7 @@ impl Monitor {
                 lagging_count: (lag > normal_lag).into(),
                 total_peak_delay_us,
                 is_backlog_full,
+                ..Load::default()
             })
         })
     }

@@ -95,6 +95,10 @@ struct Sample {
     received_count: u64,
 }
 
+fn compute_loss_permille(expected_count: u64, received_count: u64) -> u16 {
+    (expected_count.saturating_sub(received_count).saturating_mul(1000) / expected_count) as u16
+}
+
 /// Measures the loss from one set of senders.
 #[derive(Default)]
 struct Sampler {
@@ -131,10 +135,8 @@ impl Sampler {
 
     /// Iterates over the loss in each sample that no longer waits for fragments.
     fn iterate_newest_first(&self) -> impl Iterator<Item = u16> {
-        self.samples.iter().rev().skip(2).map(|sample| {
-            let lost_count = sample.expected_count.saturating_sub(sample.received_count);
-            (lost_count.saturating_mul(1000) / sample.expected_count) as u16
-        })
+        let complete_samples = self.samples.iter().rev().skip(2);
+        complete_samples.map(|sample| compute_loss_permille(sample.expected_count, sample.received_count))
     }
 
     /// The start of the samples from which the sustained loss derives.
@@ -149,9 +151,8 @@ impl Sampler {
             self.samples.range(first_index..).map(get_count).fold(0, u64::saturating_add)
         };
         let expected_count = sum_counts(|sample| sample.expected_count);
-        let lost_count = expected_count.saturating_sub(sum_counts(|sample| sample.received_count));
         expected_count >= SAMPLE_FRAGMENT_COUNT / 2
-            && lost_count.saturating_mul(1000) / expected_count < permille.into()
+            && compute_loss_permille(expected_count, sum_counts(|sample| sample.received_count)) < permille
     }
 
     fn get_loss(&self, member_index: u16) -> Loss {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::window::BASE_WINDOW_BYTES;
 use super::{ChangeRequests, LossReport};
 use crate::sequencer::Slot;
 
@@ -45,6 +46,11 @@ pub(crate) struct Token {
 }
 
 impl Token {
+    /// Whether the last rotation used half of the smallest window.
+    pub fn is_ring_busy(&self) -> bool {
+        self.rotation_bytes >= BASE_WINDOW_BYTES / 2
+    }
+
     /// Records the holder's `aru`. An entry is committed once `copy_count` consecutive members hold it.
     pub fn apply_commit_rule(&mut self, aru: u64, copy_count: usize) {
         self.arus.push(aru);
@@ -77,6 +83,36 @@ impl LeaseReport {
     }
 }
 
+/// How long the streams of one member wait in queues, or the sum over several members that have leaves.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Queueing {
+    total_delay_us: u32,
+    member_count: u16,
+}
+
+impl Queueing {
+    pub fn new(delay: Duration) -> Self {
+        Self { total_delay_us: delay.as_micros() as u32, member_count: 1 }
+    }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            total_delay_us: self.total_delay_us.saturating_add(other.total_delay_us),
+            member_count: self.member_count.saturating_add(other.member_count),
+        }
+    }
+
+    pub fn get_total(self) -> Duration {
+        Duration::from_micros(self.total_delay_us.into())
+    }
+
+    /// Returns the mean delay of the members that are not in `part`, if there are any.
+    pub fn compute_mean_without(self, part: Self) -> Option<Duration> {
+        let member_count = self.member_count.saturating_sub(part.member_count);
+        self.get_total().saturating_sub(part.get_total()).checked_div(member_count.into())
+    }
+}
+
 /// How well a member and its leaves keep up. It controls the admission of client records.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -90,6 +126,7 @@ pub(crate) struct Load {
     pub is_backlog_full: bool,
     /// Whether a daemon is busy with deliveries to its clients. Only bulk records wait for it.
     pub is_delivery_behind: bool,
+    pub queueing: Queueing,
 }
 
 impl Load {
@@ -100,6 +137,7 @@ impl Load {
             total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
             is_backlog_full: self.is_backlog_full || other.is_backlog_full,
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
+            queueing: self.queueing.merge(other.queueing),
         }
     }
 

@@ -5,7 +5,7 @@ use crate::Time;
 use crate::context::Context;
 
 /// Entry bytes in one rotation are limited to this, plus [`WINDOW_BYTES_PER_MEMBER`] for each member.
-const BASE_WINDOW_BYTES: usize = 1 << 20;
+pub(super) const BASE_WINDOW_BYTES: usize = 1 << 20;
 const WINDOW_BYTES_PER_MEMBER: usize = 16 << 10;
 /// The window also grows with the ring's path delay, or that delay alone would limit the rate of a distant ring.
 const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;

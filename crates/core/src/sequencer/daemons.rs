@@ -7,7 +7,7 @@ use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYT
 use serde::{Deserialize, Serialize};
 
 use super::groups::Connection;
-use super::{Change, DaemonSet, Sequencer, Slot};
+use super::{Change, DaemonSet, FULL_LEAF_SHARE, Sequencer, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::item::ClusterItem;
@@ -27,6 +27,8 @@ pub(crate) struct Daemon {
     /// The incarnation of the ring member that serves it. A ring member serves itself.
     pub upstream: u64,
     pub attachment_number: u64,
+    /// As a ring member, it gets leaves in proportion to this. From 1 to [`FULL_LEAF_SHARE`].
+    pub leaf_share: u8,
     /// Suspensions and demotions, from which the backoffs derive.
     pub failure_count: u32,
     /// Acknowledgements while it was suspended. Each shows that it is catching up, or is current.
@@ -129,6 +131,7 @@ impl Sequencer {
             is_stopping: false,
             upstream: incarnation,
             attachment_number: 0,
+            leaf_share: FULL_LEAF_SHARE,
             failure_count: 0,
             ack_count: 0,
             next_origin_seq: identity.first_origin_seq,

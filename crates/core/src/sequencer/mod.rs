@@ -37,6 +37,7 @@ pub(crate) use fan_out::JoinRun;
 use groups::Group;
 pub(crate) use quorum::GuestMembers;
 use safe::SafeMessages;
+pub(crate) use topology::FULL_LEAF_SHARE;
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -59,7 +60,8 @@ pub(crate) enum Change {
 pub(crate) struct Effects {
     pub items: Vec<Item>,
     pub changes: Vec<Change>,
-    /// The daemons that count for quorum from now on, after their admission or a suspension.
+    /// The daemons that count for quorum from now on, after their admission or a suspension, or under another
+    /// upstream in the same epoch.
     pub new_voters: Vec<Slot>,
 }
 
@@ -201,6 +203,9 @@ impl Sequencer {
                 self.reattach_daemon(attachment.slot, upstream)
             }
             ControlRecord::RingChange(change) => self.change_ring(change),
+            ControlRecord::SetLeafShare(attachment, share) if self.is_current(attachment) => {
+                self.set_leaf_share(attachment.slot, share)
+            }
             _ => {}
         }
         self.release_safe_messages();

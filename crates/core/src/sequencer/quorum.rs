@@ -63,15 +63,16 @@ impl Sequencer {
 
     pub(super) fn update_quorum(&mut self) {
         let previous_state = self.get_quorum_state();
-        self.has_quorum = self.hosts.is_majority(self.count_voters());
+        self.voter_count = self.count_voters();
+        self.has_quorum = self.hosts.is_majority(self.voter_count);
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             for daemon in self.daemons.iter_mut().flatten() {
                 daemon.is_configured = hosts.contains(&daemon.identity.name);
                 daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
             }
             self.hosts = hosts;
+            self.voter_count = self.count_voters();
         }
-        self.voter_count = self.count_voters();
         self.guest_members = self.count_guest_members();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);

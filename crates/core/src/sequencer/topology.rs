@@ -1,24 +1,43 @@
-//! The assignment of daemons to upstreams, at admission and at each ring change.
+//! The assignment of daemons to upstreams, at admission, at each ring change, and when a member's share changes.
 
 use super::{Change, Daemon, DaemonSet, Sequencer, Slot};
 use crate::item::{ClusterItem, RingState};
 use crate::record::{RingChange, StateChange};
 use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
 
+pub(crate) const FULL_LEAF_SHARE: u8 = 8;
+
 /// A ring member that can take leaves, and the slots of those that it has.
 struct Upstream {
     incarnation: u64,
     failure_domain: String,
+    leaf_share: usize,
+    max_leaf_count: usize,
     leaves: Vec<Slot>,
 }
 
-/// Returns the least loaded upstream in the failure domain of `daemon` that has fewer than `max_leaf_count` leaves.
+impl Upstream {
+    /// The number of leaves with one more, relative to the share.
+    fn get_next_load(&self) -> usize {
+        ((self.leaves.len() + 1) << 16) / self.leaf_share
+    }
+}
+
+/// Divides `leaf_count` among `upstreams` by their shares, rounding up.
+fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
+    let total_share: usize = upstreams.iter().map(|upstream| upstream.leaf_share).sum();
+    for upstream in upstreams {
+        upstream.max_leaf_count = (leaf_count * upstream.leaf_share).div_ceil(total_share);
+    }
+}
+
+/// Returns the least loaded upstream in the failure domain of `daemon` that has room for a leaf.
 /// A stream within a domain uses no link between domains. See `journal/several-hosts.md`.
-fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon, max_leaf_count: usize) -> Option<usize> {
+fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> {
     (0..upstreams.len())
         .filter(|&index| upstreams[index].failure_domain == daemon.identity.failure_domain)
-        .min_by_key(|&index| upstreams[index].leaves.len())
-        .filter(|&index| upstreams[index].leaves.len() < max_leaf_count)
+        .min_by_key(|&index| upstreams[index].get_next_load())
+        .filter(|&index| upstreams[index].leaves.len() < upstreams[index].max_leaf_count)
 }
 
 impl Sequencer {
@@ -33,8 +52,14 @@ impl Sequencer {
     /// Lists the ring members in token order with their leaves, and the leaves whose upstream is not a member.
     fn list_upstreams(&self) -> (Vec<Upstream>, Vec<Slot>) {
         let create_upstream = |&incarnation: &u64| {
-            let failure_domain = self.find_slot(incarnation).map(|slot| &self.get_daemon(slot).identity.failure_domain);
-            Upstream { incarnation, failure_domain: failure_domain.cloned().unwrap_or_default(), leaves: Vec::new() }
+            let daemon = self.find_slot(incarnation).map(|slot| self.get_daemon(slot));
+            Upstream {
+                incarnation,
+                failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
+                leaf_share: daemon.map_or(FULL_LEAF_SHARE, |daemon| daemon.leaf_share).into(),
+                max_leaf_count: 0,
+                leaves: Vec::new(),
+            }
         };
         let mut upstreams: Vec<_> = self.ring_members.iter().map(create_upstream).collect();
         let indexes: hashbrown::HashMap<_, _> = self.ring_members.iter().copied().zip(0..).collect();
@@ -52,12 +77,12 @@ impl Sequencer {
 
     /// The founder, which is admitted before its ring exists, serves itself.
     pub(super) fn attach_new_daemon(&mut self, slot: Slot) {
-        let (upstreams, _) = self.list_upstreams();
+        let (mut upstreams, _) = self.list_upstreams();
         let daemon = self.get_daemon(slot);
-        let max_leaf_count = (self.all_daemons.count_slots() as usize).div_ceil(upstreams.len().max(1));
-        let upstream = find_near_upstream(&upstreams, daemon, max_leaf_count)
+        set_max_leaf_counts(&mut upstreams, self.all_daemons.count_slots() as usize);
+        let upstream = find_near_upstream(&upstreams, daemon)
             .map(|index| &upstreams[index])
-            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.leaves.len()));
+            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.get_next_load()));
         self.attach_daemon(slot, upstream.map_or(daemon.upstream, |upstream| upstream.incarnation));
     }
 
@@ -97,11 +122,6 @@ impl Sequencer {
         }
         self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
         self.change_state(StateChange::Suspend(SuspensionReason::ExcludedFromRing), &silent);
-        self.balance_leaves();
-        self.effects.changes.push(Change::RingChanged);
-    }
-
-    fn balance_leaves(&mut self) {
         for incarnation in self.ring_members.clone() {
             if let Some(slot) =
                 self.find_slot(incarnation).filter(|&slot| self.get_daemon(slot).upstream != incarnation)
@@ -109,9 +129,29 @@ impl Sequencer {
                 self.attach_daemon(slot, incarnation);
             }
         }
+        self.balance_leaves();
+        self.effects.changes.push(Change::RingChanged);
+    }
+
+    /// Whether the quorum has enough voters to spare, because a moved leaf does not count for the duration of a lease.
+    pub fn can_move_leaves(&self) -> bool {
+        self.hosts.is_majority(self.voter_count * 3 / 4)
+    }
+
+    pub(super) fn set_leaf_share(&mut self, slot: Slot, leaf_share: u8) {
+        if !self.ring_members.contains(&self.get_daemon(slot).identity.incarnation) {
+            return;
+        }
+        self.get_daemon_mut(slot).leaf_share = leaf_share.clamp(1, FULL_LEAF_SHARE);
+        // The new upstream's lease does not cover them yet, and only a new epoch would shorten it.
+        self.balance_leaves().into_iter().for_each(|slot| self.record_new_voter(slot));
+    }
+
+    /// Returns the leaves that have a new upstream.
+    fn balance_leaves(&mut self) -> Vec<Slot> {
         let (mut upstreams, mut unassigned) = self.list_upstreams();
         let leaf_count = unassigned.len() + upstreams.iter().map(|upstream| upstream.leaves.len()).sum::<usize>();
-        let max_leaf_count = leaf_count.div_ceil(upstreams.len());
+        set_max_leaf_counts(&mut upstreams, leaf_count);
         let ring_domains: hashbrown::HashSet<_> =
             upstreams.iter().map(|upstream| upstream.failure_domain.clone()).collect();
         for upstream in &mut upstreams {
@@ -126,20 +166,22 @@ impl Sequencer {
                 )
             });
             let suspended_count = upstream.leaves.partition_point(|&slot| self.suspended_daemons.contains(slot));
-            unassigned.extend(upstream.leaves.drain(max_leaf_count.max(suspended_count).min(upstream.leaves.len())..));
+            let kept_count = upstream.max_leaf_count.max(suspended_count).min(upstream.leaves.len());
+            unassigned.extend(upstream.leaves.drain(kept_count..));
         }
         let mut distant_leaves = Vec::new();
-        for slot in unassigned {
-            match find_near_upstream(&upstreams, self.get_daemon(slot), max_leaf_count) {
+        for &slot in &unassigned {
+            match find_near_upstream(&upstreams, self.get_daemon(slot)) {
                 Some(index) => self.attach_leaf(slot, &mut upstreams[index]),
                 None => distant_leaves.push(slot),
             }
         }
         for slot in distant_leaves {
             let upstream =
-                upstreams.iter_mut().min_by_key(|upstream| upstream.leaves.len()).expect("a ring has a member");
+                upstreams.iter_mut().min_by_key(|upstream| upstream.get_next_load()).expect("a ring has a member");
             self.attach_leaf(slot, upstream);
         }
+        unassigned
     }
 
     fn attach_leaf(&mut self, slot: Slot, upstream: &mut Upstream) {

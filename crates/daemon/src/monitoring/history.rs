@@ -59,6 +59,9 @@ fn log_event(event: &Event) {
         Event::MulticastFallback => {
             warn!("multicast does not arrive, so the ring uses unicast; check multicast routing and IGMP snooping");
         }
+        Event::LeafShareChange { percent } => {
+            info!(percent, "share of leaves changed; below 100, this host is slower than the other ring members");
+        }
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");
         }
