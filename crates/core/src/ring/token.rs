@@ -46,9 +46,9 @@ pub(crate) struct Token {
 }
 
 impl Token {
-    /// Whether the last rotation used half of the smallest window.
+    /// Whether the waiting records fill half of the smallest window.
     pub fn is_ring_busy(&self) -> bool {
-        self.rotation_bytes >= BASE_WINDOW_BYTES / 2
+        self.backlog_bytes >= BASE_WINDOW_BYTES / 2
     }
 
     /// Records the holder's `aru`. An entry is committed once `copy_count` consecutive members hold it.
