@@ -6,13 +6,15 @@ use crate::context::Context;
 use crate::record::StateChange;
 use crate::ring::{ChangeKind, Circulation};
 use crate::sequencer::Sequencer;
-use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
+use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::DaemonStream;
 
 /// Multiplies the silence limit of a member's leaves while its own link is lossy.
 const LOSSY_LINK_FACTOR: u32 = 4;
 /// In suspicion timeouts: how long a burst may delay a leaf's data.
 const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
+/// In suspicion timeouts: how long a stream's path counts as new.
+const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
 
 pub(super) enum Assessment {
     Unchanged,
@@ -58,12 +60,12 @@ fn compute_silence_limit(
     if circulation.is_link_lossy() {
         limit *= LOSSY_LINK_FACTOR;
     }
-    // The first datagram between two hosts can wait for address resolution or a tunnel's handshake. A leaf that was moved
-    // by a planned reformation has given no cause for suspicion. After a token timeout it may have failed too.
-    if stream.channel.heard_at.is_none()
-        && sequencer.ring.reason != ReformationReason::TokenTimeout
-        && sequencer.get_daemon(stream.attachment.slot).failure_count == 0
-    {
+    // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
+    let is_path_new = match stream.channel.heard_at {
+        Some(_) => context.now - stream.opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout(),
+        None => !sequencer.get_daemon(stream.attachment.slot).is_suspect,
+    };
+    if is_path_new {
         limit = limit * 5 / 2;
     }
     limit + 2 * stream.channel.sender.round_trip.get_min()

@@ -236,7 +236,9 @@ impl Monitor {
     ) -> Vec<ControlRecord> {
         let now = context.now;
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
-        self.detect_bursts(context, streams, !circulation.get_token_mut().learners.is_empty());
+        if !circulation.get_token_mut().learners.is_empty() {
+            self.expect_bursts(context, LEARNER_BURST_TIMEOUT_COUNT);
+        }
         let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
         let change_requests = &mut circulation.get_token_mut().change_requests;
         change_requests.merge(own_requests);
@@ -262,15 +264,7 @@ impl Monitor {
         records
     }
 
-    fn detect_bursts(&mut self, context: &Context, streams: &Streams, has_learners: bool) {
-        let has_acked_late = |stream: &DaemonStream| {
-            !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
-        };
-        let timeout_count = if streams.as_slice().iter().any(has_acked_late) {
-            BACKLOG_BURST_TIMEOUT_COUNT
-        } else {
-            LEARNER_BURST_TIMEOUT_COUNT * u32::from(has_learners)
-        };
+    fn expect_bursts(&mut self, context: &Context, timeout_count: u32) {
         self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
     }
 
@@ -321,7 +315,7 @@ impl Monitor {
         requests
     }
 
-    pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
+    pub fn measure_load(&mut self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
         let active =
             streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
@@ -330,7 +324,11 @@ impl Monitor {
             // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
             let is_progressing = now - stream.progress_at < suspicion_timeout / 2;
             let is_backlog_full = is_progressing && (lag > suspicion_timeout + normal_lag || stream.is_window_full());
-            let total_peak_delay_us = stream.get_peak_delay(now).min(2 * suspicion_timeout).as_micros() as u32;
+            let peak_delay = stream.get_peak_delay(now);
+            if !stream.is_local && peak_delay > normal_lag {
+                self.expect_bursts(context, BACKLOG_BURST_TIMEOUT_COUNT);
+            }
+            let total_peak_delay_us = peak_delay.min(2 * suspicion_timeout).as_micros() as u32;
             load.merge(Load {
                 is_delivery_behind: stream.channel.is_delivery_behind
                     && stream.get_silence(now) < suspicion_timeout / 2,

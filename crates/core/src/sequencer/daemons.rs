@@ -27,6 +27,8 @@ pub(crate) struct Daemon {
     /// The incarnation of the ring member that serves it. A ring member serves itself.
     pub upstream: u64,
     pub attachment_number: u64,
+    /// Whether a failure caused the attachment, and may have affected this daemon too.
+    pub is_suspect: bool,
     /// As a ring member, it gets leaves in proportion to this. From 1 to [`FULL_LEAF_SHARE`].
     pub leaf_share: u8,
     /// Suspensions and demotions, from which the backoffs derive.
@@ -131,6 +133,7 @@ impl Sequencer {
             is_stopping: false,
             upstream: incarnation,
             attachment_number: 0,
+            is_suspect: false,
             leaf_share: FULL_LEAF_SHARE,
             failure_count: 0,
             ack_count: 0,

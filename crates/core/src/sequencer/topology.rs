@@ -45,7 +45,7 @@ impl Sequencer {
         self.attachment_count += 1;
         let attachment_number = self.attachment_count;
         let daemon = self.get_daemon_mut(slot);
-        (daemon.upstream, daemon.attachment_number) = (upstream, attachment_number);
+        (daemon.upstream, daemon.attachment_number, daemon.is_suspect) = (upstream, attachment_number, false);
         self.effects.changes.push(Change::Attached(slot));
     }
 
@@ -107,7 +107,7 @@ impl Sequencer {
         self.ring = RingState { epoch: change.epoch, reason: change.reason, members };
         // This item also makes each origin submit again the records that the previous epoch may have lost.
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), None);
-        let (mut stopped, mut silent) = (DaemonSet::default(), DaemonSet::default());
+        let [mut stopped, mut silent, mut demoted] = <[DaemonSet; 3]>::default();
         for incarnation in previous_members {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
@@ -118,6 +118,7 @@ impl Sequencer {
                 silent.insert(slot);
             } else if change.reason != ReformationReason::Promotion {
                 self.demote_daemon(slot);
+                demoted.insert(slot);
             }
         }
         self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
@@ -129,7 +130,10 @@ impl Sequencer {
                 self.attach_daemon(slot, incarnation);
             }
         }
-        self.balance_leaves();
+        for slot in self.balance_leaves() {
+            self.get_daemon_mut(slot).is_suspect =
+                change.reason == ReformationReason::TokenTimeout || demoted.contains(slot);
+        }
         self.effects.changes.push(Change::RingChanged);
     }
 

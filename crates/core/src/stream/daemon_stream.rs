@@ -43,6 +43,7 @@ pub(crate) struct DaemonStream {
     pub reported_position: u64,
     /// When `acked_position` last passed an item, or the timers restarted.
     pub progress_at: Time,
+    pub opened_at: Time,
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
     /// A recent long time that the daemon took to acknowledge a batch, and when that ended.
@@ -69,6 +70,7 @@ impl DaemonStream {
             acked_position: position,
             reported_position: position,
             progress_at: now,
+            opened_at: now,
             timers_started_at: now,
             peak_delay: (Duration::ZERO, now),
             healthy_since: None,
