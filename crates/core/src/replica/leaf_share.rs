@@ -13,17 +13,20 @@ use crate::sequencer::{FULL_LEAF_SHARE, Sequencer, Slot};
 use crate::status::Event;
 use crate::stream::Streams;
 
-/// In suspicion timeouts: how long a member's queue must be much longer than the others' before it gives up leaves.
+/// In suspicion timeouts: the `excess_time` at which a member gives up leaves.
 const DECREASE_TIMEOUT_COUNT: u32 = 4;
-/// Likewise how long it must be no longer than theirs before it takes leaves back.
+/// Likewise the `spare_time` at which it takes leaves back.
 const INCREASE_TIMEOUT_COUNT: u32 = 100;
 
 #[derive(Default)]
 pub(super) struct LeafShare {
     /// This member's term in the token's summary.
     reported: Queueing,
-    /// The share that the queues call for, and since when they have.
-    candidate: Option<(u8, Time)>,
+    /// Since the last change: the time with a much longer queue than the others', less the time without one.
+    excess_time: Duration,
+    /// Since the last change: the time with no longer a queue than the others', or with a light load.
+    spare_time: Duration,
+    visited_at: Time,
 }
 
 impl LeafShare {
@@ -50,31 +53,36 @@ impl LeafShare {
         circulation: &mut Circulation,
         slot: Slot,
     ) -> Option<ControlRecord> {
+        let suspicion_timeout = context.get_suspicion_timeout();
+        let elapsed = (context.now - std::mem::replace(&mut self.visited_at, context.now)).min(suspicion_timeout);
+        self.compare_queues(context, circulation, elapsed);
         let share = sequencer.get_daemon(slot).leaf_share;
-        let Some(next_share) = self.select_share(context, circulation, share).filter(|_| sequencer.can_move_leaves())
-        else {
-            self.candidate = None;
-            return None;
+        let next_share = match () {
+            _ if self.excess_time >= DECREASE_TIMEOUT_COUNT * suspicion_timeout => (share - 1).max(1),
+            _ if self.spare_time >= INCREASE_TIMEOUT_COUNT * suspicion_timeout => (share + 1).min(FULL_LEAF_SHARE),
+            _ => return None,
         };
-        self.candidate.take_if(|&mut (candidate_share, _)| candidate_share != next_share);
-        let (_, since) = *self.candidate.get_or_insert((next_share, context.now));
-        let timeout_count = if next_share < share { DECREASE_TIMEOUT_COUNT } else { INCREASE_TIMEOUT_COUNT };
-        self.candidate.take_if(|_| context.now - since >= timeout_count * context.get_suspicion_timeout())?;
+        (self.excess_time, self.spare_time) = (Duration::ZERO, Duration::ZERO);
+        if next_share == share || !sequencer.can_move_leaves() {
+            return None;
+        }
         let percent = 100 * u32::from(next_share) / u32::from(FULL_LEAF_SHARE);
         context.output.report_event(Event::LeafShareChange { percent });
         Some(ControlRecord::SetLeafShare(sequencer.get_attachment(slot), next_share))
     }
 
-    /// Returns the share next to `share` that would make the members' queues more equal.
-    fn select_share(&self, context: &Context, circulation: &mut Circulation, share: u8) -> Option<u8> {
+    fn compare_queues(&mut self, context: &Context, circulation: &mut Circulation, elapsed: Duration) {
         // Under a lighter load no link is the limit, and round trips are not sampled often.
-        let summary = circulation.summary.filter(|_| circulation.get_token_mut().is_ring_busy())?;
-        let other_delay = summary.load.queueing.compute_mean_without(self.reported)?;
+        let summary = circulation.summary.filter(|_| circulation.get_token_mut().is_ring_busy());
+        let other_delay = summary.and_then(|summary| summary.load.queueing.compute_mean_without(self.reported));
         let delay = self.reported.get_total();
-        if delay > get_max_delay(context, other_delay) {
-            (share > 1).then(|| share - 1)
+        self.excess_time = if other_delay.is_some_and(|other_delay| delay > get_max_delay(context, other_delay)) {
+            self.excess_time + elapsed
         } else {
-            (share < FULL_LEAF_SHARE && delay <= other_delay).then(|| share + 1)
+            self.excess_time.saturating_sub(elapsed)
+        };
+        if other_delay.is_none_or(|other_delay| delay <= other_delay) {
+            self.spare_time += elapsed;
         }
     }
 }

@@ -112,6 +112,7 @@ impl Sequencer {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
+            self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
             if self.get_daemon(slot).is_stopping {
                 stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
