@@ -19,7 +19,7 @@ use crate::prefetch::prefetch_bytes;
 
 /// Size of the header: eight words in one cache line. The data follows it in the same page.
 pub const HEADER_BYTES: usize = 64;
-/// The part of a file that is mapped at first, and whose pages are never released. Small mappings share page
+/// The part of a file that is mapped at first, and whose pages are rarely released. Small mappings share page
 /// tables, which shortens the page walk of a delivery. A multiple of every page size.
 const RETAINED_FILE_BYTES: usize = 64 << 10;
 /// The data bytes in that part.
@@ -139,6 +139,16 @@ impl Mapping {
     pub fn release(&mut self, range: Range<usize>) {
         let start = (HEADER_BYTES + range.start).next_multiple_of(RETAINED_FILE_BYTES);
         let end = (HEADER_BYTES + range.end).min(self.mapped_bytes) / RETAINED_FILE_BYTES * RETAINED_FILE_BYTES;
+        self.remove_pages(start, end);
+    }
+
+    /// Frees the retained pages too, except the one with the header.
+    pub fn release_retained_pages(&mut self) {
+        self.remove_pages(rustix::param::page_size(), RETAINED_FILE_BYTES);
+    }
+
+    /// Takes page-aligned file offsets up to `mapped_bytes`.
+    fn remove_pages(&mut self, start: usize, end: usize) {
         if start < end {
             // SAFETY: The range is page-aligned and inside the mapping, and `&mut self` excludes references into it.
             // After a failure the pages only stay allocated.

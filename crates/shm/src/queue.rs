@@ -27,6 +27,9 @@ pub(crate) const FIRST_FREE_WORD: usize = 4;
 const CLOSED_BIT: u64 = 1 << 63;
 /// The data that a prefetch covers.
 const TYPICAL_FRAME_BYTES: usize = 448;
+/// [`QueueWriter::release_idle_pages`] also frees the retained pages once in this many calls: about once per minute.
+/// Otherwise each queue would keep those of its largest backlog. See `journal/memory-retention.md`.
+const RETAINED_RELEASE_CALL_COUNT: u8 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueueError {
@@ -63,6 +66,8 @@ pub struct QueueWriter {
     resident_bytes: usize,
     /// Whether a frame went beyond the retained pages since the last `release_idle_pages`.
     is_active: bool,
+    /// Counts towards [`RETAINED_RELEASE_CALL_COUNT`].
+    release_call_count: u8,
 }
 
 impl QueueWriter {
@@ -77,6 +82,7 @@ impl QueueWriter {
             highest_offset: 0,
             resident_bytes: 0,
             is_active: false,
+            release_call_count: 0,
         })
     }
 
@@ -178,6 +184,11 @@ impl QueueWriter {
     pub fn release_idle_pages(&mut self) {
         if !std::mem::take(&mut self.is_active) {
             self.release_unused_pages();
+        }
+        self.release_call_count = self.release_call_count.saturating_add(1);
+        if self.release_call_count >= RETAINED_RELEASE_CALL_COUNT && self.get_queued_bytes() == 0 {
+            self.mapping.release_retained_pages();
+            self.release_call_count = 0;
         }
     }
 

@@ -137,6 +137,8 @@ fn queue_occupies_memory_only_for_its_backlog() {
     assert!(get_allocated_bytes() > 4 << 20, "a queue that was active keeps its pages");
     writer.release_idle_pages();
     assert!(get_allocated_bytes() <= 64 << 10 && writer.get_resident_bytes() == 0);
+    (0..64).for_each(|_| writer.release_idle_pages());
+    assert_eq!(get_allocated_bytes(), rustix::param::page_size() as u64);
 }
 
 #[test]

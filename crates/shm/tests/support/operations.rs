@@ -55,7 +55,8 @@ pub fn check_operations(program: &[u8], allows_corruption: bool) {
                     reader.close();
                 }
             }
-            _ => writer.release_unused_pages(),
+            _ if value % 2 == 0 => writer.release_unused_pages(),
+            _ => (0..value).for_each(|_| writer.release_idle_pages()),
         }
     }
 }
