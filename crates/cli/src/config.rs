@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use ordercast_daemon::ConfigSource;
 
+use crate::allocator::release_free_memory;
 use crate::escape::{escape_message, escape_text};
 use crate::output::{write_output, write_table};
 
@@ -22,7 +23,8 @@ pub struct DaemonArgs {
 }
 
 pub fn run_daemon(args: DaemonArgs) -> anyhow::Result<()> {
-    ordercast_daemon::run_daemon(ConfigSource { path: args.config, name: args.name, socket_path: args.socket })
+    let source = ConfigSource { path: args.config, name: args.name, socket_path: args.socket };
+    ordercast_daemon::run_daemon(source, release_free_memory)
 }
 
 #[derive(clap::Args)]

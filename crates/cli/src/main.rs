@@ -1,5 +1,6 @@
 //! The `ordercast` command. Each subcommand has a module, or forwards to the crate that implements it.
 
+mod allocator;
 mod clients;
 mod config;
 mod escape;
@@ -17,11 +18,6 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-
-/// It keeps small objects of one size together, so a daemon that wakes with cold caches touches fewer pages.
-/// See `journal/cache-misses.md`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Ordered, reliable group messaging for hundreds of machines
 #[derive(Parser)]

@@ -1,4 +1,4 @@
-//! The entry points, and what belongs to the process: signals, resource limits and systemd's notifications.
+//! The entry points, and what belongs to the process: signals, resources and systemd's notifications.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -10,6 +10,7 @@ use anyhow::anyhow;
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
+use ordercast_core::status::Role;
 use sd_notify::NotifyState;
 
 use crate::config::{Config, ConfigSource};
@@ -18,11 +19,13 @@ use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs a daemon on the calling thread until SIGTERM or SIGINT, with logs on standard error. SIGHUP reloads.
 ///
 /// Call it before starting any thread, so that all threads block these signals.
-pub fn run_daemon(source: ConfigSource) -> anyhow::Result<()> {
+/// A leaf periodically calls `release_free_memory` on this thread.
+pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Result<()> {
     // While the configuration loads, a reload stays pending, and a stop signal ends the process at once.
     SigSet::from(Signal::SIGHUP).thread_block()?;
     let config = source.load_config()?;
@@ -63,6 +66,18 @@ pub fn run_daemon(source: ConfigSource) -> anyhow::Result<()> {
             }
         })?;
     }
+    let controller = event_loop.get_controller();
+    spawn_thread("memory", move || {
+        loop {
+            thread::sleep(MEMORY_RELEASE_INTERVAL);
+            _ = controller.call_function(Duration::MAX, move |event_loop| {
+                // A ring member soon reuses its free memory, and the release would delay the token.
+                if event_loop.get_role() != Role::RingMember {
+                    release_free_memory();
+                }
+            });
+        }
+    })?;
     // Readiness does not wait for a quorum: the first hosts of a cold start would time out.
     notify_systemd(&[NotifyState::Ready]);
     unshare_descriptor_table();

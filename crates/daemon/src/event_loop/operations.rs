@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::Context;
 use ordercast_core::Time;
-use ordercast_core::status::State;
+use ordercast_core::status::{Role, State};
 
 use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport};
@@ -43,6 +43,10 @@ impl EventLoop {
 
     fn get_uptime_ms(&self) -> u64 {
         (read_clock() - self.started_at).as_millis() as u64
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.role
     }
 
     pub fn get_state(&self) -> State {
