@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use ordercast_core::status::Event;
 use ordercast_sim::{Report, TraceLevel, run_seed};
 
 /// Runs the simulator on a range of seeds.
@@ -18,7 +19,8 @@ struct Arguments {
     /// The number of seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, and 11 those with a crowd.
+    /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, 11 those with a crowd,
+    /// and 22 those with slow links.
     #[arg(long, default_value_t = 1)]
     step: u64,
     /// Defaults to the number of cores.
@@ -36,6 +38,9 @@ struct Totals {
     virtual_time: Duration,
     delivery_count: u64,
     iteration_count: u64,
+    /// How often a ring member has changed its share of the leaves, and in how many runs.
+    share_change_count: usize,
+    share_change_run_count: u64,
     /// The wall time and the seed.
     slowest_run: (Duration, u64),
     /// Datagrams by kind, which shows what the campaign has exercised.
@@ -48,6 +53,10 @@ impl Totals {
         self.virtual_time += Duration::from_nanos(report.end_time.0);
         self.delivery_count += report.analysis.summary.delivery_count;
         self.iteration_count += report.iteration_count;
+        let events = report.events.iter();
+        let change_count = events.filter(|reported| matches!(reported.event, Event::LeafShareChange { .. })).count();
+        self.share_change_count += change_count;
+        self.share_change_run_count += u64::from(change_count > 0);
         for (kind, count) in &report.datagram_counts {
             *self.datagram_counts.entry(kind).or_default() += count;
         }
@@ -90,6 +99,7 @@ fn main() -> ExitCode {
     let Totals { passed_count, failed_seeds, virtual_time, delivery_count, iteration_count, .. } = &totals;
     println!("datagrams: {:?}", totals.datagram_counts);
     println!("{virtual_time:.0?} of virtual time, {iteration_count} iterations, {delivery_count} deliveries");
+    println!("{} changes of a leaf share in {} runs", totals.share_change_count, totals.share_change_run_count);
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);
     println!("{passed_count} seeds passed and {} failed in {:.1?}", failed_seeds.len(), start.elapsed());
     if failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

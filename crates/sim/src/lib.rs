@@ -31,6 +31,7 @@ mod random_run;
 mod reformation_faults;
 mod requests;
 mod simulation;
+mod slow_link_faults;
 mod trace;
 mod transport;
 mod workload;

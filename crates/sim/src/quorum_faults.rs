@@ -14,21 +14,31 @@ use crate::{Cluster, Fault, FaultId, Filter, HostIndex, HostSet, Impairment, Lin
 const SLOWDOWN_STEP_COUNT: u32 = 8;
 
 pub(crate) fn run_quorum_faults(rng: &mut Rng, simulation: &mut Simulation) {
-    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
-    let minority = draw_minority(rng, &simulation.cluster);
-    let majority = Vec::from_iter((0..simulation.cluster.hosts.len()).filter(|host| !minority.contains(host)));
+    let (minority, majority) = draw_sides(rng, &simulation.cluster);
     let temporary_faults = slow_down_hosts(rng, simulation, &minority, &majority);
 
     if rng.bool() {
         begin_handover(rng, simulation, &minority, &majority);
     }
-    let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
+    split_generations(rng, simulation, &minority, &majority, temporary_faults);
+}
+
+/// Partitions the two sides, heals `temporary_faults`, and restarts daemons of `majority`.
+pub(crate) fn split_generations(
+    rng: &mut Rng,
+    simulation: &mut Simulation,
+    minority: &[HostIndex],
+    majority: &[HostIndex],
+    temporary_faults: Vec<FaultId>,
+) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    let partition = simulation.cluster.inject_fault(Fault::Partition(minority.to_vec()));
     temporary_faults.into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
     let restarted_count = if draw_chance(rng, 0.8) { majority.len() } else { rng.usize(..=majority.len()) };
-    simulation.cluster.restart_daemons(&draw_subset(rng, &majority, restarted_count));
+    simulation.cluster.restart_daemons(&draw_subset(rng, majority, restarted_count));
     for _ in 0..rng.usize(..=3) {
         simulation.run_for(draw_log_duration(rng, suspicion_timeout / 100, 8 * suspicion_timeout));
-        disturb_generations(rng, simulation, &minority, &majority);
+        disturb_generations(rng, simulation, minority, majority);
     }
     simulation.run_for(draw_duration(rng, 5 * suspicion_timeout, 25 * suspicion_timeout));
     simulation.cluster.heal_fault(partition);
@@ -36,7 +46,8 @@ pub(crate) fn run_quorum_faults(rng: &mut Rng, simulation: &mut Simulation) {
 }
 
 /// Draws the ring or a majority of it, some unlisted hosts, and listed leaves while they remain a minority of `hosts`.
-fn draw_minority(rng: &mut Rng, cluster: &Cluster) -> Vec<HostIndex> {
+/// Returns those, and the other hosts.
+pub(crate) fn draw_sides(rng: &mut Rng, cluster: &Cluster) -> (Vec<HostIndex>, Vec<HostIndex>) {
     let (ring, configured_count) = (cluster.list_ring_members(), cluster.parameters.configured_host_count);
     let member_count = if draw_chance(rng, 0.75) { ring.len() } else { ring.len() / 2 + 1 };
     let mut minority = draw_subset(rng, &ring, member_count);
@@ -46,7 +57,8 @@ fn draw_minority(rng: &mut Rng, cluster: &Cluster) -> Vec<HostIndex> {
             minority.push(leaf);
         }
     }
-    minority
+    let majority = (0..cluster.hosts.len()).filter(|host| !minority.contains(host)).collect();
+    (minority, majority)
 }
 
 /// Lengthens the rotation, the daemons' acknowledgement delays, both or neither. Returns the faults of `majority`.

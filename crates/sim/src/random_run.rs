@@ -10,7 +10,8 @@ use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
 use crate::random_parameters::{draw_parameters, draw_tuning, draw_workload};
 use crate::reformation_faults::run_reformation_faults;
-use crate::{Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
+use crate::slow_link_faults::run_slow_link_faults;
+use crate::{NetworkParameters, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
 
 /// Prints the command that replays a seed, if it is dropped during a panic.
 struct ReplayHint(u64);
@@ -40,6 +41,9 @@ pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) 
     let crowd_size = if has_crowd { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);
+    }
+    if seed % 32 == 22 {
+        return run_slow_links(rng, parameters);
     }
     if draw_chance(rng, 0.4) {
         return run_reformations(rng, parameters, crowd_size);
@@ -111,6 +115,38 @@ fn run_two_generations(rng: &mut Rng, mut parameters: Parameters) -> Report {
     };
     let mut simulation = start_loaded_cluster(parameters, workload);
     run_quorum_faults(rng, &mut simulation);
+    simulation.finish_run()
+}
+
+/// Runs a ring with several leaves on each member, under a load that nearly fills its window.
+fn run_slow_links(rng: &mut Rng, mut parameters: Parameters) -> Report {
+    let (ring_size, suspicion_timeout) =
+        (draw_element(rng, &[2, 3, 3, 3, 5, 9]), parameters.settings.suspicion_timeout);
+    parameters.host_count = ring_size + rng.usize(3 * ring_size..=(8 * ring_size).min(36));
+    parameters.configured_host_count = parameters.host_count - draw_element(rng, &[0, 0, 1, 3]);
+    parameters.settings = Settings {
+        ring_size,
+        commit_copies: ring_size / 2 + 1,
+        removal_timeout: suspicion_timeout * rng.u32(25..=40),
+        max_datagram_bytes: draw_element(rng, &[1400, 8900, 8900, 60_000]),
+        ..parameters.settings
+    };
+    let Tuning { stream_batch_spacing, is_accelerated, multicast_address, .. } = parameters.tuning;
+    parameters.tuning = Tuning { stream_batch_spacing, is_accelerated, multicast_address, ..Tuning::default() };
+    let delay = suspicion_timeout / (ring_size as u32 * rng.u32(5..=12));
+    parameters.network = NetworkParameters { delay, jitter: delay / 10, ..NetworkParameters::default() };
+    let workload = WorkloadParameters {
+        // A message reaches one or two leaves of each member.
+        group_count: 2 * parameters.host_count / ring_size / rng.usize(1..=2),
+        mean_interval: suspicion_timeout / rng.u32(200..=300),
+        disconnect_probability: draw_element(rng, &[0.0, 0.002]),
+        safe_probability: draw_element(rng, &[0.0, 0.02, 0.1]),
+        min_payload_bytes: 4000,
+        max_payload_bytes: 24_000,
+        ..WorkloadParameters::new(parameters.host_count)
+    };
+    let mut simulation = start_loaded_cluster(parameters, workload);
+    run_slow_link_faults(rng, &mut simulation);
     simulation.finish_run()
 }
 

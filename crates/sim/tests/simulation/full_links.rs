@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Fault, FaultId, HostIndex, LinkCapacity, Parameters, WorkloadParameters};
+use ordercast_core::Time;
+use ordercast_core::status::Event;
+use ordercast_sim::{Fault, FaultId, HostIndex, LinkCapacity, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters};
 
@@ -15,6 +17,9 @@ const SLOW_LINK: LinkCapacity = LinkCapacity { bytes_per_microsecond: 119, trans
 /// 950 Mbit/s, with a queue of 26 ms.
 const SLOW_SHALLOW_LINK: LinkCapacity = LinkCapacity { transmit_queue_bytes: 3 << 20, ..SLOW_LINK };
 
+/// Sends per second that [`FAST_LINK`] carries with 8 leaves, but [`SLOW_LINK`] does not.
+const SEND_RATE: u32 = 14_000;
+
 /// What happened during one interval of a run.
 #[derive(Debug)]
 struct Interval {
@@ -26,15 +31,23 @@ struct Interval {
 }
 
 impl LoadedCluster {
-    /// Starts `send_rate` sends of 4,000 bytes per second, on links of [`FAST_LINK`]. A message reaches about 15 leaves.
-    fn start_on_fast_links(seed: u64, send_rate: u32) -> Self {
-        let mut parameters = Parameters { seed, ..build_parameters(HOST_COUNT) };
+    /// Starts [`SEND_RATE`] sends of 4,000 bytes per second, on links of [`FAST_LINK`]. A message reaches about 15 leaves.
+    fn start_on_fast_links() -> Self {
+        let mut loaded = Self::start_with_groups(12);
+        loaded.set_send_rate(SEND_RATE);
+        assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry SEND_RATE");
+        loaded
+    }
+
+    /// Starts 100 sends per second. Each client joins up to two of `group_count` groups.
+    fn start_with_groups(group_count: usize) -> Self {
+        let mut parameters = build_parameters(HOST_COUNT);
         parameters.settings.max_datagram_bytes = 8900;
         (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 2, MILLISECOND / 2);
         parameters.network.bytes_per_microsecond = FAST_LINK.bytes_per_microsecond;
         parameters.network.transmit_queue_bytes = FAST_LINK.transmit_queue_bytes;
         let workload = WorkloadParameters {
-            group_count: 12,
+            group_count,
             join_or_leave_probability: 0.0,
             extra_destination_probability: 0.0,
             min_payload_bytes: 4000,
@@ -42,9 +55,7 @@ impl LoadedCluster {
             mean_interval: 10 * MILLISECOND,
             ..WorkloadParameters::new(HOST_COUNT)
         };
-        let mut loaded = Self::start_workload(parameters, workload);
-        loaded.set_send_rate(send_rate);
-        loaded
+        Self::start_workload(parameters, workload)
     }
 
     fn set_send_rate(&mut self, send_rate: u32) {
@@ -91,38 +102,124 @@ impl LoadedCluster {
         );
         interval
     }
-}
 
-fn assert_slow_members_are_tolerated(indexes: &[usize], capacity: LinkCapacity) {
-    let mut loaded = LoadedCluster::start_on_fast_links(0, 14_000);
-    assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry the load");
-    loaded.slow_down_members(indexes, capacity);
-    for _ in 0..5 {
-        let interval = loaded.run_interval(SECOND);
-        assert_eq!(interval.leaf_counts.iter().sum::<usize>(), loaded.leaves.len());
-        assert!(interval.moved_count <= 8 * indexes.len(), "{interval:?}");
+    /// Runs until a whole second has no refusal and no move, and returns that second.
+    fn wait_until_relieved(&mut self) -> Interval {
+        // The send buffers absorb the first second.
+        self.run_interval(SECOND);
+        let mut intervals = (0..6).map(|_| self.run_interval(SECOND));
+        intervals.find(|each| (each.refused_count, each.moved_count) == (0, 0)).expect("7 s suffice for the moves")
     }
-    let outcome = loaded.finish_run();
-    outcome.assert_max_reformations(0);
-    outcome.assert_only_affected(&[]);
+
+    fn count_share_changes(&self) -> usize {
+        let events = self.simulation.cluster.events.iter();
+        events.filter(|reported| matches!(reported.event, Event::LeafShareChange { .. })).count()
+    }
+
+    /// Checks the history, and that the ring has not changed and no daemon was suspended.
+    fn finish_without_blame(mut self) {
+        self.set_send_rate(100);
+        let outcome = self.finish_run();
+        outcome.assert_max_reformations(0);
+        outcome.assert_only_affected(&[]);
+    }
+}
+
+fn assert_slow_members_are_relieved(indexes: &[usize], capacity: LinkCapacity) {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    loaded.slow_down_members(indexes, capacity);
+    let Interval { leaf_counts, .. } = loaded.wait_until_relieved();
+    for (index, &leaf_count) in leaf_counts.iter().enumerate() {
+        let expected_counts = if indexes.contains(&index) { 2..8 } else { 8..11 };
+        assert!(expected_counts.contains(&leaf_count), "member {index} of {leaf_counts:?}");
+    }
+    loaded.finish_without_blame();
 }
 
 #[test]
-fn one_slow_member_is_tolerated() {
-    assert_slow_members_are_tolerated(&[4], SLOW_LINK);
+fn slow_member_is_relieved() {
+    assert_slow_members_are_relieved(&[4], SLOW_LINK);
 }
 
 #[test]
-fn slow_leader_is_tolerated() {
-    assert_slow_members_are_tolerated(&[0], SLOW_LINK);
+fn slow_leader_is_relieved() {
+    assert_slow_members_are_relieved(&[0], SLOW_LINK);
 }
 
 #[test]
-fn two_slow_members_are_tolerated() {
-    assert_slow_members_are_tolerated(&[2, 6], SLOW_LINK);
+fn two_slow_members_are_relieved() {
+    assert_slow_members_are_relieved(&[2, 6], SLOW_LINK);
 }
 
 #[test]
-fn slow_member_with_a_shallow_queue_is_tolerated() {
-    assert_slow_members_are_tolerated(&[3], SLOW_SHALLOW_LINK);
+fn slow_member_with_a_shallow_queue_is_relieved() {
+    assert_slow_members_are_relieved(&[3], SLOW_SHALLOW_LINK);
+}
+
+#[test]
+fn overload_of_equal_links_moves_no_leaf() {
+    // Every leaf receives every message, so each member sends 290 bytes per microsecond for 8,000 sends per second.
+    let mut loaded = LoadedCluster::start_with_groups(1);
+    loaded.set_send_rate(12_000);
+    assert!(loaded.run_interval(3 * SECOND).refused_count > 0, "the load must exceed FAST_LINK");
+    assert_eq!(loaded.count_share_changes(), 0);
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn pause_of_a_member_or_a_leaf_changes_no_share() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    let (member, leaf) = (loaded.ring[4], loaded.leaves[0]);
+    for (host, duration) in [(member, 70 * MILLISECOND), (leaf, 500 * MILLISECOND), (member, 500 * MILLISECOND)] {
+        loaded.run_fault(Fault::Pause(vec![host]), duration);
+        loaded.run_interval(1500 * MILLISECOND);
+        assert_eq!(loaded.count_share_changes(), 0, "after a pause of d{host} for {duration:?}");
+    }
+    loaded.set_send_rate(100);
+    loaded.finish_run().assert_only_affected(&[member, leaf]);
+}
+
+#[test]
+fn leaves_return_when_the_link_recovers() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    let slow_link = loaded.slow_down_members(&[4], SLOW_LINK);
+    let given_count = 8 - loaded.wait_until_relieved().leaf_counts[4];
+    loaded.simulation.cluster.heal_fault(slow_link);
+    loaded.set_send_rate(100);
+    // The share rises by an eighth every 10 s.
+    let interval = loaded.run_interval(75 * SECOND);
+    assert_eq!((interval.leaf_counts, interval.moved_count), (vec![8; 9], given_count));
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn quorum_that_depends_on_moved_leaves_waits_for_their_lease() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    let upstreams = loaded.list_upstreams();
+    loaded.slow_down_members(&[4], SLOW_LINK);
+    while loaded.list_upstreams() == upstreams {
+        assert!(loaded.simulation.cluster.get_time() < Time(0) + 5 * SECOND, "no leaf has moved");
+        loaded.simulation.run_for(MILLISECOND);
+    }
+    let moved_at = loaded.simulation.cluster.get_time();
+    loaded.set_send_rate(100);
+    loaded.simulation.cluster.heal_all_faults();
+    // The 41 hosts that remain are a majority only with the moved leaves.
+    let other_leaves = loaded.leaves.iter().zip(upstreams).filter(|(_, upstream)| *upstream != Some(loaded.ring[4]));
+    let crashed_leaves = other_leaves.map(|(&leaf, _)| leaf).take(HOST_COUNT / 2).collect();
+    loaded.simulation.cluster.inject_fault(Fault::Crash(crashed_leaves));
+    let member = loaded.ring[0];
+    loaded.simulation.wait_until("the crashed leaves are suspended", SECOND, |cluster| {
+        cluster.get_status(member).active_daemon_count == HOST_COUNT / 2 + 1
+    });
+    loaded.simulation.run_for(50 * MILLISECOND);
+    let cluster = &mut loaded.simulation.cluster;
+    let sender = cluster.connect_client(member, "sender").unwrap();
+    cluster.leave_group(sender, "empty");
+    loaded
+        .simulation
+        .wait_until("the request is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+    let wait = loaded.simulation.cluster.get_time() - moved_at;
+    assert!((1200 * MILLISECOND..1600 * MILLISECOND).contains(&wait), "a request was ordered {wait:?} after the move");
+    loaded.finish_run();
 }

@@ -1,10 +1,10 @@
 //! Links that lose nothing, but are long or busy.
 
 use ordercast_sim::{
-    Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
+    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
 
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
 
 /// Bursts of up to 20 messages of 2,000 bytes: about 21 KB per operation.
 fn build_bulk_workload(operations_per_millisecond: u32) -> WorkloadParameters {
@@ -181,4 +181,31 @@ fn leaf_whose_data_is_delayed_after_a_resumption_stays_active() {
         350 * MILLISECOND,
     );
     loaded.finish_run().assert_only_affected(&[paused]);
+}
+
+#[test]
+fn leaf_whose_path_to_a_promoted_member_stalls_stays_active() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(12, 3));
+    // An earlier suspension must not cost a leaf its allowance for a new path.
+    for leaves in loaded.leaves.clone().chunks(3) {
+        loaded.run_fault(Fault::Pause(leaves.to_vec()), 300 * MILLISECOND);
+        loaded.simulation.run_for(SECOND);
+    }
+    // The bursts of the catch-up would excuse a delay for 3 s.
+    loaded.simulation.run_for(4 * SECOND);
+    let (ring, leaves) = (loaded.ring.clone(), loaded.leaves.clone());
+    loaded.simulation.cluster.inject_fault(Fault::Stop(vec![ring[1]]));
+    let find_moved_leaf = |cluster: &Cluster| {
+        let list_pair = |&leaf: &usize| Some((leaf, cluster.get_upstream(leaf)?));
+        leaves.iter().filter_map(list_pair).find(|(_, upstream)| !ring.contains(upstream))
+    };
+    loaded
+        .simulation
+        .wait_until("a leaf follows the promoted member", SECOND, |cluster| find_moved_leaf(cluster).is_some());
+    let (leaf, upstream) = find_moved_leaf(&loaded.simulation.cluster).expect("a leaf has moved");
+    loaded.simulation.run_for(20 * MILLISECOND);
+    let start = loaded.simulation.cluster.get_time();
+    let rules = LinkRule::impair_pair(leaf, upstream, Filter::All, BLOCKED).add_reverse_direction();
+    loaded.run_fault(Fault::Noise(rules), 200 * MILLISECOND);
+    assert_eq!(Outcome { start, ..loaded.finish_run() }.count_suspensions(), 0);
 }
