@@ -5,17 +5,20 @@ use std::time::Duration;
 use ordercast_core::{Config, Node};
 use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 
-/// What may be in flight above a configured limit: windows, and records that were accepted below the limit.
-const SLACK_BYTES: u64 = 64 * MAX_PAYLOAD_BYTES as u64;
+/// The documented 8 MiB beyond `retention_bytes`, and as much for the items of active daemons and for those that are
+/// ordered until a removal. The second part grows with the rate, and suffices for the simulator's workloads.
+const RETENTION_SLACK_BYTES: u64 = 16 << 20;
+/// A log of 48 MiB stops the admission of client records, and the rotations in flight can still add their windows.
+const MAX_LOG_BYTES: u64 = (48 + 8) << 20;
 
 /// Checks that a node's queues are within their limits (P5.1, P6.5), and that it has rejected no other node's input.
 pub(crate) fn check_counters(node: &Node, config: &Config) {
     let (counters, name, tuning) = (node.get_counters(), &config.name, &config.tuning);
     let (send_bytes, send_limit) = (counters.send_buffer_bytes, tuning.send_buffer_bytes as u64);
     assert!(send_bytes <= send_limit + 2 * MAX_PAYLOAD_BYTES as u64, "{name} has send_buffer_bytes = {send_bytes}");
-    let retention_limit = tuning.retention_bytes as u64 + SLACK_BYTES;
+    let retention_limit = tuning.retention_bytes as u64 + RETENTION_SLACK_BYTES;
     assert!(counters.retained_bytes <= retention_limit, "{name} has retained_bytes = {}", counters.retained_bytes);
-    assert!(counters.log_bytes <= retention_limit, "{name} has log_bytes = {}", counters.log_bytes);
+    assert!(counters.log_bytes <= MAX_LOG_BYTES, "{name} has log_bytes = {}", counters.log_bytes);
     assert_eq!(
         counters.malformed_datagram_count, 0,
         "{name} received a malformed datagram or a contradictory decision"

@@ -91,6 +91,31 @@ fn retention_limit_removes_a_leaf_only_after_it_has_stalled() {
 }
 
 #[test]
+fn retention_limit_bounds_the_memory_for_a_paused_leaf_under_load() {
+    let mut parameters = build_ring_parameters(5, 3);
+    parameters.tuning.retention_bytes = 8 << 20;
+    // Every daemon receives 16 MB/s, so without a removal the pause would retain 64 MB.
+    let workload = WorkloadParameters {
+        group_count: 1,
+        join_or_leave_probability: 0.0,
+        min_payload_bytes: 8000,
+        max_payload_bytes: 8000,
+        ..WorkloadParameters::new(5)
+    };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let (leaf, mut peak_bytes) = (loaded.leaves[0], 0);
+    loaded.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    for _ in 0..400 {
+        loaded.simulation.run_for(10 * MILLISECOND);
+        let nodes = loaded.simulation.cluster.iterate_nodes();
+        peak_bytes = nodes.map(|node| node.get_counters().retained_bytes).fold(peak_bytes, u64::max);
+    }
+    println!("retained_bytes reached {peak_bytes}");
+    assert!((8 << 20..16 << 20).contains(&peak_bytes), "retained_bytes reached {peak_bytes}");
+    assert_eq!(loaded.finish_run().list_disconnected_hosts(), [leaf].into());
+}
+
+#[test]
 fn graceful_stop_loses_no_send_and_costs_at_most_100_ms() {
     for index in [0, 4, 12] {
         let mut loaded = start_cluster();
