@@ -7,7 +7,7 @@ use ordercast_wire::event::{Member, Members, Message, View, ViewCause};
 use ordercast_wire::request::{Content, Service};
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Sent {
+pub struct SentMessage {
     pub sender_id: u64,
     pub send_index: u32,
     pub service: Service,
@@ -33,11 +33,11 @@ pub struct ViewItem {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Item {
-    Send { message: Sent, is_refused: bool },
+    Send { message: SentMessage, is_refused: bool },
     Join(String),
     Leave(String),
     JoinRefusal(String),
-    Delivery(u64, Sent),
+    Delivery(u64, SentMessage),
     View(u64, ViewItem),
     End(End),
 }
@@ -64,27 +64,27 @@ pub struct Client {
 
 impl Client {
     pub fn is_open(&self) -> bool {
-        !matches!(self.items.last(), Some((_, Item::End(_))))
+        !self.items.iter().any(|(_, item)| matches!(item, Item::End(_)))
     }
 
-    pub fn find_event(&self, position: u64) -> usize {
+    pub fn find_event_index(&self, position: u64) -> usize {
         self.items.iter().position(|(_, item)| item.get_position() == Some(position)).expect("the event was received")
     }
 
     pub fn remove_event(&mut self, position: u64) {
-        self.items.remove(self.find_event(position));
+        self.items.remove(self.find_event_index(position));
     }
 
-    /// Swaps two events, but not their times.
+    /// Swaps two events. Both get the later time, so that neither precedes its send.
     pub fn swap_events(&mut self, first_position: u64, second_position: u64) {
-        let (first, second) = (self.find_event(first_position), self.find_event(second_position));
-        let times = (self.items[first].0, self.items[second].0);
+        let (first, second) = (self.find_event_index(first_position), self.find_event_index(second_position));
+        let time_ns = self.items[first].0.max(self.items[second].0);
         self.items.swap(first, second);
-        (self.items[first].0, self.items[second].0) = (times.0.max(times.1), times.0.max(times.1));
+        (self.items[first].0, self.items[second].0) = (time_ns, time_ns);
     }
 
-    pub fn get_view(&mut self, position: u64) -> &mut ViewItem {
-        let index = self.find_event(position);
+    pub fn get_view_mut(&mut self, position: u64) -> &mut ViewItem {
+        let index = self.find_event_index(position);
         let Item::View(_, view) = &mut self.items[index].1 else { panic!("position {position} is not a view") };
         view
     }
@@ -100,7 +100,7 @@ fn encode_members(members: &[ViewMember]) -> Vec<u8> {
 
 fn record_item(recorder: &mut Recorder, handle: ConnectionHandle, time_ns: u64, item: &Item) {
     match item {
-        Item::Send { message: Sent { send_index, service, groups, payload, .. }, is_refused } => {
+        Item::Send { message: SentMessage { send_index, service, groups, payload, .. }, is_refused } => {
             let (send_index, service, is_refused) = (*send_index, *service, *is_refused);
             let tag = send_index.into();
             recorder.record_send(

@@ -7,7 +7,7 @@ use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
 
-use crate::history::{Client, Item, Sent, ViewItem, ViewMember, check_clients};
+use crate::history::{Client, Item, SentMessage, ViewItem, ViewMember, check_clients};
 
 pub const SECOND_NS: u64 = 1_000_000_000;
 pub const DAEMON_COUNT: usize = 5;
@@ -35,7 +35,7 @@ impl Model {
         model
     }
 
-    /// Forgets all groups and starts a new order. Each generation's id is lower than the previous one.
+    /// Removes all groups and starts a new order. Each generation's id is lower than the previous one.
     pub fn start_generation(&mut self) {
         (self.generation, self.position) = (self.generation - 1, 0);
         self.groups.clear();
@@ -140,16 +140,23 @@ impl Model {
     }
 
     /// Records a send without ordering it.
-    pub fn submit_message(&mut self, client: usize, service: Service, groups: &[&str], is_refused: bool) -> Sent {
+    pub fn submit_message(
+        &mut self,
+        client: usize,
+        service: Service,
+        groups: &[&str],
+        is_refused: bool,
+    ) -> SentMessage {
         let Client { id, items, .. } = &self.clients[client];
         let send_index = items.iter().filter(|(_, item)| matches!(item, Item::Send { .. })).count() as u32;
         let groups = groups.iter().map(|group| group.to_string()).collect();
-        let message = Sent { sender_id: *id, send_index, service, groups, payload: send_index.to_le_bytes().into() };
+        let message =
+            SentMessage { sender_id: *id, send_index, service, groups, payload: send_index.to_le_bytes().into() };
         self.push_item(client, Item::Send { message: message.clone(), is_refused });
         message
     }
 
-    pub fn order_message(&mut self, message: &Sent) -> u64 {
+    pub fn order_message(&mut self, message: &SentMessage) -> u64 {
         self.position += 2;
         for client in 0..self.clients.len() {
             let is_addressed =
@@ -169,7 +176,7 @@ impl Model {
     }
 
     /// Orders one view for each group with a selected member.
-    pub fn change_members(&mut self, cause: ViewCause, is_selected: impl Fn(&ViewMember) -> bool) {
+    pub fn order_member_views(&mut self, cause: ViewCause, is_selected: impl Fn(&ViewMember) -> bool) {
         for (group, mut members) in self.groups.clone() {
             members.retain(&is_selected);
             if !members.is_empty() {
@@ -178,15 +185,15 @@ impl Model {
         }
     }
 
-    pub fn change_daemon(&mut self, daemon: usize, cause: ViewCause) {
+    pub fn order_daemon_views(&mut self, daemon: usize, cause: ViewCause) {
         let suffix = format!("@{}", format_daemon_name(daemon));
-        self.change_members(cause, |member| member.name.ends_with(&suffix));
+        self.order_member_views(cause, |member| member.name.ends_with(&suffix));
     }
 
     pub fn end_connection(&mut self, client: usize, end: End, cause: ViewCause) {
         self.push_item(client, Item::End(end));
         let id = self.clients[client].id;
-        self.change_members(cause, |member| member.id == id);
+        self.order_member_views(cause, |member| member.id == id);
     }
 
     /// Ends the connections of the daemons, without removing them from their groups.
@@ -214,7 +221,7 @@ impl Model {
     pub fn crash_daemon(&mut self, daemon: usize) {
         self.start_fault(FaultKind::Kill, &[daemon]);
         self.end_daemon_connections(&[daemon], End::ConnectionLost);
-        self.change_daemon(daemon, ViewCause::DaemonFailed);
+        self.order_daemon_views(daemon, ViewCause::DaemonFailed);
     }
 
     /// Replaces each position in every history.
@@ -227,10 +234,8 @@ impl Model {
     }
 
     pub fn drain_connections(&mut self) {
-        for client in &mut self.clients {
-            if !client.items.iter().any(|(_, item)| matches!(item, Item::End(_))) {
-                client.items.push((self.time_ns + 1_000, Item::End(End::Drained)));
-            }
+        for client in self.clients.iter_mut().filter(|client| client.is_open()) {
+            client.items.push((self.time_ns + 1_000, Item::End(End::Drained)));
         }
     }
 

@@ -5,7 +5,7 @@ use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service::{Agreed, Safe};
 
-use crate::history::Item;
+use crate::history::{Item, SentMessage};
 use crate::model::{Model, SECOND_NS};
 
 /// Runs `build` without and with its defect. Connections 0, 1 and 2, on those daemons, are members of group `a`.
@@ -26,7 +26,7 @@ fn assert_detected(predicate: &str, build: impl Fn(&mut Model, bool)) {
     }
 }
 
-/// Defines one test for each entry. The statements after `=>` run only in the defective history.
+/// Defines one test for each entry. The expression after `=>` runs only in the defective history.
 macro_rules! define_tests {
     ($($name:ident($predicate:literal, |$model:ident, $has_defect:tt| { $($build:tt)* } $(=> $defect:expr)?);)*) => {$(
         #[test]
@@ -40,40 +40,58 @@ macro_rules! define_tests {
     )*};
 }
 
-fn edit_delivery(model: &mut Model, position: u64, edit: impl Fn(&mut crate::history::Sent)) {
-    let index = model.clients[1].find_event(position);
+/// Changes the message that connection 1 received at `position`.
+fn edit_delivery(model: &mut Model, position: u64, edit: impl Fn(&mut SentMessage)) {
+    let index = model.clients[1].find_event_index(position);
     let Item::Delivery(_, message) = &mut model.clients[1].items[index].1 else { panic!("{position} is a view") };
     edit(message);
 }
 
 fn copy_event(model: &mut Model, position: u64, source: usize, target: usize) {
-    let item = model.clients[source].items[model.clients[source].find_event(position)].1.clone();
+    let item = model.clients[source].items[model.clients[source].find_event_index(position)].1.clone();
     model.push_item(target, item);
 }
 
-fn remove_everywhere(model: &mut Model, position: u64) {
+fn remove_event_everywhere(model: &mut Model, position: u64) {
     model.clients.iter_mut().for_each(|client| client.items.retain(|(_, item)| item.get_position() != Some(position)));
 }
 
 /// Runs `first` and then `second`, or the reverse.
-fn run_in_order(
+fn run_steps<A, B>(
     model: &mut Model,
     is_reversed: bool,
-    first: impl Fn(&mut Model) -> u64,
-    second: impl Fn(&mut Model) -> u64,
+    first: impl Fn(&mut Model) -> A,
+    second: impl Fn(&mut Model) -> B,
 ) {
-    let steps: [&dyn Fn(&mut Model) -> u64; 2] = if is_reversed { [&second, &first] } else { [&first, &second] };
-    for step in steps {
-        step(model);
+    if is_reversed {
+        second(model);
+        first(model);
+    } else {
+        first(model);
+        second(model);
     }
+}
+
+/// Sends one message to each of three groups. Returns three connections that each have two of them. With `has_cycle`,
+/// the last one receives its two messages in reverse order.
+fn send_to_overlapping_groups(model: &mut Model, has_cycle: bool) -> [usize; 3] {
+    let members = [["x", "y"], ["y", "z"], ["z", "x"]].map(|groups| model.open_member(3, &groups));
+    let positions = ["x", "y", "z"].map(|group| {
+        let sender = model.open_connection(0);
+        model.send_message(sender, Agreed, &[group])
+    });
+    if has_cycle {
+        model.clients[members[2]].swap_events(positions[0], positions[2]);
+    }
+    members
 }
 
 fn pause_daemon(model: &mut Model, daemon: usize, suspension_count: usize) {
     model.start_fault(FaultKind::Pause, &[daemon]);
     model.end_fault(2 * SECOND_NS);
     for _ in 0..suspension_count {
-        model.change_daemon(daemon, ViewCause::Suspended);
-        model.change_daemon(daemon, ViewCause::Resumed);
+        model.order_daemon_views(daemon, ViewCause::Suspended);
+        model.order_daemon_views(daemon, ViewCause::Resumed);
     }
 }
 
@@ -81,13 +99,14 @@ fn send_safe_during_fault(model: &mut Model, kind: FaultKind, daemon: usize, is_
     model.join_group(0, DAEMON_GROUP);
     model.start_fault(kind, &[daemon]);
     if is_suspended {
-        model.change_daemon(daemon, ViewCause::Suspended);
+        model.order_daemon_views(daemon, ViewCause::Suspended);
     }
     model.send_message(1, Safe, &["a"]);
     model.end_fault(SECOND_NS);
 }
 
-/// One generation orders three messages, the last two delayed by `delay_ns` and twice that, and then a second orders one.
+/// One generation orders three messages at intervals of `delay_ns`. A second one starts 0.1 s after the first message,
+/// and orders one. With `restart_ns`, a killed daemon restarts at that time.
 fn alternate_generations(model: &mut Model, delay_ns: u64, restart_ns: Option<u64>) {
     model.send_message(0, Agreed, &["a"]);
     let start_ns = model.time_ns;
@@ -142,10 +161,7 @@ define_tests! {
         let senders = [3, 4].map(|daemon| model.open_connection(daemon));
         let positions = senders.map(|sender| model.send_message(sender, Agreed, &["a"]));
     } => model.clients[2].swap_events(positions[0], positions[1]));
-    rejects_three_connection_cycle("P2.2", |model, _| {
-        let members = [["x", "y"], ["y", "z"], ["z", "x"]].map(|groups| model.open_member(3, &groups));
-        let positions = [0, 1, 2].map(|sender| model.send_message(sender, Agreed, &[["x", "y", "z"][sender]]));
-    } => model.clients[members[2]].swap_events(positions[0], positions[2]));
+    rejects_three_connection_cycle("P2.2", |model, has_defect| { send_to_overlapping_groups(model, has_defect); });
     rejects_agreed_message_overtaking_safe_message("P2.1", |model, _| {
         let positions = [model.send_message(0, Safe, &["a"]), model.send_message(1, Agreed, &["a"])];
     } => model.clients[2].swap_events(positions[0], positions[1]));
@@ -164,20 +180,20 @@ define_tests! {
 
     rejects_reordered_sends("P3.1", |model, has_defect| {
         let [first, second] = [Safe, Agreed].map(|service| model.submit_message(0, service, &["a"], false));
-        run_in_order(model, has_defect, |model| model.order_message(&first), |model| model.order_message(&second));
+        run_steps(model, has_defect, |model| model.order_message(&first), |model| model.order_message(&second));
     });
     rejects_send_ordered_before_join("P3.2", |model, has_defect| {
         model.join_group(1, "b");
         model.push_item(0, Item::Join("b".into()));
         let message = model.submit_message(0, Agreed, &["b"], false);
         let order_join = |model: &mut Model| model.order_view("b", ViewCause::Join, vec![model.get_member(0)]);
-        run_in_order(model, has_defect, order_join, |model| model.order_message(&message));
+        run_steps(model, has_defect, order_join, |model| model.order_message(&message));
     });
     rejects_leave_ordered_before_send("P3.2", |model, has_defect| {
         let message = model.submit_message(0, Agreed, &["a"], false);
         model.push_item(0, Item::Leave("a".into()));
         let order_leave = |model: &mut Model| model.order_view("a", ViewCause::Leave, vec![model.get_member(0)]);
-        run_in_order(model, has_defect, |model| model.order_message(&message), order_leave);
+        run_steps(model, has_defect, |model| model.order_message(&message), order_leave);
     });
     rejects_old_message_after_reconnect("P3.3", |model, has_defect| {
         let old = model.open_connection(3);
@@ -186,7 +202,7 @@ define_tests! {
         let new = model.open_connection(3);
         model.clients[new].name = model.clients[old].name.clone();
         let send_new = |model: &mut Model| model.send_message(new, Agreed, &["a"]);
-        run_in_order(model, has_defect, |model| model.order_message(&message), send_new);
+        run_steps(model, has_defect, |model| model.order_message(&message), send_new);
     });
 
     rejects_gap_at_one_recipient("P4.1", |model, _| {
@@ -194,16 +210,17 @@ define_tests! {
     } => model.clients[1].remove_event(positions[0]));
     rejects_gap_at_all_recipients("P4.1", |model, _| {
         let positions = [(); 2].map(|()| model.send_message(0, Agreed, &["a"]));
-    } => remove_everywhere(model, positions[0]));
-    rejects_last_message_lost_at_one_recipient("P4.2", |model, _| { let position = model.send_message(0, Agreed, &["a"]); }
-        => model.clients[1].remove_event(position));
+    } => remove_event_everywhere(model, positions[0]));
+    rejects_last_message_lost_at_one_recipient("P4.2", |model, _| {
+        let position = model.send_message(0, Agreed, &["a"]);
+    } => model.clients[1].remove_event(position));
     rejects_lost_last_message("P4.2", |model, _| {
         let sender = model.open_connection(3);
         let position = model.send_message(sender, Agreed, &["a"]);
-    } => remove_everywhere(model, position));
+    } => remove_event_everywhere(model, position));
     rejects_lost_direct_message("P4.2", |model, _| {
         let position = model.send_message(0, Agreed, &[&model.format_direct_address(1)]);
-    } => remove_everywhere(model, position));
+    } => remove_event_everywhere(model, position));
     rejects_partial_delivery_after_sender_crash("P4.3", |model, _| {
         let position = model.send_message(0, Agreed, &["a"]);
         model.crash_daemon(0);
@@ -217,24 +234,25 @@ define_tests! {
     rejects_message_lost_at_client_exit("P4.6", |model, _| {
         let position = model.send_message(0, Agreed, &["a"]);
         model.end_connection(0, End::Closed, ViewCause::Disconnect);
-    } => remove_everywhere(model, position));
+    } => remove_event_everywhere(model, position));
     rejects_message_lost_at_daemon_stop("P4.6", |model, _| {
         let position = model.send_message(0, Agreed, &["a"]);
         model.start_fault(FaultKind::Stop, &[0]);
         model.submit_message(0, Agreed, &["a"], false);
         model.end_daemon_connections(&[0], End::Notice(NoticeReason::DaemonStopped));
-        model.change_daemon(0, ViewCause::DaemonStopped);
-    } => remove_everywhere(model, position));
+        model.order_daemon_views(0, ViewCause::DaemonStopped);
+    } => remove_event_everywhere(model, position));
 
     rejects_refusal_without_overload("P5.1", |model, _| { model.submit_message(0, Agreed, &["a"], true); }
         => model.scenario.liveness_timeout_ns = Some(SECOND_NS));
-    rejects_delivered_refused_message("P5.2", |model, _| { let message = model.submit_message(0, Agreed, &["a"], true); }
-        => model.order_message(&message));
+    rejects_delivered_refused_message("P5.2", |model, _| {
+        let message = model.submit_message(0, Agreed, &["a"], true);
+    } => model.order_message(&message));
     rejects_gap_in_sends_of_crashed_sender("P5.3", |model, _| {
         let positions = [(); 2].map(|()| model.send_message(0, Agreed, &["a"]));
         model.submit_message(0, Agreed, &["a"], false);
         model.crash_daemon(0);
-    } => remove_everywhere(model, positions[0]));
+    } => remove_event_everywhere(model, positions[0]));
 
     rejects_close_without_notice("P6.1", |model, has_defect| {
         model.start_fault(FaultKind::Stop, &[0]);
@@ -257,7 +275,8 @@ define_tests! {
     });
     rejects_unreported_permanent_pause("P6.3", |model, has_defect| {
         model.start_fault(FaultKind::Pause, &[0]);
-        model.end_connection(0, if has_defect { End::DrainTimeout } else { End::DaemonSilent }, ViewCause::DaemonFailed);
+        let end = if has_defect { End::DrainTimeout } else { End::DaemonSilent };
+        model.end_connection(0, end, ViewCause::DaemonFailed);
     });
     rejects_disconnect_of_fast_reader("P6.4", |model, has_defect| {
         model.clients[0].is_slow_reader = !has_defect;
@@ -284,7 +303,9 @@ define_tests! {
     } => model.clients[1..].iter_mut().for_each(|client| client.remove_event(position)));
     rejects_suspension_that_skips_a_group("P7.5", |model, has_defect| {
         model.join_group(0, DAEMON_GROUP);
-        model.change_members(ViewCause::Suspended, |member| member.name == "@daemon-2" || !has_defect && member.name.ends_with("@daemon-2"));
+        model.order_member_views(ViewCause::Suspended, |member| {
+            if has_defect { member.name == "@daemon-2" } else { member.name.ends_with("@daemon-2") }
+        });
         model.send_message(0, Safe, &["a"]);
     });
 
@@ -292,13 +313,13 @@ define_tests! {
         let positions = [model.send_message(0, Agreed, &["a"]), model.leave_group(1, "a")];
     } => model.clients[2].swap_events(positions[0], positions[1]));
     rejects_different_views_with_one_id("P8.2", |model, _| { let position = model.leave_group(1, "a"); }
-        => model.clients[2].get_view(position).changed[0].id -= 1);
+        => model.clients[2].get_view_mut(position).changed[0].id -= 1);
     rejects_incomplete_snapshot("P8.2", |model, _| { let client = model.open_member(3, &["a"]); }
-        => model.clients[client].get_view(model.position).snapshot.remove(0));
+        => model.clients[client].get_view_mut(model.position).snapshot.remove(0));
     rejects_snapshot_that_omits_every_other_member("P8.2", |model, _| {
         model.join_group(0, "b");
         let position = model.join_group(1, "b");
-    } => { model.clients[0].remove_event(position); model.clients[1].get_view(position).snapshot.remove(0) });
+    } => { model.clients[0].remove_event(position); model.clients[1].get_view_mut(position).snapshot.remove(0) });
     rejects_missing_view("P8.3", |model, _| { model.open_member(3, &["a"]); }
         => model.clients[0].remove_event(model.position));
     rejects_view_after_own_leave("P8.4", |model, _| {
@@ -312,26 +333,27 @@ define_tests! {
     rejects_view_for_duplicate_join("P8.4", |model, _| { model.join_group(0, "a"); }
         => model.order_view("a", ViewCause::Join, vec![model.get_member(0)]));
     rejects_missing_removal("P8.5", |model, _| { model.end_connection(0, End::Closed, ViewCause::Disconnect); }
-        => remove_everywhere(model, model.position));
+        => remove_event_everywhere(model, model.position));
     rejects_missing_removal_of_member_known_only_from_snapshot("P8.5", |model, has_defect| {
         model.join_group(0, "b");
         model.start_fault(FaultKind::Kill, &[0]);
         model.end_daemon_connections(&[0], End::ConnectionLost);
         model.join_group(1, "b");
-        model.change_daemon(0, ViewCause::DaemonFailed);
-        if has_defect { remove_everywhere(model, model.position) };
+        model.order_daemon_views(0, ViewCause::DaemonFailed);
+        if has_defect { remove_event_everywhere(model, model.position) };
     });
     rejects_second_removal("P8.5", |model, _| { model.end_connection(0, End::Closed, ViewCause::Disconnect); }
         => model.order_view("a", ViewCause::Disconnect, vec![model.get_member(0)]));
     rejects_wrong_removal_cause("P8.5", |model, has_defect| {
         model.end_connection(0, End::Closed, if has_defect { ViewCause::DaemonFailed } else { ViewCause::Disconnect });
     });
-    rejects_removal_of_open_connection("P8.5", |model, _| {} => model.order_view("a", ViewCause::SlowReader, vec![model.get_member(0)]));
+    rejects_removal_of_open_connection("P8.5", |model, _| {}
+        => model.order_view("a", ViewCause::SlowReader, vec![model.get_member(0)]));
     rejects_message_after_removal("P8.5", |model, has_defect| {
         let message = model.submit_message(0, Agreed, &["a"], false);
         model.push_item(0, Item::End(End::Closed));
         let order_removal = |model: &mut Model| model.order_view("a", ViewCause::Disconnect, vec![model.get_member(0)]);
-        run_in_order(model, has_defect, |model| model.order_message(&message), order_removal);
+        run_steps(model, has_defect, |model| model.order_message(&message), order_removal);
     });
 
     rejects_survivor_of_crash("P9.1", |model, has_defect| {
@@ -358,8 +380,7 @@ define_tests! {
         model.start_fault(FaultKind::Partition, &[2]);
         model.send_message(0, Agreed, &["a"]);
         let message = model.submit_message(2, Agreed, &["a"], false);
-        let heal_partition = |model: &mut Model| { model.end_fault(SECOND_NS); 0 };
-        run_in_order(model, has_defect, heal_partition, |model| model.order_message(&message));
+        run_steps(model, has_defect, |model| model.end_fault(SECOND_NS), |model| model.order_message(&message));
     });
     rejects_concurrent_generations("P10.1", |model, has_defect| {
         alternate_generations(model, if has_defect { SECOND_NS } else { 0 }, None);
@@ -384,7 +405,7 @@ define_tests! {
     rejects_suspension_of_another_daemon("P10.3", |model, _| {
         model.join_group(0, DAEMON_GROUP);
         pause_daemon(model, 2, 1);
-    } => model.change_daemon(3, ViewCause::Suspended));
+    } => model.order_daemon_views(3, ViewCause::Suspended));
     rejects_third_reformation("P10.3", |model, has_defect| {
         pause_daemon(model, 2, 1);
         model.scenario.reformation_count = Some(if has_defect { 3 } else { 2 });
@@ -402,10 +423,7 @@ define_tests! {
 #[test]
 fn names_connections_and_messages_of_cycle() {
     let mut model = Model::new();
-    let members = [["x", "y"], ["y", "z"], ["z", "x"]].map(|groups| model.open_member(3, &groups));
-    let senders = [0, 1, 2].map(|daemon| model.open_connection(daemon));
-    let positions = [0, 1, 2].map(|index| model.send_message(senders[index], Agreed, &[["x", "y", "z"][index]]));
-    model.clients[members[2]].swap_events(positions[0], positions[2]);
+    let members = send_to_overlapping_groups(&mut model, true);
     let mut cycle = model.check_history().summary.violations.remove(0);
     cycle.connection_ids.sort_unstable();
     assert_eq!(cycle.connection_ids, members.map(|member| model.clients[member].id));

@@ -28,7 +28,8 @@ fn run_requests(model: &mut Model, rng: &mut Rng, failed_daemon: Option<usize>) 
             Some(&model.clients[*client].daemon_name) != failed_daemon.map(format_daemon_name).as_ref()
         };
         let clients: Vec<usize> = list_open_clients(model).into_iter().filter(is_running).collect();
-        let (Some(&client), true) = (rng.choice(&clients), rng.usize(..clients.len() + 3) > 1) else {
+        let (client, opens_connection) = (rng.choice(&clients), rng.usize(..clients.len() + 3) < 2);
+        let Some(&client) = client.filter(|_| !opens_connection) else {
             if Some(daemon) != failed_daemon {
                 let client = model.open_connection(daemon);
                 model.clients[client].receives_own_messages = rng.u8(..5) > 0;
@@ -40,12 +41,12 @@ fn run_requests(model: &mut Model, rng: &mut Rng, failed_daemon: Option<usize>) 
             (GROUPS[rng.usize(..GROUPS.len())], if rng.bool() { Service::Safe } else { Service::Agreed });
         let address = model.format_direct_address(rng.usize(..model.clients.len()));
         match rng.u8(..12) {
-            0..4 => drop(model.join_group(client, group)),
-            4 => drop(model.leave_group(client, group)),
-            5 => drop(model.submit_message(client, service, &[group], true)),
-            6 => drop(model.send_message(client, service, &[&address])),
-            7 => drop(model.send_message(client, service, &[group, GROUPS[rng.usize(..4)], &address])),
-            _ => drop(model.send_message(client, service, &[group])),
+            0..4 => _ = model.join_group(client, group),
+            4 => _ = model.leave_group(client, group),
+            5 => _ = model.submit_message(client, service, &[group], true),
+            6 => _ = model.send_message(client, service, &[&address]),
+            7 => _ = model.send_message(client, service, &[group, GROUPS[rng.usize(..4)], &address]),
+            _ => _ = model.send_message(client, service, &[group]),
         }
     }
 }
@@ -70,25 +71,25 @@ fn run_fault(model: &mut Model, rng: &mut Rng) {
                 }
             }
             model.end_daemon_connections(&[daemon], End::ConnectionLost);
-            model.change_daemon(daemon, ViewCause::Suspended);
+            model.order_daemon_views(daemon, ViewCause::Suspended);
             run_requests(model, rng, Some(daemon));
-            model.change_daemon(daemon, ViewCause::DaemonFailed);
+            model.order_daemon_views(daemon, ViewCause::DaemonFailed);
             model.end_fault(SECOND_NS);
             model.admit_daemon(daemon);
         }
         (2, _) => {
             model.start_fault(FaultKind::Stop, &[daemon]);
             model.end_daemon_connections(&[daemon], End::Notice(NoticeReason::DaemonStopped));
-            model.change_daemon(daemon, ViewCause::DaemonStopped);
+            model.order_daemon_views(daemon, ViewCause::DaemonStopped);
             model.end_fault(SECOND_NS);
             model.admit_daemon(daemon);
         }
         (3..5, _) => {
             model.start_fault(if rng.bool() { FaultKind::Pause } else { FaultKind::Partition }, &[daemon]);
-            model.change_daemon(daemon, ViewCause::Suspended);
+            model.order_daemon_views(daemon, ViewCause::Suspended);
             run_requests(model, rng, Some(daemon));
             model.end_fault(SECOND_NS);
-            model.change_daemon(daemon, ViewCause::Resumed);
+            model.order_daemon_views(daemon, ViewCause::Resumed);
         }
         (5, _) if rng.u8(..4) == 0 => {
             model.start_fault(FaultKind::Kill, &[0, 1, 2]);
@@ -131,8 +132,8 @@ fn mutate_history(clients: &mut [Client], rng: &mut Rng) -> Option<&'static str>
     let client_index = rng.choice(0..clients.len())?;
     let items = &clients[client_index].items;
     let event_indices: Vec<usize> = (0..items.len()).filter(|&index| items[index].1.get_position().is_some()).collect();
-    let rank = rng.choice(0..event_indices.len())?;
-    let (index, next_index) = (event_indices[rank], event_indices.get(rank + 1).copied());
+    let event_ordinal = rng.choice(0..event_indices.len())?;
+    let (index, next_index) = (event_indices[event_ordinal], event_indices.get(event_ordinal + 1).copied());
     let event = items[index].1.clone();
     let is_survivor = items.last()?.1 == Item::End(End::Drained);
     let is_same_event = |(_, item): &(u64, Item)| match (item, &event) {
@@ -153,7 +154,7 @@ fn mutate_history(clients: &mut [Client], rng: &mut Rng) -> Option<&'static str>
     let items = &mut clients[client_index].items;
     match rng.u8(..7) {
         // A direct message is not due before the recipient's first event.
-        0 if is_shared && (next_index.is_some() || is_survivor && is_message) && !(is_direct && rank == 0) => {
+        0 if is_shared && (next_index.is_some() || is_survivor && is_message) && !(is_direct && event_ordinal == 0) => {
             items.remove(index);
             Some("remove an event")
         }

@@ -14,8 +14,8 @@ const CS_OK: c_int = 1;
 const CS_ERR_TRY_AGAIN: c_int = 6;
 const CS_DISPATCH_ONE_NONBLOCKING: c_int = 4;
 const CPG_TYPE_AGREED: c_int = 2;
-/// Messages of one call of `read_deliveries`.
-const READ_BUDGET: usize = 64;
+/// The most messages that one call of `read_deliveries` reads.
+const MAX_DISPATCH_COUNT: usize = 64;
 
 /// `struct cpg_name`.
 #[repr(C)]
@@ -42,7 +42,7 @@ pub struct Library {
 }
 
 impl Library {
-    pub fn load() -> Result<&'static Self> {
+    pub fn load_functions() -> Result<&'static Self> {
         // SAFETY: the library's initializers have no preconditions. Each field's type is the function's declaration in
         // `corosync/cpg.h` for this major version, and `_library` keeps the functions loaded.
         let library = unsafe {
@@ -127,7 +127,7 @@ impl Client for CpgClient {
 
     fn read_deliveries(&mut self, descriptor_index: usize, deliveries: &mut Vec<Delivery>) -> Result<()> {
         let handle = self.memberships[descriptor_index].handle;
-        for _ in 0..READ_BUDGET {
+        for _ in 0..MAX_DISPATCH_COUNT {
             // SAFETY: the handle is open, and `&mut self` excludes other calls with it.
             match unsafe { (self.library.dispatch)(handle, CS_DISPATCH_ONE_NONBLOCKING) } {
                 CS_ERR_TRY_AGAIN => break,

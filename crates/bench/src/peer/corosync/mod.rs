@@ -21,7 +21,7 @@ pub struct Corosync {
 
 impl Corosync {
     pub fn load(daemon_count: usize) -> Result<Self> {
-        Ok(Self { daemon_count, library: Library::load()? })
+        Ok(Self { daemon_count, library: Library::load_functions()? })
     }
 }
 
