@@ -6,7 +6,7 @@ import random
 import socket
 import struct
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent import futures
 
 import pytest
 
@@ -16,6 +16,12 @@ from ordercast._session import Session
 
 TIMEOUT = 60
 SENDER = Member(1234, "sender@d0")
+# The frame types of docs/client-protocol.md, independent of the library's constants.
+SEND, JOIN, FLUSH = 0x03, 0x04, 0x06
+MESSAGE, VIEW, JOIN_REFUSED, NOTICE = 0x10, 0x11, 0x12, 0x13
+WELCOME, CREDIT, FRAGMENT = 0x20, 0x23, 0x24
+# The cost of an empty message to the group "g".
+SEND_COST_BYTES = 132
 
 
 def encode_frame(frame_type, body):
@@ -28,33 +34,37 @@ def encode_name(name):
 
 def encode_welcome(send_window_bytes=1 << 22, receive_limit_bytes=1 << 23, silence_timeout_ms=1000 * TIMEOUT):
     fields = struct.pack("<QIII", 7, send_window_bytes, receive_limit_bytes, silence_timeout_ms)
-    return encode_frame(0x20, fields + encode_name("c1@d0"))
+    return encode_frame(WELCOME, fields + encode_name("c1@d0"))
 
 
-def encode_credit(confirmed_bytes, is_daemon_full=False):
-    return encode_frame(0x23, struct.pack("<Q?", confirmed_bytes, is_daemon_full))
+def encode_credit(confirmed_bytes):
+    return encode_frame(CREDIT, struct.pack("<Q?", confirmed_bytes, False))
+
+
+def encode_member(member):
+    return struct.pack("<Q?", member.connection_id, False) + encode_name(member.name)
 
 
 def encode_message(position, groups=("g",), payload=b""):
-    prefix = struct.pack("<QQ?", position, SENDER.connection_id, False) + encode_name(SENDER.name)
-    return encode_frame(0x10, prefix + bytes([0, len(groups)]) + b"".join(map(encode_name, groups)) + payload)
+    prefix = struct.pack("<Q", position) + encode_member(SENDER)
+    return encode_frame(MESSAGE, prefix + bytes([0, len(groups)]) + b"".join(map(encode_name, groups)) + payload)
 
 
 def create_stream():
     """Returns a stream with every frame type that follows a WELCOME, and its events."""
-    member = struct.pack("<Q?", SENDER.connection_id, False) + encode_name(SENDER.name)
+    member = encode_member(SENDER)
     view = encode_frame(
-        0x11, struct.pack("<QQB", 1, 9, 0) + encode_name("g") + struct.pack("<I", len(member)) + member * 2
+        VIEW, struct.pack("<QQB", 1, 9, 0) + encode_name("g") + struct.pack("<I", len(member)) + member * 2
     )
-    large = encode_message(4, payload=bytes(100))
+    fragmented_frame = encode_message(4, payload=bytes(100))
     frames = [encode_welcome(), view, encode_message(2, payload=b"hi"), encode_message(3, ("a", "é"))]
     frames += [
-        encode_frame(0x24, large[:3]),
+        encode_frame(FRAGMENT, fragmented_frame[:3]),
         encode_credit(5),
-        encode_frame(0x24, large[3:]),
-        encode_frame(0x12, b"\0h"),
+        encode_frame(FRAGMENT, fragmented_frame[3:]),
+        encode_frame(JOIN_REFUSED, b"\0h"),
     ]
-    frames += [encode_frame(0x24, large[:50]), encode_frame(0x13, b"\0")]
+    frames += [encode_frame(FRAGMENT, fragmented_frame[:50]), encode_frame(NOTICE, b"\0")]
     events = [
         ordercast.View(1, 9, ordercast.ViewCause.JOIN, "g", (SENDER,), (SENDER,)),
         Message(2, SENDER, Service.AGREED, ("g",), b"hi"),
@@ -69,7 +79,7 @@ class ScriptedDaemon:
     def __init__(self, directory):
         self.path = f"{directory}/daemon.sock"
         self.listener = socket.create_server(self.path, family=socket.AF_UNIX)
-        self.executor = ThreadPoolExecutor(4)
+        self.executor = futures.ThreadPoolExecutor(4)
         self.socket = self.hello = None
 
     def accept_client(self, answer):
@@ -144,7 +154,7 @@ def test_flush_bounds_buffered_events_and_loses_none(daemon):
     with daemon.connect_client(receive_limit_bytes=4096) as connection:
         connection.send("g", b"")
         stream = b"".join(encode_message(position, payload=bytes(1000)) for position in range(1000))
-        daemon.executor.submit(daemon.socket.sendall, stream + encode_credit(132))
+        daemon.executor.submit(daemon.socket.sendall, stream + encode_credit(SEND_COST_BYTES))
         with pytest.raises(ordercast.ReceiveBufferFullError):
             connection.flush()
         events = connection.receive_batch()
@@ -159,10 +169,28 @@ def test_partial_write_to_silent_daemon_is_not_accepted(daemon):
         connection.send("g", bytes(ordercast.MAX_PAYLOAD_BYTES))
 
 
+def test_silence_counts_from_first_poll_after_last_heartbeat(daemon, monkeypatch):
+    def poll_connection(seconds):
+        monkeypatch.setattr("ordercast._channel.monotonic", lambda: seconds)
+        connection.receive(timeout=0)
+
+    with daemon.connect_client(silence_timeout_ms=11_000) as connection:
+        daemon.socket.sendall(encode_credit(0))
+        for seconds in range(1, 12):
+            with pytest.raises(TimeoutError):
+                poll_connection(seconds)
+        with pytest.raises(ordercast.DaemonSilentError):
+            poll_connection(12)
+
+
 def test_payload_size_counts_bytes(daemon):
     with daemon.connect_client() as connection:
         connection.send(iter(["g"]), memoryview(b"12345678").cast("I"))
-        assert daemon.read_frame() == encode_frame(0x03, b"\0\1\1g12345678")
+        assert daemon.read_frame() == encode_frame(SEND, b"\0\1\1g12345678")
+
+
+def test_payload_or_service_of_wrong_type_is_rejected(daemon):
+    with daemon.connect_client() as connection:
         with pytest.raises(TypeError):
             connection.send("g", "text")
         with pytest.raises(TypeError, match="service"):
@@ -186,8 +214,8 @@ def test_interrupted_read_closes_connection_instead_of_skipping_events(daemon, m
 def test_threads_receive_and_flush_concurrently(daemon):
     def echo_requests():
         for position in range(500):
-            assert [daemon.read_frame()[4] for _ in range(2)] == [0x03, 0x06]
-            daemon.socket.sendall(encode_message(position) + encode_credit(132 * (position + 1)))
+            assert [daemon.read_frame()[4] for _ in range(2)] == [SEND, FLUSH]
+            daemon.socket.sendall(encode_message(position) + encode_credit(SEND_COST_BYTES * (position + 1)))
 
     with daemon.connect_client() as connection:
         echo = daemon.executor.submit(echo_requests)
@@ -197,7 +225,12 @@ def test_threads_receive_and_flush_concurrently(daemon):
             connection.flush(TIMEOUT / 2)
             assert received.result(TIMEOUT / 2).position == position
         echo.result()
+
+
+def test_close_ends_receive_of_another_thread(daemon):
+    with daemon.connect_client() as connection:
         received = daemon.executor.submit(connection.receive)
+        assert not futures.wait([received], timeout=0.1).done
     assert isinstance(received.exception(TIMEOUT / 2), ordercast.ClosedError)
 
 
@@ -210,7 +243,7 @@ def test_cancelled_send_is_completed_before_next_frame(daemon):
             assert task.cancel()
             frames = daemon.executor.submit(lambda: [daemon.read_frame() for _ in range(2)])
             await connection.join("h")
-            assert frames.result(TIMEOUT) == [encode_frame(0x03, b"\0\1\1g" + payload), encode_frame(0x04, b"h")]
+            assert frames.result(TIMEOUT) == [encode_frame(SEND, b"\0\1\1g" + payload), encode_frame(JOIN, b"h")]
 
     asyncio.run(run_client())
 
@@ -227,7 +260,7 @@ def test_tasks_wait_concurrently_and_cancellation_loses_no_event(daemon):
             ]
             cancelled, *tasks = map(asyncio.create_task, calls)
             assert not (await asyncio.wait([cancelled, *tasks], timeout=0.01))[0]
-            daemon.socket.sendall(encode_message(1) + encode_credit(132))
+            daemon.socket.sendall(encode_message(1) + encode_credit(SEND_COST_BYTES))
             cancelled.cancel()
             assert (await asyncio.wait_for(asyncio.gather(*tasks), TIMEOUT / 2))[0].position == 1
             waiting = asyncio.create_task(connection.receive())
@@ -243,7 +276,7 @@ def test_handshake_timeout_names_socket(daemon):
         ordercast.connect(daemon.path, timeout=0.01)
 
 
-def test_errors_can_cross_processes():
+def test_pickled_error_keeps_its_fields():
     error = pickle.loads(pickle.dumps(ordercast.RejectedError(ordercast.RejectReason.STOPPING, "text")))
     assert (error.reason, error.message) == (ordercast.RejectReason.STOPPING, "text")
 
