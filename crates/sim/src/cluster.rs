@@ -34,7 +34,8 @@ pub(crate) struct HostState {
     /// The number of faults that keep this host from restarting.
     pub outage_count: u32,
     pub iteration_time: Duration,
-    pub first_started_at: Option<Time>,
+    /// When each of its processes started.
+    pub start_times: Vec<Time>,
 }
 
 /// Daemons, their clients and the network between them.
@@ -64,7 +65,7 @@ impl Cluster {
             pause_count: 0,
             outage_count: 0,
             iteration_time: parameters.iteration_time,
-            first_started_at: None,
+            start_times: Vec::new(),
         };
         Self {
             events: Vec::new(),
@@ -181,7 +182,7 @@ impl Cluster {
     pub fn start_daemon(&mut self, host: HostIndex) {
         if self.hosts[host].process.is_none() {
             trace!(self.parameters.trace_level, Events, self.now, "d{host} starts");
-            self.hosts[host].first_started_at.get_or_insert(self.now);
+            self.hosts[host].start_times.push(self.now);
             self.hosts[host].process = Some(Process::new(self.hosts[host].config.clone(), self.now, &mut self.rng));
             self.schedule_wakeup(host, self.now);
         }

@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use ordercast_checker::FaultKind;
 use ordercast_core::Time;
-use ordercast_core::status::{Event, Role, State};
+use ordercast_core::status::{Event, ReformationReason, Role, State};
 
+use crate::cluster::HostState;
 use crate::faults::FaultRecord;
-use crate::{Cluster, Fault, HostIndex, get_host_name};
+use crate::{Cluster, Fault, HostIndex, get_host_name, parse_host_name};
 
 /// The target for 400 daemons. See `journal/cold-start.md`.
 const MAX_COLD_START_DURATION: Duration = Duration::from_secs(5);
+/// In suspicion timeouts: how long the exclusion of a failed member may take. It is below every `removal_timeout`, so one
+/// slow exclusion excuses no notice.
+const MAX_EXCLUSION_TIMEOUT_COUNT: u32 = 7;
 
 /// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
 pub(crate) struct Stall {
@@ -88,6 +92,25 @@ impl Cluster {
         excused_durations.contains(&(quorum.time - Time(0))).then_some(quorum.time)
     }
 
+    /// Whether failed ring members were being excluded during all of `start..end`. No daemon is admitted meanwhile.
+    fn is_token_stopped_throughout(&self, start: Time, end: Time) -> bool {
+        // The faults are in the order of their starts.
+        let exclusions = self.faults.iter().filter_map(|record| Some((record.start, self.find_exclusion(record)?)));
+        exclusions.fold(start, |time, (from, until)| if from <= time { time.max(until) } else { time }) >= end
+    }
+
+    /// Returns when a token timeout excluded a host of `record`, if that was within [`MAX_EXCLUSION_TIMEOUT_COUNT`].
+    fn find_exclusion(&self, record: &FaultRecord) -> Option<Time> {
+        let deadline = record.start + MAX_EXCLUSION_TIMEOUT_COUNT * self.parameters.settings.suspicion_timeout;
+        let mut events = self.events.iter().filter(|reported| (record.start..deadline).contains(&reported.time));
+        events.find_map(|reported| match &reported.event {
+            Event::Reformation { reason: ReformationReason::TokenTimeout, removed, .. } => {
+                removed.iter().any(|name| record.hosts.contains(&parse_host_name(name))).then_some(reported.time)
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the faults in the checker's terms.
     pub(crate) fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
         let mut faults = Vec::new();
@@ -100,9 +123,16 @@ impl Cluster {
                 end_ns: end.map(|end| end.0),
             });
         };
-        for (host, state) in self.hosts.iter().enumerate().filter(|(_, state)| state.first_started_at != Some(Time(0)))
-        {
-            add_fault(FaultKind::Degraded, &[host], Time(0), state.first_started_at);
+        for (host, HostState { start_times, .. }) in self.hosts.iter().enumerate() {
+            if start_times.first() != Some(&Time(0)) {
+                add_fault(FaultKind::Degraded, &[host], Time(0), start_times.first().copied());
+            }
+            for &start in start_times {
+                let end = start + self.parameters.settings.removal_timeout;
+                if self.is_token_stopped_throughout(start, end) {
+                    add_fault(FaultKind::Degraded, &[host], start, Some(end));
+                }
+            }
         }
         if let Some(end) = self.find_long_cold_start() {
             add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), Time(0), Some(end));
