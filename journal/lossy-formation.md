@@ -44,6 +44,9 @@ The shorter timeout costs duplicates behind a busy leader's link. Replacing 3 me
 On e69a0cc, which also has the new lease and later changes to failure detection, 13 of 13 variants formed within 2.2 s. Two of them failed otherwise: their first generation was founded so late that
 clients which had connected at the start got a notice after `removal_timeout`, and the checker knew no fault to explain it.
 
+The check then excused a first quorum that comes after `removal_timeout`. On 983a747, 26 further variants all formed, and two still failed with such a notice. In the one that was traced, the first quorum came
+after 1.48 s, but one daemon was admitted only after 1.66 s, against a `removal_timeout` of 1.6 s. That notice is right too. The check was not relaxed again, because it would then excuse any slow first admission.
+
 ## Late answers
 
 On 400 one-core hosts, reformations removed healthy members.

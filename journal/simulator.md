@@ -90,6 +90,37 @@ None had a wrong order, a gap, a duplicate or two generations that ordered at on
 which it no longer counts. The rest was a defect. No entry was committed between a snapshot and its first checkpoint, so the member whose entries were 900 ms late counted as ready twice more, and each reformation of 400 members cost 5,000 to 11,000 repairs.
 A daemon that has failed must now apply an entry beyond its snapshot, and 31,750 became 12,162.
 
+### The campaigns with slow links
+
+A fault can give single hosts their own transmit rate and queue. No host counts as faulty for it, so it excuses no disconnect.
+One seed in 32 now loads a ring of 2 to 9, slows up to half of its members' links, and injects faults when a share changes (`slow_link_faults.rs`). It ends with the general
+schedule, or with a second generation. Select them with `--first 22 --step 32`. No regression seed has that remainder, so each keeps its schedule.
+
+Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,480 times in 982 runs. A temporary counter in the sequencer showed that 1,177 of those changes moved a leaf, nearly always only one.
+
+| Seeds | Core | Failed |
+| --- | --- | --- |
+| 6,300,000 to 6,344,999 | d92fbb9 | 6324817 |
+
+In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
+The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| The first rule never fired under backpressure, because a throttled rotation carries no bytes and so counted as a light load | A share changed in 46 of 300 runs | The load is judged by the waiting records: 982 of 1,000 |
+| A tail-dropping member gets a healthy one demoted for loss | 9 of 400 runs, against 10 for the slow member. The five that were traced are rings of 3 | Not fixed. Presumably the copies that follow the token are dropped most, which reads as their recipient's inbound loss |
+
+**Wrong guess:** that the slow member caused the hundreds of Mbit/s of drops in `full_links.rs`. While the backlog drains, each of the eight fast members drops 100 to 160 Mbit/s at its queue of 4 MiB, mostly of its streams.
+
+By inspection, a random run can hardly show two generations that overlap for want of a moved leaf's wait: over a sixth of the hosts would have to move while they are unreachable. A scripted test checks the wait itself.
+
+### The retention check
+
+It allowed 64 MiB beyond `retention_bytes`, and the largest excess in 15,000 seeds was under 6 MiB, so it could not fail. It now allows 16 MiB. The log, whose largest size was under 8 MiB, has its own limit of 56 MiB.
+
+The 16 MiB hold for the simulator's workloads, and are no bound of the product. That is 8 MiB, plus what is ordered until the next compaction, plus up to 96 MiB for active daemons.
+At 16 MB/s and a limit of 8 MiB, a paused leaf raised `retained_bytes` to 9.6 MiB.
+
 ## Design
 
 | Decision | Rejected alternative (not built) | Reason |
@@ -136,7 +167,16 @@ Seven more patches were added later:
 All 18 were detected on 2dd933f. One more let a leader order in an epoch's first rotation. The old lease failed its test, but the new one is limited at each epoch, which makes that rule redundant.
 The patch survived, and showed that this limit had no test. `no-takeover-limit` replaces it.
 
-A ninth patch in those campaigns let a new epoch inherit its leader's commit window. No seed failed, and by inspection none
+Four patches came with the slow links:
+
+| Patch | Detected by |
+| --- | --- |
+| `no-move-wait` | `quorum_that_depends_on_moved_leaves_waits_for_their_lease` |
+| `no-relief` | 6 tests in `full_links` |
+| `no-new-path-allowance` | `leaf_whose_path_to_a_promoted_member_stalls_stays_active` |
+| `late-removal` | Both tests of the retention limit |
+
+A ninth patch in the first campaigns let a new epoch inherit its leader's commit window. No seed failed, and by inspection none
 can: the leader's own old `aru` stays in the window until the window has been replaced, and it is at most the cut. The patch
 was dropped. The model check covers the variant that inherits the last token's window.
 
