@@ -139,6 +139,7 @@ impl Member {
 
     /// Returns the next ring if this member has just decided it.
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
+        self.circulation.poll_entries(context, &self.ring);
         if !self.reformation.is_token_stopped() {
             self.circulation.poll_retransmission(context, &mut self.ring);
             self.visit_token(context);

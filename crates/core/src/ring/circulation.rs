@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::pacer::Pacer;
 use super::window::{MAX_VISIT_BYTES, Window};
 use super::{Load, Ring, Summary, Token, get_fragment_bytes};
 use crate::Time;
@@ -46,6 +47,7 @@ pub(crate) struct Circulation {
     /// When the token last arrived in this epoch.
     previous_received_at: Option<Time>,
     window: Window,
+    pacer: Pacer,
     /// Smoothed rotation time divided by the number of members, so that it carries over to a ring of another size.
     hop_time: Duration,
     /// One bit for each of the last 8 tokens that this member passed in this epoch, set if the token or a repair
@@ -78,6 +80,7 @@ impl Circulation {
             sent: None,
             previous_received_at: None,
             window: Window::default(),
+            pacer: Pacer::default(),
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
                 .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
@@ -139,6 +142,10 @@ impl Circulation {
 
     fn acknowledge_token(&self, context: &mut Context, ring: &Ring) {
         announce_progress(context, ring, &self.others[self.others.len().saturating_sub(1)..]);
+    }
+
+    pub fn poll_entries(&mut self, context: &mut Context, ring: &Ring) {
+        self.pacer.poll_output(context, ring, &self.others);
     }
 
     /// Retransmits the token until some member is known to have received it.
@@ -291,17 +298,21 @@ impl Circulation {
             return entry_seqs;
         }
         let has_new_commit = ring.commit_seq > known_commit_seq;
+        self.pacer.flush_entries(context, ring, &self.others);
         let post_token = self.send_token(context, ring, token, entry_seqs.clone());
         if let Some(rotation) = rotation.filter(|_| !is_held) {
             context.output.record_token_visit(received_at + context.paused, rotation);
         }
+        // Every member then has the entries before they can be committed.
+        let duration = self.hop_time * (context.config.settings.commit_copies.min(self.others.len()) as u32 - 1);
+        self.pacer = Pacer::new(entry_seqs.clone(), visit_bytes, post_token..self.others.len(), duration);
+        self.poll_entries(context, ring);
         let is_small = self.get_member_count() <= MAX_ANNOUNCING_MEMBER_COUNT;
         if entry_seqs.is_empty() && has_new_commit && is_small {
             announce_progress(context, ring, &self.others[usize::from(self.others.len() > 1)..]);
-        } else if !is_held && (entry_seqs.is_empty() || !is_small) {
+        } else if !is_held && (entry_seqs.is_empty() || !is_small || !self.pacer.is_finished()) {
             self.acknowledge_token(context, ring);
         }
-        ring.send_entries(context, &self.others[post_token..], entry_seqs.clone());
         entry_seqs
     }
 

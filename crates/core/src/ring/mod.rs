@@ -5,6 +5,7 @@ mod circulation;
 mod config;
 mod log;
 mod loss;
+mod pacer;
 mod repair;
 mod token;
 mod window;

@@ -13,9 +13,6 @@ const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;
 const LOCAL_PATH_DELAY_US: u32 = 2500;
 /// A full window grows by up to this while its rotations are short, because the hops' delays then limit the rate.
 const MAX_GROWTH_BYTES: usize = 2 * BASE_WINDOW_BYTES;
-/// A slower rotation can be due to the delays or to a full link. This drains a backlog in one case, and adds little to the
-/// queue in the other.
-const MAX_SLOW_GROWTH_BYTES: usize = 640 << 10;
 pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;
 
 /// One member's view of the window, and its terms in the token's sums from its previous visit.
@@ -53,15 +50,10 @@ impl Window {
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
         let rotation = context.now - std::mem::replace(&mut self.visited_at, context.now);
-        let max_bytes = match context.get_suspicion_timeout() / 3 {
-            short_rotation if rotation <= short_rotation => MAX_GROWTH_BYTES,
-            short_rotation if rotation <= 2 * short_rotation => MAX_SLOW_GROWTH_BYTES,
-            _ => 0,
-        };
-        if self.growth_bytes > max_bytes {
-            self.growth_bytes -= (self.growth_bytes - max_bytes).div_ceil(8);
+        if rotation > context.get_suspicion_timeout() * 2 / 3 {
+            self.growth_bytes -= self.growth_bytes.div_ceil(8);
         } else if token.rotation_bytes >= window_bytes / 4 * 3 {
-            self.growth_bytes = (self.growth_bytes + BASE_WINDOW_BYTES / 8).min(max_bytes);
+            self.growth_bytes = (self.growth_bytes + BASE_WINDOW_BYTES / 8).min(MAX_GROWTH_BYTES);
         }
     }
 
