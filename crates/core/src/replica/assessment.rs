@@ -61,11 +61,9 @@ fn compute_silence_limit(
         limit *= LOSSY_LINK_FACTOR;
     }
     // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
-    let is_path_new = match stream.channel.heard_at {
-        Some(_) => context.now - stream.opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout(),
-        None => !sequencer.get_daemon(stream.attachment.slot).is_suspect,
-    };
-    if is_path_new {
+    let is_path_new = stream.channel.heard_at.is_none()
+        || context.now - stream.opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();
+    if is_path_new && !sequencer.get_daemon(stream.attachment.slot).is_suspect {
         limit = limit * 5 / 2;
     }
     limit + 2 * stream.channel.sender.round_trip.get_min()
