@@ -1,5 +1,6 @@
 //! The leader's choice of ring members: it promotes leaves, and takes stopping, slow or lossy members off the ring.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
@@ -27,6 +28,8 @@ const TYPICAL_GROUP_BYTES: usize = 200;
 const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
 /// After this long without a failure, a daemon's backoff starts again from the shortest.
 const DEMOTION_EXPIRY: Duration = Duration::from_secs(120);
+/// How long after a daemon's failure other failure domains are preferred, even slow ones.
+const DOMAIN_AVOIDANCE_TIME: Duration = Duration::from_secs(15);
 
 /// The times that a daemon was suspended or demoted, or failed as a learner.
 #[derive(Default)]
@@ -261,15 +264,16 @@ impl Planner {
             .collect();
         // Daemons in one domain often share the cause of a failure, such as their host's link.
         let affected_domains: HashSet<_> = (self.demotions.iter())
-            .filter(|(_, demotions)| context.now - demotions.last_at < DEMOTION_EXPIRY)
+            .filter(|(_, demotions)| context.now - demotions.last_at < DOMAIN_AVOIDANCE_TIME)
             .filter_map(|(&slot, _)| Some(sequencer.find_daemon(slot)?.identity.failure_domain.as_str()))
             .collect();
         while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * members.len().max(1) {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
-                let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
-                (count_domain(daemon), is_domain_affected, daemon.failure_count, !daemon.is_configured, demoted_at)
+                let domain = daemon.identity.failure_domain.as_str();
+                let domain_rank = (affected_domains.contains(domain), Reverse(sequencer.get_domain_share(domain)));
+                (count_domain(daemon), domain_rank, daemon.failure_count, !daemon.is_configured, demoted_at)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

@@ -88,6 +88,8 @@ pub(crate) struct Sequencer {
     /// The lowest position that an active daemon has acknowledged.
     pub acked_floor: u64,
     attachment_count: u64,
+    /// See [`Self::get_domain_share`].
+    reduced_domain_shares: HashMap<String, u8>,
     /// The names of recently removed daemons with the positions of their removals, oldest first.
     removals: VecDeque<(String, u64)>,
     /// The position of the latest removal that `removals` no longer lists.
@@ -122,6 +124,7 @@ impl Sequencer {
             acked_positions: Vec::new(),
             acked_floor: position,
             attachment_count: 0,
+            reduced_domain_shares: HashMap::new(),
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
             groups: HashMap::new(),

@@ -1,5 +1,9 @@
 //! The assignment of daemons to upstreams, at admission, at each ring change, and when a member's share changes.
 
+use std::cmp::Reverse;
+
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
+
 use super::{Change, Daemon, DaemonSet, Sequencer, Slot};
 use crate::item::{ClusterItem, RingState};
 use crate::record::{RingChange, StateChange};
@@ -17,18 +21,26 @@ struct Upstream {
 }
 
 impl Upstream {
+    fn has_room(&self) -> bool {
+        self.leaves.len() < self.max_leaf_count
+    }
+
     /// The number of leaves with one more, relative to the share.
     fn get_next_load(&self) -> usize {
         ((self.leaves.len() + 1) << 16) / self.leaf_share
     }
 }
 
-/// Divides `leaf_count` among `upstreams` by their shares, rounding up.
+/// Divides `leaf_count` among `upstreams` by their shares. The remainder goes to those that would lose the most leaves.
 fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
     let total_share: usize = upstreams.iter().map(|upstream| upstream.leaf_share).sum();
-    for upstream in upstreams {
-        upstream.max_leaf_count = (leaf_count * upstream.leaf_share).div_ceil(total_share);
+    let (mut upstreams, mut remainder) = (Vec::from_iter(upstreams), leaf_count);
+    for upstream in &mut upstreams {
+        upstream.max_leaf_count = leaf_count * upstream.leaf_share / total_share;
+        remainder -= upstream.max_leaf_count;
     }
+    upstreams.sort_by_key(|upstream| Reverse(upstream.leaves.len().saturating_sub(upstream.max_leaf_count)));
+    upstreams.into_iter().take(remainder).for_each(|upstream| upstream.max_leaf_count += 1);
 }
 
 /// Returns the least loaded upstream in the failure domain of `daemon` that has room for a leaf.
@@ -36,8 +48,8 @@ fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
 fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> {
     (0..upstreams.len())
         .filter(|&index| upstreams[index].failure_domain == daemon.identity.failure_domain)
+        .filter(|&index| upstreams[index].has_room())
         .min_by_key(|&index| upstreams[index].get_next_load())
-        .filter(|&index| upstreams[index].leaves.len() < upstreams[index].max_leaf_count)
 }
 
 impl Sequencer {
@@ -79,7 +91,8 @@ impl Sequencer {
     pub(super) fn attach_new_daemon(&mut self, slot: Slot) {
         let (mut upstreams, _) = self.list_upstreams();
         let daemon = self.get_daemon(slot);
-        set_max_leaf_counts(&mut upstreams, self.all_daemons.count_slots() as usize);
+        let daemon_count = (self.all_daemons.count_slots() as usize).next_multiple_of(upstreams.len().max(1));
+        set_max_leaf_counts(&mut upstreams, daemon_count);
         let upstream = find_near_upstream(&upstreams, daemon)
             .map(|index| &upstreams[index])
             .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.get_next_load()));
@@ -112,7 +125,7 @@ impl Sequencer {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
-            self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
+            self.retire_leaf_share(slot);
             if self.get_daemon(slot).is_stopping {
                 stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
@@ -141,6 +154,21 @@ impl Sequencer {
     /// Whether the quorum has enough voters to spare, because a moved leaf does not count for the duration of a lease.
     pub fn can_move_leaves(&self) -> bool {
         self.hosts.is_majority(self.voter_count * 3 / 4)
+    }
+
+    /// The `leaf_share` with which the last member from `failure_domain` left the ring.
+    pub fn get_domain_share(&self, failure_domain: &str) -> u8 {
+        self.reduced_domain_shares.get(failure_domain).copied().unwrap_or(FULL_LEAF_SHARE)
+    }
+
+    fn retire_leaf_share(&mut self, slot: Slot) {
+        let daemon = self.get_daemon_mut(slot);
+        let leaf_share = std::mem::replace(&mut daemon.leaf_share, FULL_LEAF_SHARE);
+        let failure_domain = daemon.identity.failure_domain.clone();
+        self.reduced_domain_shares.remove(&failure_domain);
+        if leaf_share < FULL_LEAF_SHARE && self.reduced_domain_shares.len() < MAX_DAEMON_COUNT {
+            self.reduced_domain_shares.insert(failure_domain, leaf_share);
+        }
     }
 
     pub(super) fn set_leaf_share(&mut self, slot: Slot, leaf_share: u8) {
@@ -182,9 +210,8 @@ impl Sequencer {
             }
         }
         for slot in distant_leaves {
-            let upstream =
-                upstreams.iter_mut().min_by_key(|upstream| upstream.get_next_load()).expect("a ring has a member");
-            self.attach_leaf(slot, upstream);
+            let upstream = upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_room(), upstream.get_next_load()));
+            self.attach_leaf(slot, upstream.expect("a ring has a member"));
         }
         unassigned
     }
