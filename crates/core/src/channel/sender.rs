@@ -33,8 +33,12 @@ pub(crate) struct Sender {
     congestion_window_bytes: u64,
     /// `sent_offset` when the congestion window was last halved. The loss of earlier bytes does not halve it again.
     recovery_offset: u64,
+    /// When that happened.
+    pub congested_at: Option<Time>,
     /// Whether the last round-trip sample was far above the shortest.
     is_queueing: bool,
+    /// Whether new data must wait, because the channels that share the link have too much in flight.
+    pub is_link_full: bool,
     pub round_trip: RoundTrip,
     /// The end offset and send time of the batch whose acknowledgement gives the next round-trip sample.
     timed_batch: Option<(u64, Time)>,
@@ -61,7 +65,9 @@ impl Sender {
             sent_offset: 0,
             congestion_window_bytes: INITIAL_CONGESTION_WINDOW_BYTES,
             recovery_offset: 0,
+            congested_at: None,
             is_queueing: false,
+            is_link_full: false,
             round_trip: RoundTrip::default(),
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
@@ -98,7 +104,7 @@ impl Sender {
     pub fn get_sendable_bytes(&self) -> u64 {
         let unsent_bytes = self.get_end_offset() - self.sent_offset;
         let free_bytes = (self.acked_offset + self.congestion_window_bytes).saturating_sub(self.sent_offset);
-        if free_bytes < MIN_WINDOW_OPENING_BYTES { 0 } else { unsent_bytes.min(free_bytes) }
+        if free_bytes < MIN_WINDOW_OPENING_BYTES || self.is_link_full { 0 } else { unsent_bytes.min(free_bytes) }
     }
 
     /// Since when the peer has neither acknowledged data in flight nor requested it again.
@@ -188,7 +194,12 @@ impl Sender {
     }
 
     /// Limits `ranges` to the bytes in flight and to one congestion window.
-    pub(super) fn select_retransmissions(&mut self, ranges: &[MissingRange], segment_bytes: usize) -> Vec<Range<u64>> {
+    pub(super) fn select_retransmissions(
+        &mut self,
+        now: Time,
+        ranges: &[MissingRange],
+        segment_bytes: usize,
+    ) -> Vec<Range<u64>> {
         self.timed_batch = None;
         let mut selected: Vec<_> = ranges
             .iter()
@@ -198,7 +209,7 @@ impl Sender {
         // Scattered loss is not congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
         if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
-            self.recovery_offset = self.sent_offset;
+            (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(now));
             self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
         }
         // In a long queue the last answer may be still under way. If it was lost, one segment restores progress.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::ItemStore;
 use crate::Time;
 use crate::channel::Channel;
+use crate::context::Context;
 use crate::datagram::Kind;
 use crate::record::Attachment;
 use crate::sequencer::{Sequencer, Slot};
@@ -146,6 +147,15 @@ impl DaemonStream {
     pub fn is_current(&self, now: Time, max_lag: Duration) -> bool {
         self.backlog.is_none()
             && self.checkpoints.front().is_none_or(|checkpoint| now - checkpoint.created_at <= max_lag)
+    }
+
+    /// The bytes in flight, unless the daemon has stopped answering. It must not hold back the other streams then.
+    #[inline]
+    pub(super) fn get_queued_bytes(&self, context: &Context) -> u64 {
+        let sender = &self.channel.sender;
+        let is_answering =
+            sender.get_unanswered_since().is_some_and(|since| context.now - since < context.get_max_retry_interval());
+        if is_answering { sender.sent_offset - sender.acked_offset } else { 0 }
     }
 
     pub fn is_window_full(&self) -> bool {

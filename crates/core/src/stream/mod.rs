@@ -31,6 +31,13 @@ const MAX_ADAPTIVE_SPACING: Duration = Duration::from_micros(400);
 const INTERVAL_PER_READ_DELAY: u32 = 24;
 /// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
 const FULL_BATCH_BYTES: u64 = 256 << 10;
+/// New batches wait while all streams together have this in flight. Their congestion windows add up to far more than the
+/// member's transmit queue holds, and the token shares that queue. See `journal/flow-control.md`.
+const MAX_QUEUED_BYTES: u64 = 1536 << 10;
+/// How long that limit applies after a loss of many datagrams. Without such loss it would only hold back busy leaves.
+const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
+/// What a path holds besides, at 2 Gbit/s.
+const PATH_BYTES_PER_ROUND_TRIP_US: u64 = 256;
 /// What each estimated delivery counts against the ring's window. A join is tiny, but every member of its group gets one.
 const DELIVERY_COST_BYTES: usize = 16;
 /// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
@@ -148,13 +155,17 @@ impl Streams {
         let batch_interval_us =
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
         let mut batch_count = 0;
+        let mut queued_bytes = self.measure_queued_bytes(context);
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
             if stream.is_local {
                 continue;
             }
             stream.channel.pacing_us = batch_interval_us;
-            let sendable_bytes = stream.channel.sender.get_sendable_bytes();
+            let sender = &mut stream.channel.sender;
+            let path_bytes = PATH_BYTES_PER_ROUND_TRIP_US * sender.round_trip.get_min().as_micros() as u64;
+            sender.is_link_full = queued_bytes.is_some_and(|byte_count| byte_count > MAX_QUEUED_BYTES + path_bytes);
+            let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
                     context.wake_now();
@@ -166,13 +177,21 @@ impl Streams {
                     || stream.channel.sender.get_unconsumed_bytes() as u64 >= 2 * FULL_BATCH_BYTES
                 {
                     stream.channel.send_data(context);
-                    batch_count += 1;
+                    (batch_count, self.batch_cursor) = (batch_count + 1, index + 1);
                 } else {
                     context.wake_at(self.batch_clock + spacing * (stream_count as u32 / 16));
                 }
             }
             stream.channel.poll_timers(context);
+            queued_bytes = queued_bytes.map(|byte_count| byte_count + stream.channel.sender.sent_offset - sent_offset);
         }
+    }
+
+    /// Returns the bytes in flight on all streams, if a queue has recently overflowed.
+    fn measure_queued_bytes(&self, context: &Context) -> Option<u64> {
+        let congested_at = self.streams.iter().filter_map(|stream| stream.channel.sender.congested_at).max()?;
+        (context.now - congested_at < CONGESTION_LIFETIME)
+            .then(|| self.streams.iter().map(|stream| stream.get_queued_bytes(context)).sum())
     }
 
     pub fn get_record_bytes(&self) -> usize {
