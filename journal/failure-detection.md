@@ -50,6 +50,17 @@ The remaining ones had no earlier lag. A bare probe showed that one pair of host
 
 A learner's repair timeout also grows while it gets duplicate answers. [The independent check](independent-check.md) has the runs.
 
+## A moved leaf's new path
+
+In 2 of 212 promotions on real hosts, the path from some leaves to the new member stalled for 0.2 s, with a TCP timeout in the tunnel, and the leaves were suspended. They had answered once, which ended the allowance
+for a first contact. A daemon also lost that allowance for good with its first suspension.
+
+| Option | Result |
+| --- | --- |
+| A leaf's first window of 16 KiB instead of 64 | Not built. That the leaves' bursts cause the stall is only inferred |
+| 2.5 times the silence limit for the first 0.6 s of every stream that has been answered | A demoted member with a bad link then delayed a message for 1.003 s in the simulator, above the test's 1 s |
+| The same, and until the first answer, unless a token timeout or the daemon's own demotion caused the move | Chosen |
+
 ## Probes of an overloaded upstream
 
 On 400 one-core hosts, a cold start with 60,000 immediate joins left one member with 399 leaves. It received 13,700 full datagrams/s and ordered nothing: each leaf repeated its last segment every 20 ms,

@@ -44,14 +44,44 @@ That did not suffice at 77,000 sends/s, which is 70% of what the best ring on th
 
 | Growth | Accepted with 1 ms of jitter and no fault, sends/s | Partitions on full links: `Liveness` reports, refusals, dropped packets |
 | --- | --- | --- |
-| 640 KiB (chosen) | 65,000 to 74,000 | 8, 738,000, 0.29 million |
+| 640 KiB (chosen then) | 65,000 to 74,000 | 8, 738,000, 0.29 million |
 | 2 MiB | 89,000 to 91,000 | 14, 984,000, 1.3 million |
 | 2 MiB while under 0.5% of the entries are lost. Committed and reverted | 79,000 to 85,000 | 35, 831,000, 1.6 million |
 
 **Wrong guess:** that a larger window would make a full link lose over 5%, so that the ring would replace that member. None was replaced, and the loss of entries did not identify a full link either.
 
 The window cannot solve this. One host's link carried 950 Mbit/s and the load needed 900, and nearly all refusals fell while that host was on the ring. [The independent check](independent-check.md) has the runs.
-Not built: taking leaves from a member whose streams keep queueing, or replacing that member, while the window stays full. The larger window would then cost less too.
+
+### A larger window, with leaf shares
+
+Such a member now [gives up leaves](leaf-shares.md), so the larger window was tried again. Its visits of 400 KB go to 8 members at once, and that overflowed the 2,000-packet queues of the *fast* hosts.
+A pacer therefore sends the copies in bursts, over the hops until their commit.
+
+These runs offered 120,000 sends/s to one fixed, weak ring: two hosts capped at 950 Mbit/s, and three with steal time or slow tunnels. Each figure is one run of 8 s.
+
+| Growth up to 67 ms | Burst | Streams' limit | Accepted, thousand sends/s | Rotation, ms | Packets dropped by the members, thousands |
+| --- | --- | --- | --- | --- | --- |
+| 640 KiB | All | None | 77, 74, 62, 73 | 39 to 48 | 21, 24, 15, 3 |
+| 2 MiB | All | None | 88, 79, 81 | 54 to 59 | 315, 196, 238 |
+| 2 MiB | 256 KiB | None | 75, 73 | 60 | 35, 32 |
+| 2 MiB | 1,280 KiB | None | 85, 89, 79, 82, 81 | 52 to 56 | 122, 68, 84, 155, 81 |
+| 2 MiB (chosen) | 1,280 KiB | 1.5 MiB | 90, 88 | 52, 53 | 125, 88 |
+
+**Wrong guess:** that smaller bursts are better. On random rings, bursts of 256 KiB had once given 103,000 sends/s. On the fixed ring they lost the whole gain,
+probably because the queues are no longer empty when the token arrives.
+
+With the larger bursts, the simulator stayed in a state of overflow after a slow link had been relieved. One commit released a whole window to all streams, the fast members dropped 900 Mbit/s,
+and the resulting backpressure made the next commit as large. The streams of one member now have a common limit on their bytes in flight, beyond what the path holds.
+
+| Limit | Simulator | Real daemons |
+| --- | --- | --- |
+| None | 900 Mbit/s dropped, and refusals without end | |
+| 768 KiB, always | Nothing dropped | One machine accepted 159,000 and 174,000 sends/s instead of 212,000 and 193,000. Its leaves acknowledge late because they wait for a CPU. The first run had a violation, which was not recorded |
+| 384 or 768 KiB, on random rings of the 20 hosts | | 78,000, 96,000 and 83,000, against 104,000 without. The last had a capped member demoted for loss |
+| 1.5 MiB, for 30 s after a stream has halved its congestion window (chosen) | Nothing dropped | The last row above |
+
+All of these changes together left one machine's figures within their spread. In three alternating runs, the agreed p99 of `torvane.toml` was 13.0, 16.5 and 11.3 ms, against 17.9, 14.1 and 11.1 before.
+Of 330,000 sends/s offered, 240,000, 248,000 and 247,000 were accepted, against 225,000, 249,000 and 256,000. The slower runs had up to half a core of steal time.
 
 ## Order within a backlog
 
