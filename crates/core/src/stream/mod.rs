@@ -156,6 +156,7 @@ impl Streams {
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
         let mut batch_count = 0;
         let mut queued_bytes = self.measure_queued_bytes(context);
+        let max_queued_bytes = queued_bytes.map_or(0, |_| self.compute_max_queued_bytes());
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
             if stream.is_local {
@@ -163,8 +164,7 @@ impl Streams {
             }
             stream.channel.pacing_us = batch_interval_us;
             let sender = &mut stream.channel.sender;
-            let path_bytes = PATH_BYTES_PER_ROUND_TRIP_US * sender.round_trip.get_min().as_micros() as u64;
-            sender.is_link_full = queued_bytes.is_some_and(|byte_count| byte_count > MAX_QUEUED_BYTES + path_bytes);
+            sender.is_link_full = queued_bytes.is_some_and(|byte_count| byte_count > max_queued_bytes);
             let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
@@ -185,6 +185,12 @@ impl Streams {
             stream.channel.poll_timers(context);
             queued_bytes = queued_bytes.map(|byte_count| byte_count + stream.channel.sender.sent_offset - sent_offset);
         }
+    }
+
+    /// All streams have the limit of the longest path. With a lower one, near leaves would wait for the distant ones.
+    fn compute_max_queued_bytes(&self) -> u64 {
+        let round_trips = self.streams.iter().map(|stream| stream.channel.sender.round_trip.get_min());
+        MAX_QUEUED_BYTES + PATH_BYTES_PER_ROUND_TRIP_US * round_trips.max().unwrap_or_default().as_micros() as u64
     }
 
     /// Returns the bytes in flight on all streams, if a queue has recently overflowed.
