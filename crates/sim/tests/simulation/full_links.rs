@@ -180,15 +180,29 @@ fn pause_of_a_member_or_a_leaf_changes_no_share() {
 }
 
 #[test]
-fn leaves_return_when_the_link_recovers() {
+fn leaves_return_one_by_one_when_the_link_recovers() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     let slow_link = loaded.slow_down_members(&[4], SLOW_LINK);
-    let given_count = 8 - loaded.wait_until_relieved().leaf_counts[4];
+    loaded.wait_until_relieved();
     loaded.simulation.cluster.heal_fault(slow_link);
     loaded.set_send_rate(100);
-    // The share rises by an eighth every 10 s.
-    let interval = loaded.run_interval(75 * SECOND);
-    assert_eq!((interval.leaf_counts, interval.moved_count), (vec![8; 9], given_count));
+    // The share rises by an eighth every 10 s. Many leaves at once would overload a link that is still slow.
+    let intervals = Vec::from_iter((0..15).map(|_| loaded.run_interval(5 * SECOND)));
+    assert!(intervals.iter().all(|interval| interval.moved_count <= 1), "{intervals:?}");
+    assert_eq!(intervals[14].leaf_counts, [8; 9]);
+    loaded.finish_without_blame();
+}
+
+#[test]
+#[ignore = "a minute under load takes about two minutes to simulate"]
+fn link_that_stays_slow_causes_few_moves_and_no_further_refusal() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    loaded.slow_down_members(&[4], SLOW_LINK);
+    loaded.wait_until_relieved();
+    let intervals = Vec::from_iter((0..60).map(|_| loaded.run_interval(SECOND)));
+    assert_eq!(intervals.iter().map(|interval| interval.refused_count).sum::<u64>(), 0);
+    // Every 10 s one leaf may return, and move away again.
+    assert!(intervals.iter().map(|interval| interval.moved_count).sum::<usize>() <= 12, "{intervals:?}");
     loaded.finish_without_blame();
 }
 
