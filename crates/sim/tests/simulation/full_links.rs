@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, FaultId, HostIndex, LinkCapacity, WorkloadParameters};
+use ordercast_sim::{
+    Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters, Parameters,
+    WorkloadParameters,
+};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss};
 
 /// A ring of 9 with 8 leaves on each member.
 const HOST_COUNT: usize = 81;
@@ -24,28 +27,34 @@ const SEND_RATE: u32 = 14_000;
 #[derive(Debug)]
 struct Interval {
     refused_count: u64,
+    /// At the transmit queues of all members, relative to the bytes that they sent.
+    dropped_permille: u64,
     /// How many leaves end the interval with another upstream than they began it with.
     moved_count: usize,
     /// For each member of the initial ring, at the end of the interval.
     leaf_counts: Vec<usize>,
 }
 
+fn build_fast_parameters(host_count: usize) -> Parameters {
+    let mut parameters = build_parameters(host_count);
+    parameters.settings.max_datagram_bytes = 8900;
+    (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 2, MILLISECOND / 2);
+    parameters.network.bytes_per_microsecond = FAST_LINK.bytes_per_microsecond;
+    parameters.network.transmit_queue_bytes = FAST_LINK.transmit_queue_bytes;
+    parameters
+}
+
 impl LoadedCluster {
     /// Starts [`SEND_RATE`] sends of 4,000 bytes per second, on links of [`FAST_LINK`]. A message reaches about 15 leaves.
     fn start_on_fast_links() -> Self {
-        let mut loaded = Self::start_with_groups(12);
+        let mut loaded = Self::start_with_groups(build_fast_parameters(HOST_COUNT), 12);
         loaded.set_send_rate(SEND_RATE);
         assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry SEND_RATE");
         loaded
     }
 
     /// Starts 100 sends per second. Each client joins up to two of `group_count` groups.
-    fn start_with_groups(group_count: usize) -> Self {
-        let mut parameters = build_parameters(HOST_COUNT);
-        parameters.settings.max_datagram_bytes = 8900;
-        (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 2, MILLISECOND / 2);
-        parameters.network.bytes_per_microsecond = FAST_LINK.bytes_per_microsecond;
-        parameters.network.transmit_queue_bytes = FAST_LINK.transmit_queue_bytes;
+    fn start_with_groups(parameters: Parameters, group_count: usize) -> Self {
         let workload = WorkloadParameters {
             group_count,
             join_or_leave_probability: 0.0,
@@ -53,7 +62,7 @@ impl LoadedCluster {
             min_payload_bytes: 4000,
             max_payload_bytes: 4000,
             mean_interval: 10 * MILLISECOND,
-            ..WorkloadParameters::new(HOST_COUNT)
+            ..WorkloadParameters::new(parameters.host_count)
         };
         Self::start_workload(parameters, workload)
     }
@@ -84,21 +93,20 @@ impl LoadedCluster {
         let (counts, usages, upstreams) = take_sample(self);
 
         let count_leaves = |&member| upstreams.iter().filter(|&&upstream| upstream == Some(member)).count();
+        let usages = start_usages.iter().zip(&usages);
+        let sent_bytes = usages.clone().map(|(start, end)| end.sent_bytes - start.sent_bytes);
+        let dropped_bytes: u64 = usages.map(|(start, end)| end.dropped_bytes - start.dropped_bytes).sum();
         let interval = Interval {
+            dropped_permille: 1000 * dropped_bytes / sent_bytes.clone().sum::<u64>(),
             refused_count: counts.refused - start_counts.refused,
             moved_count: start_upstreams.iter().zip(&upstreams).filter(|(before, after)| before != after).count(),
             leaf_counts: self.ring.iter().map(count_leaves).collect(),
         };
-        let to_mbit_per_second = |byte_count: u64| byte_count * 8 / duration.as_micros() as u64;
-        let usages = start_usages.iter().zip(&usages);
-        let sent = usages.clone().map(|(start, end)| to_mbit_per_second(end.sent_bytes - start.sent_bytes));
-        let dropped = usages.map(|(start, end)| end.dropped_bytes - start.dropped_bytes).sum();
         println!(
-            "{:?}: {:.0} accepted/s, Mbit/s sent {:?} and dropped {}, {interval:?}",
+            "{:?}: {:.0} accepted/s, Mbit/s sent {:?}, {interval:?}",
             self.simulation.cluster.get_time(),
             (counts.accepted - start_counts.accepted) as f64 / duration.as_secs_f64(),
-            Vec::from_iter(sent),
-            to_mbit_per_second(dropped),
+            Vec::from_iter(sent_bytes.map(|byte_count| byte_count * 8 / duration.as_micros() as u64)),
         );
         interval
     }
@@ -159,7 +167,7 @@ fn slow_member_with_a_shallow_queue_is_relieved() {
 #[test]
 fn overload_of_equal_links_moves_no_leaf() {
     // Every leaf receives every message, so each member sends 290 bytes per microsecond for 8,000 sends per second.
-    let mut loaded = LoadedCluster::start_with_groups(1);
+    let mut loaded = LoadedCluster::start_with_groups(build_fast_parameters(HOST_COUNT), 1);
     loaded.set_send_rate(12_000);
     assert!(loaded.run_interval(3 * SECOND).refused_count > 0, "the load must exceed FAST_LINK");
     assert_eq!(loaded.count_share_changes(), 0);
@@ -169,7 +177,7 @@ fn overload_of_equal_links_moves_no_leaf() {
 #[test]
 fn pause_of_a_member_or_a_leaf_changes_no_share() {
     let mut loaded = LoadedCluster::start_on_fast_links();
-    let (member, leaf) = (loaded.ring[4], loaded.leaves[0]);
+    let (member, leaf) = (loaded.ring[4], loaded.leaves[10]);
     for (host, duration) in [(member, 70 * MILLISECOND), (leaf, 500 * MILLISECOND), (member, 500 * MILLISECOND)] {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
         loaded.run_interval(1500 * MILLISECOND);
@@ -177,6 +185,21 @@ fn pause_of_a_member_or_a_leaf_changes_no_share() {
     }
     loaded.set_send_rate(100);
     loaded.finish_run().assert_only_affected(&[member, leaf]);
+}
+
+#[test]
+fn catch_up_that_fills_a_link_changes_at_most_one_share() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    // This leaf's client joins every group, which takes 450 Mbit/s. Its catch-up can fill a link for 0.7 s.
+    let (member, leaf) = (loaded.ring[4], loaded.leaves[0]);
+    for (host, duration, max_change_count) in [(member, 70 * MILLISECOND, 0), (leaf, 500 * MILLISECOND, 1)] {
+        loaded.run_fault(Fault::Pause(vec![host]), duration);
+        let Interval { leaf_counts, .. } = loaded.run_interval(1500 * MILLISECOND);
+        assert!(loaded.count_share_changes() <= max_change_count, "after a pause of d{host} for {duration:?}");
+        assert!(leaf_counts.iter().all(|leaf_count| (7..=9).contains(leaf_count)), "{leaf_counts:?}");
+    }
+    loaded.set_send_rate(100);
+    loaded.finish_run().assert_only_affected(&[leaf]);
 }
 
 #[test]
@@ -236,4 +259,71 @@ fn quorum_that_depends_on_moved_leaves_waits_for_their_lease() {
     let wait = loaded.simulation.cluster.get_time() - moved_at;
     assert!((1200 * MILLISECOND..1600 * MILLISECOND).contains(&wait), "a request was ordered {wait:?} after the move");
     loaded.finish_run();
+}
+
+#[test]
+fn large_visits_rarely_overflow_the_transmit_queue() {
+    let mut parameters = build_fast_parameters(9);
+    // The 8 copies of a visit of over 256 KiB exceed this.
+    parameters.network.transmit_queue_bytes = 2 << 20;
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    loaded.set_send_rate(60_000);
+    let interval = loaded.run_interval(2 * SECOND);
+    assert!(interval.dropped_permille < 40, "{interval:?}");
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn streams_rarely_overflow_the_transmit_queue_under_overload() {
+    let mut loaded = LoadedCluster::start_on_fast_links();
+    loaded.set_send_rate(30_000);
+    let interval = loaded.run_interval(2 * SECOND);
+    assert!(interval.refused_count > 0 && interval.dropped_permille < 25, "{interval:?}");
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn distant_leaves_do_not_starve_near_ones_after_a_loss() {
+    let mut parameters = build_fast_parameters(39);
+    (parameters.settings.ring_size, parameters.settings.commit_copies) = (3, 2);
+    parameters.network = NetworkParameters::default();
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    let distant_leaves = loaded.leaves[3..].to_vec();
+    let delay = Impairment::Delay { probability: 1.0, min: 10 * MILLISECOND, max: 10 * MILLISECOND };
+    let rules = LinkRule::impair_inbound(&distant_leaves, Filter::All, delay).add_reverse_direction();
+    loaded.simulation.cluster.inject_fault(Fault::Noise(rules));
+    // Only a new stream's shortest round trip includes the delay.
+    for leaves in distant_leaves.chunks(11) {
+        loaded.simulation.cluster.restart_daemons(leaves);
+        loaded.simulation.run_for(2 * SECOND);
+    }
+    loaded.set_send_rate(4000);
+    loaded.run_interval(SECOND);
+    let start = loaded.simulation.cluster.get_time();
+    loaded.run_fault(build_uniform_loss(Filter::Kind("StreamDown"), 1.0), 10 * MILLISECOND);
+    let outcome = Outcome { start, ..loaded.finish_run() };
+    outcome.assert_max_wait(&[], 150 * MILLISECOND);
+    assert_eq!(outcome.count_suspensions(), 0);
+}
+
+#[test]
+fn promotion_avoids_the_failure_domain_of_a_slow_member() {
+    // One domain has no member, so two can supply the next one.
+    let failure_domain_count = 10;
+    for index in [1, 8] {
+        let parameters = Parameters { failure_domain_count, ..build_fast_parameters(HOST_COUNT) };
+        let mut loaded = LoadedCluster::start_with_groups(parameters, 12);
+        loaded.set_send_rate(SEND_RATE);
+        loaded.slow_down_members(&[index], SLOW_LINK);
+        loaded.run_interval(SECOND);
+        assert!(loaded.count_share_changes() > 0, "the slow member must have reduced its share");
+        loaded.set_send_rate(100);
+        let slow_member = loaded.ring[index];
+        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![slow_member]));
+        loaded.simulation.run_for(2 * SECOND);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        let is_in_slow_domain = |host: &HostIndex| host % failure_domain_count == slow_member % failure_domain_count;
+        assert!(ring.len() == 9 && !ring.iter().any(is_in_slow_domain), "d{slow_member} left {ring:?}");
+        loaded.finish_run().assert_only_affected(&[slow_member]);
+    }
 }
