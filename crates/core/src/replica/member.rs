@@ -290,7 +290,7 @@ impl Member {
                 Change::Attached(slot) => {
                     self.streams.remove_stream(slot);
                 }
-                Change::Demoted(slot) => self.planner.record_demotion(now, slot),
+                Change::Demoted(slot) => self.planner.demotions.record_demotion(now, slot),
                 Change::Removed { slot, incarnation, address } => {
                     if self.streams.remove_stream(slot) || self.ring.index == Some(0) {
                         context.send_control(address, &Control::Removed { incarnation });

@@ -2,6 +2,7 @@
 
 mod assessment;
 mod batcher;
+mod demotions;
 mod garbage;
 mod health;
 mod leaf_share;

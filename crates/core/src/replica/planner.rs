@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 
 use super::Machine;
+use super::demotions::Demotions;
 use super::health::Health;
 use super::transfer::{Snapshot, Transfer, get_first_transfer_number};
 use crate::Time;
@@ -13,7 +14,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Malformed};
 use crate::reformation::Plan;
 use crate::ring::{Circulation, Peer, Ring};
-use crate::sequencer::{Daemon, Sequencer, Slot};
+use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer, Slot};
 use crate::status::ReformationReason;
 
 /// Further transfers wait while the snapshots in progress add up to this.
@@ -26,41 +27,22 @@ const MAX_LEARNERS_PER_MEMBER: usize = 8;
 const TYPICAL_GROUP_BYTES: usize = 200;
 /// A transfer is abandoned once the log that is kept for it has this size.
 const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
-/// After this long without a failure, a daemon's backoff starts again from the shortest.
-const DEMOTION_EXPIRY: Duration = Duration::from_secs(120);
-/// How long after a daemon's failure other failure domains are preferred, even slow ones.
-const DOMAIN_AVOIDANCE_TIME: Duration = Duration::from_secs(15);
-
-/// The times that a daemon was suspended or demoted, or failed as a learner.
-#[derive(Default)]
-struct Demotions {
-    last_at: Time,
-    /// Since the last gap of [`DEMOTION_EXPIRY`].
-    count: u32,
-}
-
-impl Demotions {
-    fn record_demotion(&mut self, now: Time) {
-        self.count = if now - self.last_at < DEMOTION_EXPIRY { self.count.saturating_add(1) } else { 1 };
-        self.last_at = now;
-    }
-
-    /// When `daemon` may be promoted again. Its `failure_count` excludes those of earlier daemons in its slot.
-    fn get_backoff_end(&self, context: &Context, daemon: &Daemon) -> Time {
-        let exponent = self.count.min(daemon.failure_count).saturating_sub(1).min(6);
-        self.last_at + 5 * context.get_suspicion_timeout() * (1 << exponent)
-    }
-}
+/// A member with this `leaf_share` or less is replaced while the token is slow. See `journal/leaf-shares.md`.
+const MAX_SLOW_SHARE: u8 = FULL_LEAF_SHARE / 2;
+/// In suspicion timeouts: how long both must last, because the token is also slow until the moves have taken effect.
+const SLOW_TIMEOUT_COUNT: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct Planner {
     transfers: Vec<Transfer>,
     transfer_count: u64,
     snapshot_bytes: usize,
-    demotions: HashMap<Slot, Demotions>,
+    pub demotions: Demotions,
     health: Health,
     /// When a learner was first ready in this epoch.
     ready_at: Option<Time>,
+    /// Since when a member's share has been small and the token slow.
+    slow_since: Option<Time>,
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
@@ -72,6 +54,16 @@ fn get_peer(daemon: &Daemon) -> Peer {
 
 fn get_domain(sequencer: &Sequencer, peer: Peer) -> &str {
     sequencer.find_slot(peer.incarnation).map_or("", |slot| &sequencer.get_daemon(slot).identity.failure_domain)
+}
+
+fn get_leaf_share(sequencer: &Sequencer, peer: Peer) -> u8 {
+    sequencer.find_slot(peer.incarnation).map_or(FULL_LEAF_SHARE, |slot| sequencer.get_daemon(slot).leaf_share)
+}
+
+/// Returns the index of the member with the smallest share, if that is at most [`MAX_SLOW_SHARE`].
+fn find_slow_index(sequencer: &Sequencer, members: &[Peer]) -> Option<usize> {
+    let (leaf_share, index) = members.iter().map(|&peer| get_leaf_share(sequencer, peer)).zip(0..).min()?;
+    (leaf_share <= MAX_SLOW_SHARE).then_some(index)
 }
 
 fn count_by_domain<'a>(sequencer: &'a Sequencer, peers: &[Peer]) -> HashMap<&'a str, usize> {
@@ -100,10 +92,6 @@ fn interleave_domains(sequencer: &Sequencer, members: &mut [Peer]) {
 impl Planner {
     pub fn begin_epoch(&mut self) {
         *self = Self { demotions: std::mem::take(&mut self.demotions), ..Self::default() };
-    }
-
-    pub fn record_demotion(&mut self, now: Time, slot: Slot) {
-        self.demotions.entry(slot).or_default().record_demotion(now);
     }
 
     /// The log must keep the entries after this one for the learners.
@@ -170,8 +158,22 @@ impl Planner {
         // After a failure, a snapshot would compete with the backlog that the stall has left.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
+        // Fewer leaves do not help a member that delays the token. It stays until its replacement is ready.
+        let slow_index = find_slow_index(sequencer, &members)
+            .filter(|_| reason.is_none() && members.len() == context.config.settings.ring_size);
+        let is_slow = slow_index.is_some() && circulation.get_rotation_time() > context.get_suspicion_timeout() / 3;
+        self.slow_since = self.slow_since.or(Some(context.now)).filter(|_| is_slow);
+        let slow_time = self.slow_since.map_or(Duration::ZERO, |since| context.now - since);
+        if slow_index.is_some() && !self.demotions.can_replace_member(context) {
+            return None;
+        }
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
-            let learners = self.select_learners(context, sequencer, &members);
+            let mut staying = members.clone();
+            if let Some(index) = slow_index.filter(|_| slow_time > SLOW_TIMEOUT_COUNT * context.get_suspicion_timeout())
+            {
+                staying.remove(index);
+            }
+            let learners = self.select_learners(context, sequencer, &staying);
             self.begin_transfers(context, ring, machine, learners);
         }
         let sequencer = &machine.sequencer;
@@ -182,10 +184,13 @@ impl Planner {
             reason.get_or_insert(ReformationReason::Promotion);
         }
         let reason = reason.filter(|_| !members.is_empty())?;
+        if let Some(index) = slow_index {
+            self.demotions.record_replacement(context.now, sequencer.find_slot(members.remove(index).incarnation)?);
+        }
         while members.len() > context.config.settings.ring_size {
             let counts = count_by_domain(sequencer, &members);
-            let index = (0..members.len()).max_by_key(|&index| counts[get_domain(sequencer, members[index])])?;
-            members.remove(index);
+            let rank_member = |peer| (counts[get_domain(sequencer, peer)], Reverse(get_leaf_share(sequencer, peer)));
+            members.remove((0..members.len()).max_by_key(|&index| rank_member(members[index]))?);
         }
         interleave_domains(sequencer, &mut members);
         Some(Plan { members, reason })
@@ -213,7 +218,7 @@ impl Planner {
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
             let is_unreachable = transfer.get_silence(now) > 10 * context.get_suspicion_timeout();
             if has_failed || is_unreachable {
-                self.demotions.entry(slot).or_default().record_demotion(now);
+                self.demotions.record_demotion(now, slot);
             }
             !has_failed && !is_unreachable
         });
@@ -255,18 +260,10 @@ impl Planner {
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })
-            .filter(|(slot, daemon)| {
-                self.demotions
-                    .get(slot)
-                    .is_none_or(|demotions| context.now >= demotions.get_backoff_end(context, daemon))
-            })
-            .map(|(slot, daemon)| (self.demotions.get(&slot).map(|demotions| demotions.last_at), daemon))
+            .filter(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon))
+            .map(|(slot, daemon)| (self.demotions.get_last_time(slot), daemon))
             .collect();
-        // Daemons in one domain often share the cause of a failure, such as their host's link.
-        let affected_domains: HashSet<_> = (self.demotions.iter())
-            .filter(|(_, demotions)| context.now - demotions.last_at < DOMAIN_AVOIDANCE_TIME)
-            .filter_map(|(&slot, _)| Some(sequencer.find_daemon(slot)?.identity.failure_domain.as_str()))
-            .collect();
+        let affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
         while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * members.len().max(1) {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);

@@ -125,7 +125,8 @@ impl Sequencer {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
-            self.retire_leaf_share(slot);
+            self.record_domain_share(slot);
+            self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
             if self.get_daemon(slot).is_stopping {
                 stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
@@ -156,15 +157,14 @@ impl Sequencer {
         self.hosts.is_majority(self.voter_count * 3 / 4)
     }
 
-    /// The `leaf_share` with which the last member from `failure_domain` left the ring.
+    /// The latest `leaf_share` of a member in `failure_domain`.
     pub fn get_domain_share(&self, failure_domain: &str) -> u8 {
         self.reduced_domain_shares.get(failure_domain).copied().unwrap_or(FULL_LEAF_SHARE)
     }
 
-    fn retire_leaf_share(&mut self, slot: Slot) {
-        let daemon = self.get_daemon_mut(slot);
-        let leaf_share = std::mem::replace(&mut daemon.leaf_share, FULL_LEAF_SHARE);
-        let failure_domain = daemon.identity.failure_domain.clone();
+    fn record_domain_share(&mut self, slot: Slot) {
+        let daemon = self.get_daemon(slot);
+        let (failure_domain, leaf_share) = (daemon.identity.failure_domain.clone(), daemon.leaf_share);
         self.reduced_domain_shares.remove(&failure_domain);
         if leaf_share < FULL_LEAF_SHARE && self.reduced_domain_shares.len() < MAX_DAEMON_COUNT {
             self.reduced_domain_shares.insert(failure_domain, leaf_share);
@@ -176,6 +176,7 @@ impl Sequencer {
             return;
         }
         self.get_daemon_mut(slot).leaf_share = leaf_share.clamp(1, FULL_LEAF_SHARE);
+        self.record_domain_share(slot);
         // The new upstream's lease does not cover them yet, and only a new epoch would shorten it.
         self.balance_leaves().into_iter().for_each(|slot| self.record_new_voter(slot));
     }
