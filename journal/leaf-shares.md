@@ -50,9 +50,22 @@ That would stop ordering for one lease if the quorum depended on it, so nothing 
 
 ## Promotion
 
-The sequencer remembers the share with which the last member of each failure domain left the ring, and the leader prefers a domain with a larger one. That costs no reformation.
+The sequencer remembers the latest share of a member in each failure domain, and the leader prefers a domain with a larger one. That costs no reformation.
 A domain with a failure used to be avoided for 120 s. Under frequent faults that covers most domains and would hide the shares, so it is now 15 s, and ranks first.
-The gain of this alone was not measured on real hosts. A slow member stays on the ring until it fails or stops.
+The gain of this alone was not measured on real hosts.
+
+## Replacement
+
+**Wrong guess:** that shares and this preference would do without a reformation. In the next check, a host with 2 cores of steal time joined the ring. Its share fell to a half at once and its link was idle,
+but the rotation took 48 to 63 ms, against 23 without it. The backlog of a 0.6 s pause then took 8 s to drain.
+
+A member with half a share or less is now replaced once the rotation has exceeded 33 ms for 2 s. Its successor first loads a snapshot, so there is one reformation and the ring never shrinks.
+
+| Condition | Reason |
+| --- | --- |
+| The 2 s | Without them, the simulator replaced a member whose moves were about to suffice |
+| 4 s after any suspension or demotion | The recovery needs the links, and a pause may cause only two reformations |
+| A backoff from 0.5 to 32 s between replacements | Every candidate may be slow too |
 
 ## Under faults
 
