@@ -1,5 +1,5 @@
 //! A random schedule that makes the links of ring members too slow for their leaves, so that those move to other
-//! members. Further faults then strike while a move is being ordered or applied.
+//! members. Further faults then strike during a move, or during the replacement of a slow member.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use fastrand::Rng;
 use ordercast_core::status::Event;
 
 use crate::quorum_faults::{draw_sides, split_generations};
-use crate::random::{draw_duration, draw_element, draw_log_duration, draw_subset};
+use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset};
 use crate::random_faults::FaultSchedule;
 use crate::{Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger};
 
@@ -18,15 +18,10 @@ const MIN_BYTES_PER_SUSPICION_TIMEOUT: u64 = 1 << 20;
 pub(crate) fn run_slow_link_faults(rng: &mut Rng, simulation: &mut Simulation) {
     let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
     let slow_links = slow_down_links(rng, simulation);
-    for _ in 0..rng.usize(2..=6) {
-        let Some([member, _]) = simulation.run_until_trigger(SHARE_CHANGE, 12 * suspicion_timeout) else { break };
-        // The first changes of a share often move no leaf, and most faults would end the series.
-        if rng.bool() {
-            simulation.run_for(draw_log_duration(rng, suspicion_timeout / 1000, 2 * suspicion_timeout));
-            let fault = simulation.cluster.inject_fault(draw_fault(rng, &simulation.cluster, member));
-            simulation.run_for(draw_log_duration(rng, suspicion_timeout / 4, 4 * suspicion_timeout));
-            simulation.cluster.heal_fault(fault);
-        }
+    if draw_chance(rng, 0.3) {
+        disturb_replacement(rng, simulation);
+    } else {
+        disturb_moves(rng, simulation);
     }
     // A light load suffices for the rest, and is much faster to simulate.
     let workload = simulation.get_workload_mut();
@@ -42,6 +37,42 @@ pub(crate) fn run_slow_link_faults(rng: &mut Rng, simulation: &mut Simulation) {
         let (minority, majority) = draw_sides(rng, &simulation.cluster);
         split_generations(rng, simulation, &minority, &majority, Vec::new());
     }
+}
+
+fn disturb_moves(rng: &mut Rng, simulation: &mut Simulation) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    for _ in 0..rng.usize(2..=6) {
+        let Some([member, _]) = simulation.run_until_trigger(SHARE_CHANGE, 12 * suspicion_timeout) else { break };
+        // The first changes of a share often move no leaf, and most faults would end the series.
+        if rng.bool() {
+            run_brief_fault(rng, simulation, member);
+        }
+    }
+}
+
+/// Makes the first member that reduces its share delay its streams and the token too, so that the leader replaces it.
+fn disturb_replacement(rng: &mut Rng, simulation: &mut Simulation) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    let Some([member, _]) = simulation.run_until_trigger(SHARE_CHANGE, 12 * suspicion_timeout) else { return };
+    let delay = suspicion_timeout / 3;
+    let impairment = Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    let rules =
+        ["Token", "StreamDown"].map(|kind| LinkRule::impair_outbound(&[member], Filter::Kind(kind), impairment));
+    let slowdown = simulation.cluster.inject_fault(Fault::Noise(rules.into()));
+    let trigger = Trigger::Datagram(draw_element(rng, &["TransferDown", "Prepare", "Accept", "Decided"]));
+    if let Some(hosts) = simulation.run_until_trigger(trigger, 50 * suspicion_timeout) {
+        let host = draw_element(rng, &[member, hosts[0], hosts[1]]);
+        run_brief_fault(rng, simulation, host);
+    }
+    simulation.cluster.heal_fault(slowdown);
+}
+
+fn run_brief_fault(rng: &mut Rng, simulation: &mut Simulation, member: HostIndex) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    simulation.run_for(draw_log_duration(rng, suspicion_timeout / 1000, 2 * suspicion_timeout));
+    let fault = simulation.cluster.inject_fault(draw_fault(rng, &simulation.cluster, member));
+    simulation.run_for(draw_log_duration(rng, suspicion_timeout / 4, 4 * suspicion_timeout));
+    simulation.cluster.heal_fault(fault);
 }
 
 /// Limits up to half of the ring members to a part of the rate that each sends at now.
@@ -64,7 +95,7 @@ fn slow_down_links(rng: &mut Rng, simulation: &mut Simulation) -> Vec<FaultId> {
     hosts.into_iter().zip(start_bytes).map(slow_down_link).collect()
 }
 
-/// Draws a fault of `member`, which gives up leaves, of some of its leaves, or of another member.
+/// Draws a fault of `member`, of some of its leaves, or of another member.
 fn draw_fault(rng: &mut Rng, cluster: &Cluster, member: HostIndex) -> Fault {
     let suspicion_timeout = cluster.parameters.settings.suspicion_timeout;
     let leaves = Vec::from_iter((0..cluster.hosts.len()).filter(|&host| cluster.get_upstream(host) == Some(member)));

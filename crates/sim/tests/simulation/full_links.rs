@@ -192,14 +192,17 @@ fn catch_up_that_fills_a_link_changes_at_most_one_share() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     // This leaf's client joins every group, which takes 450 Mbit/s. Its catch-up can fill a link for 0.7 s.
     let (member, leaf) = (loaded.ring[4], loaded.leaves[0]);
-    for (host, duration, max_change_count) in [(member, 70 * MILLISECOND, 0), (leaf, 500 * MILLISECOND, 1)] {
+    let pauses = [(member, 70 * MILLISECOND, 0), (leaf, 500 * MILLISECOND, 1), (member, 500 * MILLISECOND, 1)];
+    for (host, duration, max_change_count) in pauses {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
         let Interval { leaf_counts, .. } = loaded.run_interval(1500 * MILLISECOND);
         assert!(loaded.count_share_changes() <= max_change_count, "after a pause of d{host} for {duration:?}");
-        assert!(leaf_counts.iter().all(|leaf_count| (7..=9).contains(leaf_count)), "{leaf_counts:?}");
+        // The long pause takes the member off the ring.
+        let other_counts = [&leaf_counts[..4], &leaf_counts[5..]].concat();
+        assert!(other_counts.iter().all(|leaf_count| (7..=9).contains(leaf_count)), "{leaf_counts:?}");
     }
     loaded.set_send_rate(100);
-    loaded.finish_run().assert_only_affected(&[leaf]);
+    loaded.finish_run().assert_only_affected(&[member, leaf]);
 }
 
 #[test]

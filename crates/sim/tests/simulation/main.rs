@@ -15,4 +15,5 @@ mod network_failures;
 mod quorum_lease;
 mod seeds;
 mod slow_links;
+mod slow_members;
 mod support;
