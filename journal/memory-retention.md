@@ -24,9 +24,9 @@ No allocation site grew without a bound. The tables of groups, connections and m
 | Byte queues: the origin's records, both directions of the uplink, safe payloads | 0.5 to 1 MiB each after one pause or one large message, and never less again. The uplink's are freed only with a change of upstream | 4 MiB each while empty | They shrink |
 | The buffers for one request and for one safe message | The size of the largest message so far | About 1 MiB each | They shrink |
 | The receive slots of `recvmmsg` | By reading: a burst touches further pages of one allocation | 2 MiB | Kept |
-| The first 64 KiB of each client queue, which are never released | The table above. A backlog touches further pages | 128 KiB per client | Kept: a page fault would cost more than a delivery |
+| The first 64 KiB of each client queue | The table above. A backlog touches further pages | 128 KiB per client | Kept at first, [now freed](#the-release-of-free-pages) |
 | Encryption sessions with their replay windows | A suspended or restarted daemon asks random hosts. With 400 daemons, six leaves gained 8 to 34 KiB during 14 faults | 4 sessions of about 2.6 KiB per host | Kept: they detect replays |
-| A former member's heap | 9 to 19 MiB resident with mimalloc, against 4 to 5 MiB live, as in a leaf. On the 20 hosts, their RSS stayed at 30 to 57 MiB | The member's peak | Kept, see below |
+| A former member's heap | 9 to 19 MiB resident with mimalloc, against 4 to 5 MiB live, as in a leaf. On the 20 hosts, their RSS stayed at 30 to 57 MiB | The member's peak | Kept at first, [now partly freed](#the-release-of-free-pages) |
 
 Each of the first four is a high-water mark. It rises with each new largest burst, and so ever more slowly, which looks like a slow leak in a run of 30 minutes.
 
@@ -66,3 +66,81 @@ The first run of the new build ended with a leaf whose peak RSS was 244 MiB, so 
 | `CFLAGS=-DMI_ENABLE_LARGE_PAGES=0` | A third less, in the mixed runs above | Not adopted. It needs a flag in every build environment, and its cost on a busy member was not measured |
 
 The memory is reused when the daemon becomes a member again, and any host must have room for that role.
+
+## The growth that remained
+
+The next two runs on 20 hosts still rose: in the second, the median RSS went from 17.0 to 20.3 MiB. These are the medians of its 158 long-lived daemons that were never sampled as ring members, in MiB:
+
+| Minutes | 0-2.5 | 5-7.5 | 10-12.5 | 15-17.5 | 20-22.5 | 27.5-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Anonymous | 9.0 | 9.9 | 10.5 | 11.2 | 11.1 | 11.4 |
+| Client queues | 1.55 | 1.70 | 1.83 | 1.90 | 1.99 | 2.04 |
+| Files | 6.2 | 6.2 | 6.2 | 6.3 | 6.3 | 6.3 |
+
+heaptrack had shown only live allocations, and with another allocator. This time a temporary patch listed mimalloc's pages once per second with `mi_heap_visit_blocks`, and their resident parts with `mincore`.
+`hosts.toml` ran on one machine for 70 s, with 400 daemons, 50,000 sends/s, 20 times the share of large messages, and 21 faults. The daemons used five variants, chosen by their index.
+Means of about 64 leaves each in MiB, in the first and the last of eight intervals:
+
+| Variant | Anonymous | Live blocks | Pages for blocks of 84 to 512 KiB | Outside any page in use |
+| --- | --- | --- | --- | --- |
+| mimalloc 3 | 6.2, 8.6 | 4.4, 4.8 | 0.4, 1.9 | 0.7, 0.9 |
+| With `mi_collect(true)` each second | 5.6, 6.6 | 4.4, 4.9 | 0.2, 0.6 | 0.7, 0.7 |
+| Without its 4 MiB pages | 5.8, 6.9 | 4.4, 4.9 | 0.2, 0.3 | 0.8, 0.9 |
+| Both | 5.3, 6.1 | 4.3, 4.9 | 0.2, 0.3 | 0.7, 0.7 |
+| mimalloc 2 | 6.2, 7.0 | 4.4, 4.8 | 0.2, 0.3 | 0.6, 0.6 |
+
+So 2.0 of the 2.4 MiB were freed blocks. A buffer that doubles during a burst passes through many size classes, and their empty pages stay resident until the allocator collects, by default after 10,000 slow-path allocations.
+The earlier dismissal of this cause was wrong. It rested on two options, which evidently do less than a forced collection.
+
+mimalloc 2 needs only a Cargo feature, but three of its seven former ring members kept 40 to 43 MiB. With the collection, version 3 kept 16 to 31 MiB and version 2 kept 11 to 24.
+The collection in version 3 was chosen, because it changes nothing on a ring member.
+
+## The release of free pages
+
+A daemon that is not a ring member calls `mi_collect(true)` every 5 s. The writer of a client queue frees its first 64 KiB, except the header's page, about once per minute if the queue is empty.
+Neither adds an instruction to a delivery. In the same scenario, with half of the daemons on each build, the medians per 10 s were, in MiB:
+
+| Part | Build | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Anonymous | Before | 6.2 | 8.1 | 8.1 | 9.2 | 8.9 | 8.8 | 8.5 |
+| | After | 6.1 | 7.2 | 7.1 | 7.6 | 7.8 | 7.4 | 7.0 |
+| Client queues | Before | 1.7 | 1.7 | 1.8 | 1.8 | 1.9 | 1.9 | 2.0 |
+| | After | 1.7 | 1.7 | 1.8 | 1.8 | 1.9 | 1.8 | 1.1 |
+| RSS | Before | 14.6 | 16.5 | 16.6 | 18.0 | 18.0 | 17.7 | 17.4 |
+| | After | 14.5 | 15.7 | 15.6 | 16.7 | 16.8 | 15.9 | 14.9 |
+
+With 55 daemons, whose clients join more large groups, the queues took 1.7 MiB after 15 minutes instead of 6.0. Former ring members there had 12 to 15 MiB of anonymous memory instead of 12 to 24.
+
+| Cost | Before | After |
+| --- | --- | --- |
+| Leaf, cores, in that run | 0.0318 | 0.0322 |
+| Leaf, cores, at 120,000 sends/s without faults. Both builds in one run, standard error 0.00005 | 0.02871 | 0.02896 |
+| Ring member, cores, in two runs of `torvane.toml` for 5 s | 0.841, 0.831 | 0.826, 0.846 |
+| Agreed p99 there, ms | 25.0, 28.5 | 20.1, 20.4 |
+
+A leaf thus uses about 1% more CPU time. Whether the collection, the page faults after it or the code layout causes that was not examined. The p99 shows no gain: two earlier runs of the old build gave 17.7 and 27.4 ms.
+
+## What still grows
+
+55 daemons ran for 30 minutes with both releases and the patch, which itself allocates once per second. Compared with `hosts.toml`, there were 5 times as many faults, and per daemon 4 times the membership churn and 7 times the reconnections.
+These are the medians of the 23 long-lived leaves' minima per 200 s, and the minima of the two daemons that were ring members throughout, in MiB:
+
+| Seconds | 0 | 200 | 400 | 600 | 800 | 1,000 | 1,200 | 1,400 | 1,600 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Leaf, anonymous | 5.6 | 6.8 | 7.4 | 7.7 | 7.9 | 8.0 | 8.2 | 8.3 | 8.4 |
+| Leaf, live blocks | 4.0 | 4.4 | 4.6 | 4.7 | 4.8 | 5.0 | 5.0 | 5.0 | 5.0 |
+| Leaf, client queues | 2.1 | 2.4 | 2.6 | 2.8 | 2.7 | 2.8 | 2.9 | 2.7 | 2.7 |
+| Member, anonymous | 46, 46 | 56, 59 | 63, 63 | 64, 63 | 66, 64 | 68, 67 | 67, 66 | 72, 68 | 70, 68 |
+| Member, live blocks | 35, 35 | 38, 39 | 40, 38 | 39, 39 | 38, 38 | 40, 41 | 41, 40 | 41, 42 | 40, 41 |
+
+The live blocks and the queues stop growing. **The anonymous memory had not quite stopped:** a leaf still gained 0.1 MiB per 200 s at the end.
+
+| Remaining growth | Size on a leaf | Bound |
+| --- | --- | --- |
+| Free blocks in pages that also hold a live one | From 1.0 to about 2.8 MiB | Each size class's peak use. Without the 4 MiB pages it would be a few tenths of a MiB less |
+| Encryption sessions of restarted hosts, identified by their size classes of 3, 6, 8 and 12 KiB | About 0.5 MiB | 12 KiB per host: 4.7 MiB with 400 hosts |
+| Other live blocks, probably the capacity of member lists and byte queues | About 0.5 MiB | Twice the longest list; 64 KiB per idle queue |
+
+This run shows memory only. It was stopped 14 times, for up to 108 s, while other measurements used the machine, and its drain fell into a stop. Its check therefore failed, with 16,729 reports.
+Those of disconnects and losses all fell at the end of a stop, where overdue kills were applied outside their recorded times, and those of gaps and removals at the run's last positions.
+Two uninterrupted runs of 8 and 15 minutes, with 209 and 274 faults, had no violation.
