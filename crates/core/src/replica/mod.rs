@@ -74,11 +74,11 @@ impl Machine {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
             }
         }
-        self.store.release_items(&self.sequencer);
+        let is_releasing = self.store.release_items(&self.sequencer);
         for slot in std::mem::take(&mut self.sequencer.effects.new_voters) {
             self.new_voters.add_voter(context, &self.sequencer, slot);
         }
-        if self.applied_seq < ring.get_deliverable_seq() {
+        if is_releasing || self.applied_seq < ring.get_deliverable_seq() {
             context.wake_now();
         }
     }

@@ -8,6 +8,10 @@ use super::archive::{Archive, is_needed};
 use crate::item::Item;
 use crate::sequencer::Sequencer;
 
+/// The items that one poll releases, which is more than one poll adds. A suspension can release 100 MB, and copying
+/// that at once would hold up the token until its timeout.
+const MAX_RELEASED_BYTES_PER_POLL: usize = 1 << 20;
+
 #[derive(Default)]
 pub(crate) struct ItemStore {
     /// Its items precede `recent`.
@@ -37,12 +41,17 @@ impl ItemStore {
             .flat_map(move |items| items.range(items.partition_point(|item| item.position <= position)..))
     }
 
-    /// Frees or archives the items that every active daemon has acknowledged.
-    pub fn release_items(&mut self, sequencer: &Sequencer) {
+    /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.
+    pub fn release_items(&mut self, sequencer: &Sequencer) -> bool {
+        let mut work_bytes = 0;
         let has_suspended = !sequencer.suspended_daemons.is_empty();
         while self.recent.front().is_some_and(|item| item.position <= sequencer.acked_floor) {
+            if work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
+                return true;
+            }
             let Some(mut item) = self.recent.pop_front() else { break };
             self.recent_bytes -= item.get_memory_bytes();
+            work_bytes += item.get_memory_bytes();
             if !has_suspended {
                 continue;
             }
@@ -53,5 +62,6 @@ impl ItemStore {
                 self.archive.push_item(item);
             }
         }
+        false
     }
 }
