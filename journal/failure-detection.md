@@ -61,6 +61,11 @@ for a first contact. A daemon also lost that allowance for good with its first s
 | 2.5 times the silence limit for the first 0.6 s of every stream that has been answered | A demoted member with a bad link then delayed a message for 1.003 s in the simulator, above the test's 1 s |
 | The same, and until the first answer, unless a token timeout or the daemon's own demotion caused the move | Chosen |
 
+## A member's own stall
+
+On real hosts, a leaf that received nothing was suspended only after 1.3 s, as lagging. Every member had kept 82 MB for it, and copied all of that into its archive in one call.
+One member, on a new virtual machine, was then excluded by a token timeout, although its host showed no delay. That the copy stalled it is inferred. Items are now released 1 MiB at a time.
+
 ## Probes of an overloaded upstream
 
 On 400 one-core hosts, a cold start with 60,000 immediate joins left one member with 399 leaves. It received 13,700 full datagrams/s and ordered nothing: each leaf repeated its last segment every 20 ms,

@@ -101,12 +101,22 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | Seeds | Core | Failed |
 | --- | --- | --- |
 | 6,300,000 to 6,344,999 | d92fbb9 | 6324817 |
+| 37,000 others | 7b27968 and the code just before it | None |
+| 6,700,000 to 6,799,999 | 5bd6424 | 6733526 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
 
+**Seed 6733526 still fails** (P10.3). Four of nine links are full and drop datagrams. A repair fails, and the probe identifies no lossy member, so the reformation excludes both sole holders of the entries as silent.
+One is the healthy leader, which is suspended for 0.35 s, during another member's pause of 29 ms. Nothing is lost. That exclusion is what guarantees progress, so it was not changed in haste, and neither was the check.
+
+In the last of these campaigns, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424.
+
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
+| Leaves returned to a slow member all at once | Every 50 s, with 331 refusals | They are divided exactly |
+| Distant leaves starved a near one of the common limit on bytes in flight | A wait of 658 ms instead of 98, at a round trip of 40 ms | All streams have the limit of the longest path |
+| A leaf's pause changed a share | The leaf took 450 Mbit/s, and its catch-up filled its new upstream's link for 0.7 s | The decision was right. The test now allows that one change, which is a relaxation |
 | The first rule never fired under backpressure, because a throttled rotation carries no bytes and so counted as a light load | A share changed in 46 of 300 runs | The load is judged by the waiting records: 982 of 1,000 |
 | A tail-dropping member gets a healthy one demoted for loss | 9 of 400 runs, against 10 for the slow member. The five that were traced are rings of 3 | Not fixed. Presumably the copies that follow the token are dropped most, which reads as their recipient's inbound loss |
 
@@ -287,4 +297,7 @@ operations per second. `cargo test -p ordercast-sim -- --nocapture` prints them.
 
 - On a flat ring of hundreds under heavy loss, the last learners are promoted a few at a time, over several seconds.
 - Heavy loss at one member blamed no healthy daemon in 800 runs. With two such members of five it still does.
+- A member whose delay is constant from its promotion on looks like a long path, so it keeps its share and stays on the ring.
+- A guest that moves to another upstream gets no wait, even if a new host list makes it a voter within the lease. This follows from reading the code.
+- Two of 26 variants of seed 8000674 fail on notices during the cold start. In the one that was traced, the notice was right.
 - A generation tolerates fewer failures while its ring is incomplete, and none between its founding and its first promotion.
