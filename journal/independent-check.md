@@ -295,6 +295,71 @@ The allowance for a first contact ended with the first datagram, and did not app
 An excuse for suspensions during a recorded stall of a bare probe was considered, and rejected. A stall that the product causes looks the same as an outside one, even on a single path
 from an idle host, so the excuse would have hidden these two. `HealthyIsActive` and `PauseIsContained` are unchanged.
 
+## The check of leaf shares
+
+The code now has [leaf shares](leaf-shares.md) and [a larger window](flow-control.md#a-larger-window-with-leaf-shares). The check and its limits are unchanged.
+
+### One machine
+
+| Scenario | Commit | Seed | Faults | Accepted sends/s | Refused sends | Median latency, ms | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `full` | 0cc48cb | 820 | 13 | 142,453 | 562,000 | 200 | **52 `Liveness`** |
+| `full` | 0cc48cb | 821 | 12 | 136,429 | 1,009,000 | 285 | **53 `Liveness`** |
+| `full` | 5bd6424 | 823 | 13 | 142,955 | 536,000 | 209 | None |
+| `full` | 5bd6424 | 824 | 12 | 142,331 | 590,000 | 280 | **38 `Liveness`** |
+| `namespaces` | 0cc48cb | 822 | 12 | 1,935 | 3,098 | 25 | None |
+| `namespaces` | 5bd6424 | 825 | 12 | 1,943 | 2,982 | 25 | None |
+
+All those violations are refusals. With 1c8776c, `full` had had a median of 25 ms and no violation, so the earlier code was run again for comparison.
+
+| Machine and run | Code | Refused sends | Median latency, ms | `Liveness` |
+| --- | --- | --- | --- | --- |
+| The same, seed 821, only 32 s of load | Earlier | 47,000 | 40 | 0 |
+| | 0cc48cb | 6,000 | 26 | 0 |
+| The same, seed 824 | Earlier | 476,000 | 115 | 0 |
+| | 5bd6424, from above | 590,000 | 280 | 38 |
+| An otherwise idle one, seed 824, three alternating runs | Earlier (1e7e2a4) | 177,000, 81,000, 71,000 | 16, 23, 19 | 2, 0, 0 |
+| | 5bd6424 | 75,000, 82,000, 71,000 | 19, 32, 15 | 0, 0, 0 |
+
+The alternating runs show no regression. The first machine had become slower for both builds, and 150,000 sends/s was near its limit. The first guess, steal time, was wrong for seed 824, which had 0.3 cores of it.
+One pair of runs does not show whether the new code is worse on such a machine.
+
+### Three incomplete runs on 20 hosts
+
+All runs from here on are `hosts.toml` with seed 812, at 77,000 sends/s, on a fifth set of 20 hosts of 6 cores. That is 70% of the [110,000 that they nearly held](several-hosts.md#the-window-was-the-limit).
+These three ended early, so the reports of their missing drain are omitted. None had a violation of order, gaps, loss, views or safe delivery.
+
+| Commit | Ended | Faults | Refused sends | Violations | What happened |
+| --- | --- | --- | --- | --- | --- |
+| 0cc48cb | At 546 s, for a fix | 45 | 174,000 | **78 `Liveness`**, at 32 to 62 s | A host with 1.8 to 2.5 cores of steal time joined the ring. Its share fell to a half and its link was idle, but the rotation took 48 to 63 ms instead of 23. A backlog then took 8 s to drain |
+| | | | | **4 `HealthyIsActive`**, at 85 s | Four leaves were suspended while the member on their own host served 40 returning daemons. Probably the distant streams starved them of the common limit on bytes in flight, a defect that the simulator found too |
+| ff1a454, with that limit fixed | At 123 s, for a fix | 15 | 274,000 | **26 `Liveness`**, at 72 to 104 s | Three members had shares of 50 to 62%. Every 2 to 3 s, rotations of 46 to 59 ms with drops alternated with backpressure. The median latency was 410 ms, and a member without a fault was demoted for loss |
+| 5bd6424, which replaces a slow member | At 335 s. Host 13 had been lost at 122 s, with its history | 29 | 66,000 | 60 `HealthyIsActive`, 3 `Liveness` | Not valid. All but two reports fit host 13's unrecorded faults. Those two are refusals on one host, 3 s after host 13's removal |
+
+### 30 minutes of 5bd6424
+
+Host 13 was replaced, and the run began again. **It reported one violation, and did not pass.** By mistake, the last 7 of the 21 external faults were not applied, so there was none after 1,137 s.
+
+| Figure | Value |
+| --- | --- |
+| Faults | 152: 46 pauses, 27 crashes, 12 stops, 28 two-way and 27 one-way partitions, 12 lossy links |
+| Of those, applied outside the agents | 14, among them 4 power losses |
+| Monitored | 137.9 million accepted sends, 515,793 refused, 1,564 million deliveries, 155 million views, in one generation |
+| Median latency per minute | 40 to 70 ms |
+| Longest latency between unaffected daemons, per fault | Median 533 ms, 90th percentile 1,137 ms, maximum 2,180 ms |
+
+| Violation | What happened | Assessment |
+| --- | --- | --- |
+| 1 `HealthyIsActive` | At 402 s, a token timeout excluded the member on host 13, which was resumed after 0.08 s. Its host showed no probe delay, steal time, drop or TCP timeout. 0.24 s earlier, a leaf that had received nothing for 1.3 s was suspended, and every member's RSS rose by 20 to 95 MB | Real. Each member [copied 82 MB in one call](failure-detection.md#a-members-own-stall). That this stalled the member is inferred |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 210 longest-lived processes, MiB | 15.0 | 15.8 | 15.8 | 16.2 | 16.3 | 16.5 |
+| Highest RSS of any daemon, MiB | 287 | 300 | 218 | 235 | 274 | 267 |
+| Median and highest descriptor count | 422, 422 | 422, 422 | 422, 423 | 422, 423 | 422, 423 | 422, 423 |
+
+These are other hosts than those of 1c8776c, and that code did not run on them. The fall from 2,893 `Liveness` reports to none is therefore not a measure of the changes alone.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
@@ -309,6 +374,8 @@ Each was read independently of its author, against the rule of 1e2f937.
 | f631f84 | One seed in 16 runs a new schedule | No check changed, and no earlier regression seed is among them |
 | 4bf33a7, ec20523 | A promotion's backoff may delay a complete ring | A relaxation. The first version accepted any daemon's backoff, and was narrowed to that of the leaves which the ring needs |
 | 5fd7ddf | A first quorum that comes after `removal_timeout`, but within 5 s, explains a disconnect | A relaxation. It cannot apply with the default `removal_timeout` |
+| b1c16c5 | Overlapping exclusions that stop the token for a restarted daemon's whole first `removal_timeout` explain its `no_quorum` notice | A relaxation. Each exclusion must follow an injected fault within 7 suspicion timeouts, so one slow exclusion excuses nothing |
+| 7a7d91f | The test that a pause changes no share now pauses an ordinary leaf. The original schedule, whose leaf takes 450 Mbit/s, may change one share | A relaxation. That leaf's catch-up did fill a link, and no promise forbids the change. The first version had dropped the schedule's third step, which was restored |
 
 ## Promises that the check lacked
 

@@ -113,6 +113,14 @@ A leader that served learners sent 2.3 Gbit/s here, so the links could not be th
 The rate depends on which hosts the ring draws: on the slowest ones [the link is the limit](independent-check.md#refusals-and-healthy-leaves).
 The fixed window raised the peak RSS of a ring member from 130 to 235-275 MiB, and backpressure then stopped 9 to 15 visits per second.
 
+With leaf shares and the larger window (0cc48cb), a fifth set of hosts held no higher rate. Each row is one run of 8 s.
+
+| Offered, sends/s | Accepted | Remark |
+| --- | --- | --- |
+| 110,000 | 109,893 | 553 refused. Agreed 426 / 623 ms, at a rotation of 39.6 ms |
+| 120,000 | 113,448 | |
+| 130,000 | 96,663 | |
+
 ### Relaying through leaves
 
 The relay build sends the batches of up to 8 leaves as one bundle to one of them. It is 1e2f937 plus that change. The runs alternated.
