@@ -172,12 +172,18 @@ impl Coordinator {
             let reason = ReformationReason::PacketLoss;
             let plan = plan.get_or_insert_with(|| Plan { members: ring.config.members.clone(), reason });
             plan.members.retain(|peer| Some(peer) != lossy_index.map(|index| &ring.config.members[index]));
+            if !is_explained {
+                // They have answered, and one may only have fetched the other's entries. As leaves they stay active.
+                let is_sole_holder = |peer: &Peer| {
+                    ring.config.find_member(peer.incarnation).is_some_and(|index| cut_promises[index].is_none())
+                };
+                plan.members.retain(|peer| !is_sole_holder(peer));
+            }
             if lossy_index.is_some() || !is_explained {
                 plan.reason = reason;
             }
         }
-        let member_promises = if is_explained { promises } else { cut_promises };
-        let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, member_promises, plan.as_ref());
+        let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, promises, plan.as_ref());
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
     }
 
