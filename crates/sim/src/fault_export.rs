@@ -111,6 +111,28 @@ impl Cluster {
         })
     }
 
+    /// Returns when `host` left a generation that had been replaced before its pause ended at `resumed_at`. A daemon does not
+    /// count its own pause, so it first waits a whole `removal_timeout` for that generation.
+    fn find_late_abandonment(&self, host: HostIndex, resumed_at: Time) -> Option<Time> {
+        let settings = &self.parameters.settings;
+        let period = resumed_at..resumed_at + settings.removal_timeout + settings.suspicion_timeout;
+        let (abandoned_at, generation) = self.events.iter().find_map(|reported| match reported.event {
+            Event::GenerationAbandoned { generation, was_removed: false }
+                if reported.host == host && period.contains(&reported.time) =>
+            {
+                Some((reported.time, generation))
+            }
+            _ => None,
+        })?;
+        let mut earlier_events = self.events.iter().filter(|reported| reported.time < resumed_at);
+        let abandonment = Event::GenerationAbandoned { generation, was_removed: false };
+        let has_successor = earlier_events.any(|reported| reported.event == abandonment)
+            && earlier_events.any(|reported| {
+                matches!(reported.event, Event::Reformation { reason: ReformationReason::Founding, .. })
+            });
+        has_successor.then_some(abandoned_at)
+    }
+
     /// Returns the faults in the checker's terms.
     pub(crate) fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
         let mut faults = Vec::new();
@@ -147,6 +169,13 @@ impl Cluster {
                 Fault::Noise(_) | Fault::SlowLink(..) => continue,
             };
             add_fault(kind, &record.hosts, record.start, record.end);
+            if let (Fault::Pause(hosts), Some(end)) = (&record.fault, record.end) {
+                for &host in hosts {
+                    if let Some(abandoned_at) = self.find_late_abandonment(host, end) {
+                        add_fault(FaultKind::Degraded, &[host], end, Some(abandoned_at));
+                    }
+                }
+            }
             if let Some(stall) = &record.stall {
                 let end = self.compute_stall_end(index, stall);
                 add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), record.start, end);
