@@ -103,14 +103,19 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 6,300,000 to 6,344,999 | d92fbb9 | 6324817 |
 | 37,000 others | 7b27968 and the code just before it | None |
 | 6,700,000 to 6,799,999 | 5bd6424 | 6733526 |
+| 6,800,000 to 6,899,999 | 829c752 | 6896669 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
 
-**Seed 6733526 still fails** (P10.3). Four of nine links are full and drop datagrams. A repair fails, and the probe identifies no lossy member, so the reformation excludes both sole holders of the entries as silent.
-One is the healthy leader, which is suspended for 0.35 s, during another member's pause of 29 ms. Nothing is lost. That exclusion is what guarantees progress, so it was not changed in haste, and neither was the check.
+In seed 6733526 (P10.3), four of nine links were full and dropped datagrams. A repair failed and the probe identified no lossy member, so the reformation excluded both sole holders of the entries as silent.
+One was the healthy leader, which was suspended for 0.35 s. Such members have answered, and now become active leaves. The healthy one still leaves the ring. Only the seed tests this.
 
-In the last of these campaigns, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424.
+In seed 6896669 (P6.4), a generation was replaced while a daemon was paused for 17 s. The daemon then waited a `removal_timeout` for it, and gave `no_quorum` to clients that had connected after the pause.
+That is within the guaranteed time, and the notice was right, but the check saw no fault in those connections' lifetimes. It now counts that wait as part of the fault, which is a relaxation.
+Not built: letting the new generation tell the daemon at once. Generations have no order, so a stale one could then disconnect the clients of a current one.
+
+In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424.
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
