@@ -307,8 +307,11 @@ The code now has [leaf shares](leaf-shares.md) and [a larger window](flow-contro
 | `full` | 0cc48cb | 821 | 12 | 136,429 | 1,009,000 | 285 | **53 `Liveness`** |
 | `full` | 5bd6424 | 823 | 13 | 142,955 | 536,000 | 209 | None |
 | `full` | 5bd6424 | 824 | 12 | 142,331 | 590,000 | 280 | **38 `Liveness`** |
+| `full` | 829c752 | 826 | 12 | 145,295 | 375,000 | 212 | None |
+| `full` | 829c752 | 827 | 13 | 148,822 | 113,000 | 44 | None |
 | `namespaces` | 0cc48cb | 822 | 12 | 1,935 | 3,098 | 25 | None |
 | `namespaces` | 5bd6424 | 825 | 12 | 1,943 | 2,982 | 25 | None |
+| `namespaces` | 829c752 | 828 | 12 | 1,941 | 3,085 | 26 | None |
 
 All those violations are refusals. With 1c8776c, `full` had had a median of 25 ms and no violation, so the earlier code was run again for comparison.
 
@@ -360,6 +363,16 @@ Host 13 was replaced, and the run began again. **It reported one violation, and 
 
 These are other hosts than those of 1c8776c, and that code did not run on them. The fall from 2,893 `Liveness` reports to none is therefore not a measure of the changes alone.
 
+### 579 s of 829c752
+
+This code releases those items in steps. The run was stopped after 49 faults, because the simulator's campaign led to one more fix. **It had reported 11 `Liveness` violations**, and no other.
+It had 42.8 million accepted and 152,000 refused sends, and a median latency of 40 to 91 ms per minute.
+
+| Violations | What happened | Assessment |
+| --- | --- | --- |
+| 9 `Liveness` | 2,094 refusals in one second, 4 to 5 s after two overlapping faults of 60 daemons. The backlog drained at rotations of 43 to 56 ms. One member's host had 0.9 cores of steal time, two dropped thousands of packets per second, and a fourth member was replaced as slow | Real. It misses the check's 3 s, and meets the guaranteed 20 s. No later commit addresses it |
+| 2 `Liveness` | 126 refusals, 4 to 5 s after those. The probes to a member's host were 0.1 to 0.4 s late, and that host dropped packets | Real. Whether the load or the network caused the delay is unknown |
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
@@ -376,6 +389,7 @@ Each was read independently of its author, against the rule of 1e2f937.
 | 5fd7ddf | A first quorum that comes after `removal_timeout`, but within 5 s, explains a disconnect | A relaxation. It cannot apply with the default `removal_timeout` |
 | b1c16c5 | Overlapping exclusions that stop the token for a restarted daemon's whole first `removal_timeout` explain its `no_quorum` notice | A relaxation. Each exclusion must follow an injected fault within 7 suspicion timeouts, so one slow exclusion excuses nothing |
 | 7a7d91f | The test that a pause changes no share now pauses an ordinary leaf. The original schedule, whose leaf takes 450 Mbit/s, may change one share | A relaxation. That leaf's catch-up did fill a link, and no promise forbids the change. The first version had dropped the schedule's third step, which was restored |
+| 5d4f5af | A daemon whose generation was replaced during its pause counts as faulty until it abandons that generation | A relaxation. It needs an abandonment and a founding before the pause ends, and covers only that daemon, for at most `removal_timeout` plus one suspicion timeout |
 
 ## Promises that the check lacked
 
