@@ -104,6 +104,7 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 37,000 others | 7b27968 and the code just before it | None |
 | 6,700,000 to 6,799,999 | 5bd6424 | 6733526 |
 | 6,800,000 to 6,899,999 | 829c752 | 6896669 |
+| 6,900,000 to 6,999,999 | 5d4f5af | 6946518 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
@@ -114,6 +115,9 @@ One was the healthy leader, which was suspended for 0.35 s. Such members have an
 In seed 6896669 (P6.4), a generation was replaced while a daemon was paused for 17 s. The daemon then waited a `removal_timeout` for it, and gave `no_quorum` to clients that had connected after the pause.
 That is within the guaranteed time, and the notice was right, but the check saw no fault in those connections' lifetimes. It now counts that wait as part of the fault, which is a relaxation.
 Not built: letting the new generation tell the daemon at once. Generations have no order, so a stale one could then disconnect the clients of a current one.
+
+In seed 6946518 (P6.4), a ring member lost every large datagram that it sent, but stayed on the ring. One of its leaves was suspended, and never learned of that, because the item waited behind a gap.
+It still heard heartbeats, so it asked no other member, and was removed. A leaf now also asks after 25 unanswered requests for one gap, and is resumed after 0.4 s. Only the seed tests this.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424.
 

@@ -262,7 +262,8 @@ impl Participant {
         }
     }
 
-    /// Asks for admission, or for another upstream while the present one is silent or has suspended this daemon.
+    /// Asks for admission, or for another upstream while the present one is silent, has suspended this daemon, or
+    /// cannot repair its stream.
     fn poll_requests(&mut self, context: &mut Context) {
         let (generation, suspicion_timeout) = (self.generation, context.get_suspicion_timeout());
         if !self.is_admitted() {
@@ -281,7 +282,10 @@ impl Participant {
             }
             return;
         }
-        if !self.delivery.is_suspended && !context.check_deadline(self.heard_at + 2 * suspicion_timeout) {
+        // The item that suspends this daemon can wait behind a gap that its upstream cannot fill.
+        let retry_count = self.uplink.as_ref().map_or(0, |uplink| uplink.receiver.retry_count);
+        let is_stuck = context.get_max_retry_interval() * retry_count > 5 * suspicion_timeout;
+        if !self.delivery.is_suspended && !is_stuck && !context.check_deadline(self.heard_at + 2 * suspicion_timeout) {
             return;
         }
         if context.check_interval(&mut self.request_at, suspicion_timeout) {
