@@ -309,9 +309,12 @@ The code now has [leaf shares](leaf-shares.md) and [a larger window](flow-contro
 | `full` | 5bd6424 | 824 | 12 | 142,331 | 590,000 | 280 | **38 `Liveness`** |
 | `full` | 829c752 | 826 | 12 | 145,295 | 375,000 | 212 | None |
 | `full` | 829c752 | 827 | 13 | 148,822 | 113,000 | 44 | None |
+| `full` | 5d4f5af | 826 | 12 | 147,790 | 198,000 | 47 | None |
+| `full` | 5d4f5af | 827 | 13 | 149,298 | 80,000 | 41 | None |
 | `namespaces` | 0cc48cb | 822 | 12 | 1,935 | 3,098 | 25 | None |
 | `namespaces` | 5bd6424 | 825 | 12 | 1,943 | 2,982 | 25 | None |
 | `namespaces` | 829c752 | 828 | 12 | 1,941 | 3,085 | 26 | None |
+| `namespaces` | 5d4f5af | 828 | 12 | 1,940 | 3,043 | 25 | None |
 
 All those violations are refusals. With 1c8776c, `full` had had a median of 25 ms and no violation, so the earlier code was run again for comparison.
 
