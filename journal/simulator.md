@@ -105,6 +105,7 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 6,700,000 to 6,799,999 | 5bd6424 | 6733526 |
 | 6,800,000 to 6,899,999 | 829c752 | 6896669 |
 | 6,900,000 to 6,999,999 | 5d4f5af | 6946518 |
+| 7,000,000 to 7,099,999 | 76783dc | 7002966, 7033718, 7036790 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
@@ -119,7 +120,14 @@ Not built: letting the new generation tell the daemon at once. Generations have 
 In seed 6946518 (P6.4), a ring member lost every large datagram that it sent, but stayed on the ring. One of its leaves was suspended, and never learned of that, because the item waited behind a gap.
 It still heard heartbeats, so it asked no other member, and was removed. A leaf now also asks after 25 unanswered requests for one gap, and is resumed after 0.4 s. Only the seed tests this.
 
-In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424.
+**The last three seeds still fail,** as they do on 829c752. Each has one full link, and none has a wrong order, gap or silent loss.
+
+| Seeds | What happens | Not tried |
+| --- | --- | --- |
+| 7002966, 7036790 (P6.4) | In a ring of 3, a healthy member is demoted for loss just as another crashes. The remaining ring of 2 has no majority, so the generation ends and every client gets `no_quorum` | Keeping a demoted member until its replacement is ready. Not blaming a recipient for a sender's tail drop |
+| 7033718 (P10.3) | A member pauses, and the reformation also excludes the one with the full link, for 0.12 s. Presumably its promise waits in its own queue | A wait for promises that includes the members' queueing delays |
+
+In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af.
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
