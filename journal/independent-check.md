@@ -376,6 +376,34 @@ It had 42.8 million accepted and 152,000 refused sends, and a median latency of 
 | 9 `Liveness` | 2,094 refusals in one second, 4 to 5 s after two overlapping faults of 60 daemons. The backlog drained at rotations of 43 to 56 ms. One member's host had 0.9 cores of steal time, two dropped thousands of packets per second, and a fourth member was replaced as slow | Real. It misses the check's 3 s, and meets the guaranteed 20 s. No later commit addresses it |
 | 2 `Liveness` | 126 refusals, 4 to 5 s after those. The probes to a member's host were 0.1 to 0.4 s late, and that host dropped packets | Real. Whether the load or the network caused the delay is unknown |
 
+### 30 minutes of 5d4f5af
+
+This is 829c752 plus the fix for the simulator's seed 6733526. One later change to the core, 76783dc, was not checked here.
+**The run reported 48 violations, and did not pass.** None was of order, gaps, loss, views, safe delivery, disconnect causes or the clocks.
+
+| Figure | Value |
+| --- | --- |
+| Faults | 159: 46 pauses, 29 crashes, 12 stops, 30 two-way and 29 one-way partitions, 13 lossy links |
+| Of those, applied outside the agents | 21, among them 6 power losses |
+| Monitored | 137.7 million accepted sends, 680,910 refused, 1,561 million deliveries, 162 million views, in one generation |
+| Median latency per minute | 38 to 77 ms, without an upward trend |
+| Longest latency between unaffected daemons, per fault | Median 611 ms, 90th percentile 1,247 ms, maximum 2,866 ms |
+
+| Violations | What happened | Assessment |
+| --- | --- | --- |
+| 20 `HealthyIsActive`, 19 `Liveness` | At 363.5 s, near the end of a partition of two other hosts, the probes from 13 hosts to host 8 were late by up to 0.53 s. Its member and 18 leaves were suspended for about 1 s. Then the probes to host 4 were late by up to 0.34 s, and its member was excluded. Both hosts were two thirds idle. 628 sends were refused at 367 to 368 s, while the backlog drained | The paths did stall. Whether the product's traffic caused that is unknown |
+| 1 `HealthyIsActive` | At 516 s, during the backlog after a crash of two members, a token timeout excluded a new member 0.36 s after its promotion. It was resumed after 0.13 s. The probes to its host were on time, and other members dropped up to 12,000 packets/s | Real. The cause is not established |
+| 2 `HealthyIsActive` | At 1,633 s, 0.19 s after a promotion, two leaves of host 12 were suspended for 0.24 s. The probes from two members' hosts to host 12 were 0.2 s late | Probably the product's own burst, as [before](#the-healthy-leaves-of-those-two-runs), although these paths were not to a new member |
+| 6 `Liveness` | 1 to 105 refusals on one host, 301 in all, in six seconds between 62 and 1,737 s. Each time, members dropped packets and backpressure stopped visits | Real. The ring has little spare capacity at this rate |
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 209 longest-lived processes, MiB | 15.4 | 16.0 | 16.2 | 16.5 | 16.3 | 16.7 |
+| Highest RSS of any daemon, MiB | 260 | 294 | 268 | 244 | 265 | 280 |
+| Median and highest descriptor count | 422, 422 | 422, 423 | 422, 423 | 422, 423 | 422, 423 | 422, 422 |
+
+Both complete runs pass `FlatResources`. Their medians still rose by 0.7 and 0.5 MiB in the last 15 minutes. They had the same seed, hosts and rate, and 1 and 48 violations, so one run proves little.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
