@@ -8,11 +8,53 @@ use crate::sequencer::{Sequencer, Slot};
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;
 
+/// The items in one allocation of an [`ItemQueue`].
+const CHUNK_ITEM_COUNT: usize = 256;
+
+/// A queue that grows without moving its items. Doubling one allocation for a whole archive would hold up the token too.
+#[derive(Default)]
+struct ItemQueue {
+    /// None of them is empty.
+    chunks: VecDeque<VecDeque<Item>>,
+}
+
+impl ItemQueue {
+    fn push_item(&mut self, item: Item) {
+        match self.chunks.back_mut() {
+            Some(chunk) if chunk.len() < CHUNK_ITEM_COUNT => chunk.push_back(item),
+            _ => {
+                let mut chunk = VecDeque::with_capacity(CHUNK_ITEM_COUNT);
+                chunk.push_back(item);
+                self.chunks.push_back(chunk);
+            }
+        }
+    }
+
+    fn pop_item(&mut self) -> Option<Item> {
+        let chunk = self.chunks.front_mut()?;
+        let item = chunk.pop_front();
+        if chunk.is_empty() {
+            self.chunks.pop_front();
+        }
+        item
+    }
+
+    fn get_last_position(&self) -> Option<u64> {
+        Some(self.chunks.back()?.back()?.position)
+    }
+
+    /// Starts with the first chunk that has an item after `position`.
+    fn iterate_chunks(&self, position: u64) -> impl Iterator<Item = &VecDeque<Item>> {
+        let is_earlier = |chunk: &VecDeque<Item>| chunk.back().is_some_and(|item| item.position <= position);
+        self.chunks.range(self.chunks.partition_point(is_earlier)..)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Archive {
     /// The items that the compaction in progress has kept. They precede `items`.
-    kept_items: VecDeque<Item>,
-    items: VecDeque<Item>,
+    kept_items: ItemQueue,
+    items: ItemQueue,
     is_compacting: bool,
     /// The acknowledged positions that the last compaction began with, of the daemons that could need an item.
     compacted_positions: Vec<(Slot, u64)>,
@@ -22,21 +64,22 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn push_item(&mut self, item: Item) {
         self.byte_count += item.get_memory_bytes();
-        self.items.push_back(item);
+        self.items.push_item(item);
     }
 
     /// Takes the items of `older`, which precede those of this archive. Neither has been compacted yet.
     pub fn prepend_archive(&mut self, mut older: Archive) {
-        older.items.append(&mut self.items);
+        older.items.chunks.append(&mut self.items.chunks);
         (self.items, self.byte_count) = (older.items, self.byte_count + older.byte_count);
     }
 
-    pub(super) fn get_parts(&self) -> [&VecDeque<Item>; 2] {
-        [&self.kept_items, &self.items]
+    /// Iterates over the chunks that have an item after `position`, in order.
+    pub(super) fn iterate_chunks(&self, position: u64) -> impl Iterator<Item = &VecDeque<Item>> {
+        self.kept_items.iterate_chunks(position).chain(self.items.iterate_chunks(position))
     }
 
     pub(super) fn into_items(self) -> impl Iterator<Item = Item> {
-        self.kept_items.into_iter().chain(self.items)
+        self.kept_items.chunks.into_iter().chain(self.items.chunks).flatten()
     }
 
     pub fn is_compacting(&self) -> bool {
@@ -46,7 +89,7 @@ impl Archive {
     /// Starts to free the items that have since been acknowledged, or whose daemons were removed. Unless `is_forced`,
     /// this does nothing while the same daemons remain at the same positions.
     pub fn begin_compaction(&mut self, sequencer: &Sequencer, is_forced: bool) {
-        let last_position = self.items.back().map_or(0, |item| item.position);
+        let last_position = self.items.get_last_position().unwrap_or(0);
         let positions: Vec<_> = ((0..).zip(sequencer.acked_positions.iter().copied()))
             .filter(|&(slot, position)| position < last_position || sequencer.suspended_daemons.contains(slot))
             .collect();
@@ -55,14 +98,14 @@ impl Archive {
     }
 
     pub fn continue_compaction(&mut self, sequencer: &Sequencer) {
-        for item in self.items.drain(..self.items.len().min(STEP_ITEM_COUNT)) {
+        for item in std::iter::from_fn(|| self.items.pop_item()).take(STEP_ITEM_COUNT) {
             if is_needed(&item, sequencer) {
-                self.kept_items.push_back(item);
+                self.kept_items.push_item(item);
             } else {
                 self.byte_count -= item.get_memory_bytes();
             }
         }
-        if self.items.is_empty() {
+        if self.items.chunks.is_empty() {
             (self.items, self.is_compacting) = (std::mem::take(&mut self.kept_items), false);
         }
     }

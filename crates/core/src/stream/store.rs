@@ -37,7 +37,7 @@ impl ItemStore {
     }
 
     pub fn iterate_after(&self, position: u64) -> impl Iterator<Item = &Item> {
-        (self.archive.get_parts().into_iter().chain([&self.recent]))
+        (self.archive.iterate_chunks(position).chain([&self.recent]))
             .flat_map(move |items| items.range(items.partition_point(|item| item.position <= position)..))
     }
 
@@ -65,3 +65,6 @@ impl ItemStore {
         false
     }
 }
+
+#[cfg(test)]
+mod tests;
