@@ -120,6 +120,20 @@ With 55 daemons, whose clients join more large groups, the queues took 1.7 MiB a
 
 A leaf thus uses about 1% more CPU time. Whether the collection, the page faults after it or the code layout causes that was not examined. The p99 shows no gain: two earlier runs of the old build gave 17.7 and 27.4 ms.
 
+`crates/cli/tests/allocator.rs` frees 17 MB of buffers. After the collection, 0.3 MB of that is resident. Without it, or with `mi_collect(false)`, all of it is. Each variant had the same result in 200 runs.
+`crates/daemon/tests/memory_release.rs` checks that the call repeats, on the event loop's thread. No test checks that a ring member omits it.
+
+The collection is not done in steps. In a test program, it took 8 µs with nothing to release, and 83 to 86 ms just after as many blocks had been freed as a full archive of 256 MiB has.
+A former ring member could thus be silent for most of a `suspicion_timeout`, once. That was not reproduced in a daemon.
+
+## Growth of the archive
+
+The archive was one `VecDeque`, so each doubling copied all of its items in one call, even once they were released in steps. Each compaction filled a second one from empty.
+In a test program with mimalloc and elements of 160 bytes, the doubling took 19 ms at 131,072 elements, 37 ms at 262,144 and 71 ms at 524,288. The default `retention_bytes` holds over 700,000 items with bodies of 200 bytes.
+The archive now consists of chunks of 256 items. The effect on a running cluster was not measured.
+
+The queue of items for active daemons still doubles. It is limited to about 96 MiB and keeps its capacity, so each doubling occurs once per membership.
+
 ## What still grows
 
 55 daemons ran for 30 minutes with both releases and the patch, which itself allocates once per second. Compared with `hosts.toml`, there were 5 times as many faults, and per daemon 4 times the membership churn and 7 times the reconnections.

@@ -111,14 +111,16 @@ In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
 
 In seed 6733526 (P10.3), four of nine links were full and dropped datagrams. A repair failed and the probe identified no lossy member, so the reformation excluded both sole holders of the entries as silent.
-One was the healthy leader, which was suspended for 0.35 s. Such members have answered, and now become active leaves. The healthy one still leaves the ring. Only the seed tests this.
+One was the healthy leader, which was suspended for 0.35 s. Such members have answered, and now become active leaves. The healthy one still leaves the ring.
+Without that change, `sole_holders_of_entries_leave_the_ring_without_a_suspension` counts two suspensions.
 
 In seed 6896669 (P6.4), a generation was replaced while a daemon was paused for 17 s. The daemon then waited a `removal_timeout` for it, and gave `no_quorum` to clients that had connected after the pause.
 That is within the guaranteed time, and the notice was right, but the check saw no fault in those connections' lifetimes. It now counts that wait as part of the fault, which is a relaxation.
 Not built: letting the new generation tell the daemon at once. Generations have no order, so a stale one could then disconnect the clients of a current one.
 
 In seed 6946518 (P6.4), a ring member lost every large datagram that it sent, but stayed on the ring. One of its leaves was suspended, and never learned of that, because the item waited behind a gap.
-It still heard heartbeats, so it asked no other member, and was removed. A leaf now also asks after 25 unanswered requests for one gap, and is resumed after 0.4 s. Only the seed tests this.
+It still heard heartbeats, so it asked no other member, and was removed. A leaf now also asks after 25 unanswered requests for one gap, and is resumed after 0.4 s.
+Without that change, the leaf's clients are disconnected in `leaf_with_an_unrepairable_gap_resumes_under_another_upstream`. The test needs a light load of small messages: under the default workload, the old code also recovered, after 1.5 s.
 
 **The last three seeds still fail,** as they do on 829c752. Each has one full link, and none has a wrong order, gap or silent loss.
 

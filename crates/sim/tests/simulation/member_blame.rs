@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostSet, Impairment, LinkRule, Parameters, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -134,5 +134,27 @@ fn members_that_cannot_send_entries_leave_the_ring() {
         outcome.assert_only_affected(&hosts);
         outcome.assert_no_disconnect();
         outcome.assert_max_wait(&hosts, SECOND);
+    }
+}
+
+#[test]
+fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
+    for (sender_index, recipient_index) in [(4, 0), (0, 4), (2, 3), (3, 2)] {
+        let mut loaded = LoadedCluster::start_default(build_parameters(12));
+        let (sender, recipient) = (loaded.ring[sender_index], loaded.ring[recipient_index]);
+        // Only `recipient` gets the entries of `sender`, and no member can fetch them from it. Both answer every
+        // `Prepare`, so the loss probe identifies neither.
+        let entry_rule = LinkRule::impair_outbound(&[sender], Filter::Kind("Entry"), BLOCKED);
+        let rules = vec![
+            LinkRule { destinations: HostSet::Except(vec![recipient]), ..entry_rule },
+            LinkRule::impair_inbound(&[recipient], Filter::Kind("RepairRequest"), BLOCKED),
+        ];
+        loaded.run_fault(Fault::Links(rules), 2 * SECOND);
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.list_blamed_hosts(), BTreeSet::from([sender, recipient]));
+        assert_eq!(outcome.count_suspensions(), 0, "sender = {sender}, recipient = {recipient}");
+        outcome.assert_max_reformations(2);
+        outcome.assert_no_disconnect();
+        outcome.assert_max_wait(&[], 500 * MILLISECOND);
     }
 }

@@ -1,10 +1,11 @@
 //! Network conditions that have stalled or split other group communication systems in production.
 
 use ordercast_core::Settings;
-use ordercast_core::status::{Event, ReformationReason, SuspensionReason};
+use ordercast_core::status::{Event, ReformationReason, State, SuspensionReason};
 use ordercast_sim::{
     Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, WorkloadParameters,
 };
+use ordercast_wire::request::Service;
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, get_wait,
@@ -98,6 +99,38 @@ fn mtu_black_hole_excludes_the_daemon_with_a_diagnostic() {
         outcome.assert_only_affected(&[host]);
         outcome.assert_max_reformations(2);
         outcome.assert_max_wait(&[host], SECOND);
+    }
+}
+
+#[test]
+fn leaf_with_an_unrepairable_gap_resumes_under_another_upstream() {
+    for leaf_index in 0..3 {
+        let mut parameters = build_parameters(12);
+        parameters.settings.removal_timeout = 2 * SECOND;
+        // Small items keep arriving behind the gap, so the upstream is never silent. One of them suspends the leaf.
+        let workload = WorkloadParameters {
+            mean_interval: 5 * MILLISECOND,
+            max_payload_bytes: 100,
+            ..WorkloadParameters::new(24)
+        };
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let (leaf, cluster) = (loaded.leaves[leaf_index], &mut loaded.simulation.cluster);
+        let upstream = cluster.get_upstream(leaf).unwrap();
+        let rule = LinkRule::impair_pair(upstream, leaf, Filter::LargerThan(1200), BLOCKED);
+        cluster.inject_fault(Fault::Links(vec![rule]));
+        // Every daemon gets the payload of a safe message.
+        let sender = cluster.connect_client(upstream, "sender").unwrap();
+        assert!(cluster.send_message(sender, Service::Safe, &["nobody"], 2000));
+        loaded.simulation.run_for(4 * SECOND);
+        let next_upstream = loaded.simulation.cluster.get_upstream(leaf);
+        let state = loaded.simulation.cluster.get_status(leaf).state;
+        let outcome = loaded.finish_run();
+        outcome.assert_no_disconnect();
+        assert_ne!(next_upstream, Some(upstream));
+        assert_eq!((state, outcome.count_suspensions()), (State::Active, 1));
+        outcome.assert_only_affected(&[leaf]);
+        outcome.assert_max_reformations(0);
+        outcome.assert_max_wait(&[], SECOND);
     }
 }
 
