@@ -213,6 +213,7 @@ impl Clients {
         }
         connection.has_submitted = true;
         self.pending_bytes += request.get_cost_bytes();
+        self.congestion.add_request(request.get_cost_bytes());
         self.pending_request_count += 1;
         Ok(())
     }
@@ -296,6 +297,7 @@ impl Clients {
         let Some((origin_seq, request)) = connection.submitted.pop_front() else { return };
         self.origin.release_records(origin_seq);
         self.pending_bytes -= request.cost_bytes as usize;
+        self.congestion.remove_request(request.cost_bytes as usize);
         if request.record_type == RecordType::Disconnect {
             self.remove_connection(connection_id);
             self.submitted_disconnect_count -= 1;

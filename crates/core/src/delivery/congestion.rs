@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::record::MAX_BODY_BYTES;
 
 /// Under overload, a large buffer would only prolong the recovery.
 const CONGESTED_BUFFER_DIVISOR: usize = 32;
@@ -12,11 +13,31 @@ pub(crate) struct Congestion {
     is_congested: bool,
     /// When the oldest request was last young, or the backlog last exceeded the lower limit.
     trial_started_at: Time,
+    /// The sorted costs of the unordered requests above [`MAX_BODY_BYTES`]. The send buffer bounds their number.
+    large_costs: Vec<usize>,
 }
 
 impl Congestion {
     pub fn get_limit(&self, send_buffer_bytes: usize) -> usize {
-        if self.is_congested { send_buffer_bytes / CONGESTED_BUFFER_DIVISOR } else { send_buffer_bytes }
+        if !self.is_congested {
+            return send_buffer_bytes;
+        }
+        // One large message is no overload, although a safe one can take that long to reach every daemon.
+        send_buffer_bytes.min(send_buffer_bytes / CONGESTED_BUFFER_DIVISOR + self.large_costs.last().unwrap_or(&0))
+    }
+
+    #[inline]
+    pub fn add_request(&mut self, cost_bytes: usize) {
+        if cost_bytes > MAX_BODY_BYTES {
+            self.large_costs.insert(self.large_costs.partition_point(|&other| other <= cost_bytes), cost_bytes);
+        }
+    }
+
+    #[inline]
+    pub fn remove_request(&mut self, cost_bytes: usize) {
+        if let Ok(index) = self.large_costs.binary_search(&cost_bytes) {
+            self.large_costs.remove(index);
+        }
     }
 
     /// `delay` is the age of the oldest unordered request, and `is_full` whether the backlog exceeds [`Self::get_limit`].
@@ -50,6 +71,18 @@ mod tests {
     fn overload_keeps_the_lower_limit() {
         let samples = [(300, 300, false), (310, 310, false), (600, 500, true), (850, 500, false), (890, 500, true)];
         assert_eq!(list_limits(samples), [3200, 100, 100, 100, 100]);
+    }
+
+    #[test]
+    fn lower_limit_exempts_only_the_largest_request() {
+        let mut congestion = Congestion { is_congested: true, ..Congestion::default() };
+        [50_000, 200, 90_000, 90_000].into_iter().for_each(|cost_bytes| congestion.add_request(cost_bytes));
+        assert_eq!(congestion.get_limit(64_000), 64_000);
+        let limits = [90_000, 90_000, 50_000].map(|cost_bytes| {
+            congestion.remove_request(cost_bytes);
+            congestion.get_limit(320_000)
+        });
+        assert_eq!(limits, [100_000, 60_000, 10_000]);
     }
 
     #[test]
