@@ -63,6 +63,7 @@ impl Ring {
         let margin = self.repair.request_margin.get_delay();
         let (members, own_index) = (&self.config.members, self.index);
         let predecessor_index = self.get_predecessor_index();
+        let was_learner = || own_index.is_some_and(|index| !self.previous_members.contains(&members[index]));
         let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
         let mut learner_bytes = 0;
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
@@ -109,6 +110,9 @@ impl Ring {
             } else if entry.request_count % 2 == 1 {
                 // One draw lets the entries share a datagram.
                 &holders[*random_number.get_or_insert_with(|| context.random.usize(..)) % holders.len()]
+            } else if is_before_cut && was_learner() {
+                // The previous epoch's leader still has them.
+                &holders[0]
             } else if let Some(sender) = sender_index.and_then(|index| members.get(index)) {
                 sender
             } else if is_before_cut {

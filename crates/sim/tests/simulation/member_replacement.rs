@@ -1,6 +1,8 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
-use ordercast_sim::{Cluster, Fault, Filter, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
+use ordercast_sim::{
+    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+};
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
@@ -53,8 +55,7 @@ fn busy_ring_replaces_its_members_within_2_s() {
 }
 
 /// The members keep 2 MiB of old entries, which is 20 ms of this log. Only the leader can repair an older gap.
-#[test]
-fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
+fn start_fast_log(parameters: Parameters) -> LoadedCluster {
     let workload = WorkloadParameters {
         group_count: 2000,
         mean_interval: SECOND / 12_000,
@@ -63,9 +64,40 @@ fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
         max_payload_bytes: 8000,
         ..WorkloadParameters::new(20)
     };
-    let mut simulation = Simulation::form_cluster(build_parameters(10));
+    let mut simulation = Simulation::form_cluster(parameters);
     simulation.run_for(SECOND / 2);
-    let mut loaded = LoadedCluster::load_simulation(simulation, workload);
+    LoadedCluster::load_simulation(simulation, workload)
+}
+
+#[test]
+fn promoted_member_fetches_its_old_gaps_from_the_leader() {
+    for seed in 0..2 {
+        let mut loaded = start_fast_log(Parameters { seed, ..build_parameters(11) });
+        let (members, learner) = (loaded.ring[4..7].to_vec(), loaded.leaves[0]);
+        // The ready learner waits for a second one, until a graceful stop makes a reformation due.
+        let transfer_rule = LinkRule::impair_inbound(&loaded.leaves[1..], Filter::Kind("TransferDown"), BLOCKED);
+        loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
+        loaded.simulation.cluster.inject_fault(Fault::Crash(members[1..].to_vec()));
+        loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), SECOND).expect("a transfer starts");
+        loaded.simulation.run_for(150 * MILLISECOND);
+        let gaps = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![
+            LinkRule::impair_inbound(&[learner], Filter::Kind("Entry"), Impairment::Loss(0.02)),
+            LinkRule::impair_outbound(&[learner], Filter::Kind("RepairRequest"), BLOCKED),
+        ]));
+        loaded.simulation.run_for(35 * MILLISECOND);
+        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
+        loaded.simulation.run_until_trigger(Trigger::Datagram("Accepted"), SECOND / 10).expect("a reformation starts");
+        loaded.simulation.cluster.heal_fault(gaps);
+        loaded.simulation.get_workload_mut().mean_interval = MILLISECOND;
+        loaded.simulation.run_for(50 * MILLISECOND);
+        assert_eq!(loaded.simulation.cluster.get_upstream(learner), None, "d{learner} has not applied its promotion");
+        loaded.finish_run().assert_only_affected(&members);
+    }
+}
+
+#[test]
+fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
+    let mut loaded = start_fast_log(build_parameters(10));
     let (member, learner) = (loaded.ring[4], loaded.leaves[0]);
     let cluster = &mut loaded.simulation.cluster;
     cluster.inject_fault(build_uniform_loss(Filter::All, 0.002));
