@@ -106,6 +106,8 @@ struct Sampler {
     samples: VecDeque<Sample>,
     /// Fragments that have arrived and that no token has announced yet.
     early_count: u64,
+    /// Those that the last token announced ahead of their arrival. Most of a large visit follows its token.
+    awaited_count: u64,
 }
 
 impl Sampler {
@@ -130,6 +132,7 @@ impl Sampler {
         let sample = self.samples.back_mut().expect("a sample is open");
         sample.last_seq = seq;
         sample.expected_count = sample.expected_count.saturating_add(announced_count);
+        self.awaited_count = announced_count.saturating_sub(self.early_count);
         sample.received_count += std::mem::take(&mut self.early_count);
     }
 
@@ -150,7 +153,7 @@ impl Sampler {
         let sum_counts = |get_count: fn(&Sample) -> u64| {
             self.samples.range(first_index..).map(get_count).fold(0, u64::saturating_add)
         };
-        let expected_count = sum_counts(|sample| sample.expected_count);
+        let expected_count = sum_counts(|sample| sample.expected_count).saturating_sub(self.awaited_count);
         expected_count >= SAMPLE_FRAGMENT_COUNT / 2
             && compute_loss_permille(expected_count, sum_counts(|sample| sample.received_count)) < permille
     }
