@@ -55,9 +55,16 @@ pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
 }
 
 /// The further time that members get to answer while promoted ones may still be fetching the entries up to the cut.
-pub(super) fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
+fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
     let has_rotated = ring.known_hop > ring.get_member_count() as u64;
     context.get_suspicion_timeout() * u32::from(ring.config.reason == ReformationReason::Promotion && !has_rotated)
+}
+
+/// How much longer than usual a working member may take to answer.
+pub(super) fn get_reply_delay(context: &Context, ring: &Ring) -> Duration {
+    // Streams keep a slow link full after the token has stopped. The usual wait has two retry intervals to spare.
+    let queueing_delay = ring.queueing_delay.saturating_sub(2 * get_retry_interval(context, ring));
+    get_catch_up_time(context, ring) + queueing_delay.min(context.get_suspicion_timeout())
 }
 
 fn is_majority(has_replied: &[bool]) -> bool {
@@ -120,7 +127,7 @@ impl Coordinator {
         // After a token timeout, the silent members have already had their time.
         let suspicion_timeout = context.get_suspicion_timeout();
         let wait = 4 * get_retry_interval(context, ring)
-            + get_catch_up_time(context, ring)
+            + get_reply_delay(context, ring)
             + if self.plan.is_some() { suspicion_timeout } else { suspicion_timeout / 20 };
         let phase =
             Phase::Prepare { promises: vec![None; ring.get_member_count()], wait, wait_until: context.now + wait };

@@ -178,7 +178,7 @@ impl Reformation {
             let timeout = coordinator::get_phase_timeout(context, ring)
                 + 4 * self.preempted_count * coordinator::get_retry_interval(context, ring);
             self.backoff_until =
-                context.now + coordinator::get_catch_up_time(context, ring) + timeout + context.draw_duration(timeout);
+                context.now + coordinator::get_reply_delay(context, ring) + timeout + context.draw_duration(timeout);
         }
     }
 

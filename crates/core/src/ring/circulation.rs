@@ -274,6 +274,7 @@ impl Circulation {
             self.is_multicast_disabled = true;
             ring.loss_meter.discard_samples();
         }
+        ring.queueing_delay = if token.is_ring_busy() { self.load.queueing.get_total() } else { Duration::ZERO };
         let report = self.build_report(context, ring, progress_seq, load);
         token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         token.is_multicast_disabled = self.is_multicast_disabled;

@@ -52,6 +52,8 @@ pub(crate) struct Ring {
     /// Measured on the hop to the successor.
     pub round_trip: RoundTrip,
     pub repair: Repair,
+    /// The sum of the members' queueing delays at this member's last visit, or zero if the ring was not busy.
+    pub queueing_delay: Duration,
     loss_meter: LossMeter,
     /// The members of the epoch before, which serve the entries up to the cut.
     previous_members: Vec<Peer>,
@@ -71,6 +73,7 @@ impl Ring {
             progress_at: now,
             round_trip: RoundTrip::default(),
             repair: Repair::default(),
+            queueing_delay: Duration::ZERO,
             loss_meter: LossMeter::default(),
             previous_members: Vec::new(),
             epoch_notice_at: now,
