@@ -12,7 +12,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
-use crate::ring::{ChangeRequests, Circulation, Load};
+use crate::ring::{ChangeRequests, Circulation, Load, Token};
 use crate::sequencer::{Daemon, Sequencer, Slot};
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
@@ -236,9 +236,7 @@ impl Monitor {
     ) -> Vec<ControlRecord> {
         let now = context.now;
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
-        if !circulation.get_token_mut().learners.is_empty() {
-            self.expect_bursts(context, LEARNER_BURST_TIMEOUT_COUNT);
-        }
+        self.detect_bursts(context, streams, circulation.get_token_mut());
         let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
         let change_requests = &mut circulation.get_token_mut().change_requests;
         change_requests.merge(own_requests);
@@ -264,7 +262,16 @@ impl Monitor {
         records
     }
 
-    fn expect_bursts(&mut self, context: &Context, timeout_count: u32) {
+    /// A suspended daemon counts too, because its catch-up is the largest burst.
+    fn detect_bursts(&mut self, context: &Context, streams: &Streams, token: &Token) {
+        let has_acked_late = |stream: &DaemonStream| {
+            !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
+        };
+        let timeout_count = match () {
+            _ if token.is_ring_busy() || streams.as_slice().iter().any(has_acked_late) => BACKLOG_BURST_TIMEOUT_COUNT,
+            _ if !token.learners.is_empty() => LEARNER_BURST_TIMEOUT_COUNT,
+            _ => return,
+        };
         self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
     }
 
@@ -315,7 +322,7 @@ impl Monitor {
         requests
     }
 
-    pub fn measure_load(&mut self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
+    pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
         let active =
             streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
@@ -324,11 +331,7 @@ impl Monitor {
             // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
             let is_progressing = now - stream.progress_at < suspicion_timeout / 2;
             let is_backlog_full = is_progressing && (lag > suspicion_timeout + normal_lag || stream.is_window_full());
-            let peak_delay = stream.get_peak_delay(now);
-            if !stream.is_local && peak_delay > normal_lag {
-                self.expect_bursts(context, BACKLOG_BURST_TIMEOUT_COUNT);
-            }
-            let total_peak_delay_us = peak_delay.min(2 * suspicion_timeout).as_micros() as u32;
+            let total_peak_delay_us = stream.get_peak_delay(now).min(2 * suspicion_timeout).as_micros() as u32;
             load.merge(Load {
                 is_delivery_behind: stream.channel.is_delivery_behind
                     && stream.get_silence(now) < suspicion_timeout / 2,
