@@ -283,8 +283,10 @@ impl Participant {
             return;
         }
         // The item that suspends this daemon can wait behind a gap that its upstream cannot fill.
-        let retry_count = self.uplink.as_ref().map_or(0, |uplink| uplink.receiver.retry_count);
-        let is_stuck = context.get_max_retry_interval() * retry_count > 5 * suspicion_timeout;
+        let is_stuck = self
+            .uplink
+            .as_ref()
+            .is_some_and(|uplink| uplink.receiver.estimate_gap_age(context) > 5 * suspicion_timeout);
         if !self.delivery.is_suspended && !is_stuck && !context.check_deadline(self.heard_at + 2 * suspicion_timeout) {
             return;
         }

@@ -40,7 +40,7 @@ pub(crate) struct Receiver {
     /// When to request all gaps again.
     retry_at: Time,
     /// Requests for the first gap since it last shrank.
-    pub retry_count: u32,
+    retry_count: u32,
     /// Until this time, the bytes after the last range count as still in transit.
     tail_expires_at: Time,
     request_margin: RequestMargin,
@@ -72,6 +72,11 @@ impl Receiver {
     #[inline]
     pub fn get_readable(&self) -> &[u8] {
         &self.queue.get_bytes()[..(self.received_offset - self.consumed_offset) as usize]
+    }
+
+    /// Estimates how long the first gap has been requested in vain.
+    pub fn estimate_gap_age(&self, context: &Context) -> Duration {
+        context.get_max_retry_interval() * self.retry_count
     }
 
     pub(super) fn consume(&mut self, byte_count: usize) {

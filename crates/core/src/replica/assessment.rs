@@ -71,7 +71,7 @@ fn compute_silence_limit(
 
 /// Whether the daemon answers, but the records that it sends again and again do not arrive.
 fn are_records_lost(context: &Context, circulation: &Circulation, stream: &DaemonStream) -> bool {
-    context.get_max_retry_interval() * stream.channel.receiver.retry_count > 8 * circulation.get_silence_limit(context)
+    stream.channel.receiver.estimate_gap_age(context) > 8 * circulation.get_silence_limit(context)
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::Time;
 use crate::context::Context;
 use crate::record::ControlRecord;
@@ -34,7 +36,8 @@ impl LeafShare {
     pub fn measure_queueing(&mut self, streams: &Streams) -> Queueing {
         let leaves = streams.as_slice().iter().filter(|stream| !stream.is_local);
         let round_trips = leaves.map(|stream| &stream.channel.sender.round_trip);
-        let mut delays: Vec<_> = round_trips.map(|round_trip| round_trip.get_mean() - round_trip.get_min()).collect();
+        let mut delays: SmallVec<[_; 64]> =
+            round_trips.map(|round_trip| round_trip.get_mean() - round_trip.get_min()).collect();
         // The upper quartile ignores a few slow leaves, and also those on the same host, whose streams use no link.
         let quartile_index = delays.len().saturating_sub(1) * 3 / 4;
         self.reported = if delays.is_empty() {

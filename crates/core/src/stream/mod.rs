@@ -155,8 +155,7 @@ impl Streams {
         let batch_interval_us =
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
         let mut batch_count = 0;
-        let mut queued_bytes = self.measure_queued_bytes(context);
-        let max_queued_bytes = queued_bytes.map_or(0, |_| self.compute_max_queued_bytes());
+        let mut budget_bytes = self.compute_link_budget(context);
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
             if stream.is_local {
@@ -164,7 +163,7 @@ impl Streams {
             }
             stream.channel.pacing_us = batch_interval_us;
             let sender = &mut stream.channel.sender;
-            sender.is_link_full = queued_bytes.is_some_and(|byte_count| byte_count > max_queued_bytes);
+            sender.is_link_full = budget_bytes == 0;
             let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
@@ -183,7 +182,7 @@ impl Streams {
                 }
             }
             stream.channel.poll_timers(context);
-            queued_bytes = queued_bytes.map(|byte_count| byte_count + stream.channel.sender.sent_offset - sent_offset);
+            budget_bytes = budget_bytes.saturating_sub(stream.channel.sender.sent_offset - sent_offset);
         }
     }
 
@@ -193,11 +192,14 @@ impl Streams {
         MAX_QUEUED_BYTES + PATH_BYTES_PER_ROUND_TRIP_US * round_trips.max().unwrap_or_default().as_micros() as u64
     }
 
-    /// Returns the bytes in flight on all streams, if a queue has recently overflowed.
-    fn measure_queued_bytes(&self, context: &Context) -> Option<u64> {
-        let congested_at = self.streams.iter().filter_map(|stream| stream.channel.sender.congested_at).max()?;
-        (context.now - congested_at < CONGESTION_LIFETIME)
-            .then(|| self.streams.iter().map(|stream| stream.get_queued_bytes(context)).sum())
+    /// Returns the bytes that all streams together may still send. There is a limit only after a queue has overflowed.
+    fn compute_link_budget(&self, context: &Context) -> u64 {
+        let mut congestion_times = self.streams.iter().filter_map(|stream| stream.channel.sender.congested_at);
+        if congestion_times.all(|congested_at| context.now - congested_at >= CONGESTION_LIFETIME) {
+            return u64::MAX;
+        }
+        let queued_bytes = self.streams.iter().map(|stream| stream.get_queued_bytes(context)).sum();
+        self.compute_max_queued_bytes().saturating_sub(queued_bytes)
     }
 
     pub fn get_record_bytes(&self) -> usize {
