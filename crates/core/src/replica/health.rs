@@ -24,6 +24,8 @@ pub(super) struct Health {
     target: Option<ProgressTarget>,
     /// Loss reports before this hop can predate the fallback from multicast.
     loss_valid_hop: u64,
+    /// A member that was found lossy stays so while its replacement is prepared.
+    lossy_index: Option<usize>,
 }
 
 /// The hop from which the leader's summary has only reports that are later than this call.
@@ -40,8 +42,8 @@ impl Health {
         circulation: &mut Circulation,
         is_transferring: bool,
     ) -> Option<(usize, ReformationReason)> {
-        let lossy =
-            self.find_lossy_index(context, ring, circulation).map(|index| (index, ReformationReason::PacketLoss));
+        self.lossy_index = self.lossy_index.or(self.find_lossy_index(context, ring, circulation));
+        let lossy = self.lossy_index.map(|index| (index, ReformationReason::PacketLoss));
         // An incomplete ring has the most work and the least tolerance, and a reformation would end its transfers.
         let transfer_time = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
         // In a large ring, a healthy member can need many requests to find a holder of an entry that most have lost.

@@ -31,6 +31,8 @@ const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
 const MAX_SLOW_SHARE: u8 = FULL_LEAF_SHARE / 2;
 /// In suspicion timeouts: how long both must last, because the token is also slow until the moves have taken effect.
 const SLOW_TIMEOUT_COUNT: u32 = 20;
+/// In suspicion timeouts: how long a lossy member of a ring of three waits for its replacement.
+const DEMOTION_WAIT_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Planner {
@@ -43,6 +45,8 @@ pub(super) struct Planner {
     ready_at: Option<Time>,
     /// Since when a member's share has been small and the token slow.
     slow_since: Option<Time>,
+    /// When a lossy member began to wait for its replacement.
+    demotion_due_at: Option<Time>,
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
@@ -56,13 +60,9 @@ fn get_domain(sequencer: &Sequencer, peer: Peer) -> &str {
     sequencer.find_slot(peer.incarnation).map_or("", |slot| &sequencer.get_daemon(slot).identity.failure_domain)
 }
 
-fn get_leaf_share(sequencer: &Sequencer, peer: Peer) -> u8 {
-    sequencer.find_slot(peer.incarnation).map_or(FULL_LEAF_SHARE, |slot| sequencer.get_daemon(slot).leaf_share)
-}
-
 /// Returns the index of the member with the smallest share, if that is at most [`MAX_SLOW_SHARE`].
 fn find_slow_index(sequencer: &Sequencer, members: &[Peer]) -> Option<usize> {
-    let (leaf_share, index) = members.iter().map(|&peer| get_leaf_share(sequencer, peer)).zip(0..).min()?;
+    let (leaf_share, index) = members.iter().map(|&peer| sequencer.get_leaf_share(peer.incarnation)).zip(0..).min()?;
     (leaf_share <= MAX_SLOW_SHARE).then_some(index)
 }
 
@@ -121,20 +121,7 @@ impl Planner {
         machine: &mut Machine,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
-        if machine.sequencer.is_exporting() {
-            let chunks = machine.sequencer.continue_export();
-            self.snapshot_bytes += chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
-            self.transfers
-                .iter_mut()
-                .for_each(|transfer| transfer.add_groups(&chunks, !machine.sequencer.is_exporting()));
-            context.wake_now();
-        }
-        let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
-        for transfer in &mut self.transfers {
-            let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, &machine.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
-            in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
-        }
+        self.poll_transfers(context, ring, machine);
         let sequencer = &machine.sequencer;
         let interval = context.get_suspicion_timeout() / 10;
         // The summary shows that every member of this epoch has caught up and passed the token.
@@ -161,16 +148,14 @@ impl Planner {
         // Fewer leaves do not help a member that delays the token. It stays until its replacement is ready.
         let slow_index = find_slow_index(sequencer, &members)
             .filter(|_| reason.is_none() && members.len() == context.config.settings.ring_size);
-        let is_slow = slow_index.is_some() && circulation.get_rotation_time() > context.get_suspicion_timeout() / 3;
-        self.slow_since = self.slow_since.or(Some(context.now)).filter(|_| is_slow);
-        let slow_time = self.slow_since.map_or(Duration::ZERO, |since| context.now - since);
+        let is_replacement_due = self.check_slow_time(context, circulation, slow_index.is_some());
+        // Any promotion would replace that member, also one that only spreads the ring over failure domains.
         if slow_index.is_some() && !self.demotions.can_replace_member(context) {
             return None;
         }
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
             let mut staying = members.clone();
-            if let Some(index) = slow_index.filter(|_| slow_time > SLOW_TIMEOUT_COUNT * context.get_suspicion_timeout())
-            {
+            if let Some(index) = slow_index.filter(|_| is_replacement_due) {
                 staying.remove(index);
             }
             let learners = self.select_learners(context, sequencer, &staying);
@@ -183,17 +168,56 @@ impl Planner {
             members.extend(ready);
             reason.get_or_insert(ReformationReason::Promotion);
         }
+        // A ring of two tolerates no failure, and a lossy member still votes.
+        if reason == Some(ReformationReason::PacketLoss)
+            && (ring.get_member_count(), members.len()) == (3, 2)
+            && self.is_learner_expected(context)
+        {
+            return None;
+        }
         let reason = reason.filter(|_| !members.is_empty())?;
         if let Some(index) = slow_index {
             self.demotions.record_replacement(context.now, sequencer.find_slot(members.remove(index).incarnation)?);
         }
         while members.len() > context.config.settings.ring_size {
             let counts = count_by_domain(sequencer, &members);
-            let rank_member = |peer| (counts[get_domain(sequencer, peer)], Reverse(get_leaf_share(sequencer, peer)));
+            let rank_member =
+                |peer| (counts[get_domain(sequencer, peer)], Reverse(sequencer.get_leaf_share(peer.incarnation)));
             members.remove((0..members.len()).max_by_key(|&index| rank_member(members[index]))?);
         }
         interleave_domains(sequencer, &mut members);
         Some(Plan { members, reason })
+    }
+
+    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, machine: &mut Machine) {
+        if machine.sequencer.is_exporting() {
+            let chunks = machine.sequencer.continue_export();
+            self.snapshot_bytes += chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
+            self.transfers
+                .iter_mut()
+                .for_each(|transfer| transfer.add_groups(&chunks, !machine.sequencer.is_exporting()));
+            context.wake_now();
+        }
+        let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
+        for transfer in &mut self.transfers {
+            let previous_bytes = transfer.get_in_flight_bytes();
+            transfer.poll_output(context, ring, &machine.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
+            in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
+        }
+    }
+
+    /// Returns whether a member's share has been small, and the token slow, for [`SLOW_TIMEOUT_COUNT`].
+    fn check_slow_time(&mut self, context: &Context, circulation: &Circulation, has_small_share: bool) -> bool {
+        let suspicion_timeout = context.get_suspicion_timeout();
+        let is_slow = has_small_share && circulation.get_rotation_time() > suspicion_timeout / 3;
+        self.slow_since = self.slow_since.or(Some(context.now)).filter(|_| is_slow);
+        self.slow_since.is_some_and(|since| context.now - since > SLOW_TIMEOUT_COUNT * suspicion_timeout)
+    }
+
+    /// Whether a transfer is under way that a demotion may still wait for.
+    fn is_learner_expected(&mut self, context: &Context) -> bool {
+        let waiting_time = context.now - *self.demotion_due_at.get_or_insert(context.now);
+        !self.transfers.is_empty() && waiting_time < DEMOTION_WAIT_TIMEOUT_COUNT * context.get_suspicion_timeout()
     }
 
     /// Returns the learners to promote now. `is_reforming` is whether a reformation is due anyway.

@@ -68,7 +68,7 @@ impl Sequencer {
             Upstream {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
-                leaf_share: daemon.map_or(FULL_LEAF_SHARE, |daemon| daemon.leaf_share).into(),
+                leaf_share: self.get_leaf_share(incarnation).into(),
                 max_leaf_count: 0,
                 leaves: Vec::new(),
             }
@@ -155,6 +155,10 @@ impl Sequencer {
     /// Whether the quorum has enough voters to spare, because a moved leaf does not count for the duration of a lease.
     pub fn can_move_leaves(&self) -> bool {
         self.hosts.is_majority(self.voter_count * 3 / 4)
+    }
+
+    pub fn get_leaf_share(&self, incarnation: u64) -> u8 {
+        self.find_slot(incarnation).map_or(FULL_LEAF_SHARE, |slot| self.get_daemon(slot).leaf_share)
     }
 
     /// The latest `leaf_share` of a member in `failure_domain`.

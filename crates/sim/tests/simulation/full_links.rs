@@ -5,9 +5,10 @@ use std::time::Duration;
 use ordercast_core::Time;
 use ordercast_core::status::Event;
 use ordercast_sim::{
-    Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters, Parameters,
+    Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters, Parameters, Trigger,
     WorkloadParameters,
 };
+use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss};
 
@@ -328,5 +329,61 @@ fn promotion_avoids_the_failure_domain_of_a_slow_member() {
         let is_in_slow_domain = |host: &HostIndex| host % failure_domain_count == slow_member % failure_domain_count;
         assert!(ring.len() == 9 && !ring.iter().any(is_in_slow_domain), "d{slow_member} left {ring:?}");
         loaded.finish_run().assert_only_affected(&[slow_member]);
+    }
+}
+
+/// The payload goes to every daemon, which takes these links longer than a request may wait without congestion.
+#[test]
+fn large_safe_message_causes_no_refusal_for_other_clients() {
+    let mut parameters = build_fast_parameters(HOST_COUNT);
+    parameters.network.bytes_per_microsecond = 20;
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 12);
+    let (leaf, cluster) = (loaded.leaves[3], &mut loaded.simulation.cluster);
+    let [large_sender, small_sender] = ["large", "small"].map(|name| cluster.connect_client(leaf, name).unwrap());
+    assert!(cluster.send_message(large_sender, Service::Safe, &["empty"], 1 << 20));
+    for _ in 0..40 {
+        loaded.simulation.run_for(10 * MILLISECOND);
+        loaded.simulation.cluster.send_message(small_sender, Service::Agreed, &["empty"], 1000);
+    }
+    let cluster = &loaded.simulation.cluster;
+    assert_eq!(cluster.get_unconfirmed_count(large_sender), 1, "the large message must take over 400 ms");
+    assert_eq!(cluster.get_send_counts().refused, 0);
+    loaded.finish_without_blame();
+}
+
+/// A ring of 3 at a round trip of 6 ms, whose visits have several entries.
+fn start_ring_of_three(seed: u64) -> LoadedCluster {
+    let mut parameters = Parameters { seed, ..build_parameters(15) };
+    (parameters.settings.ring_size, parameters.settings.commit_copies) = (3, 2);
+    parameters.network.delay = 3 * MILLISECOND;
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 10);
+    loaded.set_send_rate(5000);
+    loaded
+}
+
+/// The copies that follow the token are dropped most, so one recipient loses far more than the other.
+#[test]
+fn tail_drop_is_not_blamed_on_a_recipient() {
+    for seed in 0..3 {
+        let mut loaded = start_ring_of_three(seed);
+        let slow_member = loaded.ring[2];
+        loaded.slow_down_members(&[2], LinkCapacity { bytes_per_microsecond: 30, transmit_queue_bytes: 700 << 10 });
+        loaded.simulation.run_for(2 * SECOND);
+        loaded.set_send_rate(100);
+        loaded.finish_run().assert_only_affected(&[slow_member]);
+    }
+}
+
+#[test]
+fn ring_of_three_survives_a_crash_during_the_demotion_of_a_lossy_member() {
+    for crashed_index in 0..3 {
+        let mut loaded = start_ring_of_three(0);
+        let (lossy_member, crashed_member) = (loaded.ring[2], loaded.ring[crashed_index]);
+        let rule = LinkRule::impair_inbound(&[lossy_member], Filter::Kind("Entry"), Impairment::Loss(0.15));
+        loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        loaded.simulation.run_until_trigger(Trigger::Datagram("Accepted"), SECOND).expect("a demotion is under way");
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_member]));
+        loaded.set_send_rate(100);
+        loaded.finish_run().assert_only_affected(&[lossy_member, crashed_member]);
     }
 }
