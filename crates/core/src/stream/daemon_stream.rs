@@ -143,10 +143,14 @@ impl DaemonStream {
         now - self.channel.heard_at.unwrap_or_default().max(self.timers_started_at)
     }
 
-    /// Whether the daemon has acknowledged everything but the items of the last `max_lag`.
+    /// Whether the daemon has acknowledged everything but the items of the last `max_lag`. A new stream's old items
+    /// have recent checkpoints, so the daemon must also have passed one.
     pub fn is_current(&self, now: Time, max_lag: Duration) -> bool {
         self.backlog.is_none()
-            && self.checkpoints.front().is_none_or(|checkpoint| now - checkpoint.created_at <= max_lag)
+            && self
+                .checkpoints
+                .front()
+                .is_none_or(|checkpoint| now - checkpoint.created_at <= max_lag && self.progress_at > self.opened_at)
     }
 
     /// The bytes in flight, unless the daemon has stopped answering. It must not hold back the other streams then.

@@ -1,9 +1,9 @@
 //! Network conditions that have stalled or split other group communication systems in production.
 
 use ordercast_core::Settings;
-use ordercast_core::status::{Event, ReformationReason, State, SuspensionReason};
+use ordercast_core::status::{Event, ReformationReason, RemovalReason, State, SuspensionReason};
 use ordercast_sim::{
-    Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, WorkloadParameters,
+    Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, WorkloadParameters, get_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -229,4 +229,23 @@ fn lost_tokens_do_not_lengthen_the_retransmission_timeout() {
     let median = waits[waits.len() / 2];
     println!("median wait: {median:.1?}");
     assert!(median < 12 * MILLISECOND, "the median wait is {median:?}");
+}
+
+#[test]
+fn changes_of_upstream_do_not_postpone_the_removal_of_a_leaf_that_none_can_serve() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(12));
+    let leaf = loaded.leaves[1];
+    let removal_timeout = loaded.simulation.cluster.parameters.settings.removal_timeout;
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    let deadline = loaded.simulation.cluster.get_time() + removal_timeout + SECOND;
+    for _ in 0..5 {
+        let upstream = loaded.simulation.cluster.get_upstream(leaf);
+        loaded.simulation.wait_until("the upstream changes", SECOND, |cluster| cluster.get_upstream(leaf) != upstream);
+    }
+    let removal = Event::Removal { daemon: get_host_name(leaf), reason: RemovalReason::RemovalTimeout };
+    loaded.simulation.wait_until("the leaf is removed", deadline - loaded.simulation.cluster.get_time(), |cluster| {
+        cluster.events.iter().any(|reported| reported.event == removal)
+    });
+    loaded.finish_run().assert_only_affected(&[leaf]);
 }
