@@ -70,7 +70,7 @@ fn compute_silence_limit(
 }
 
 /// Whether the daemon answers, but the records that it sends again and again do not arrive.
-fn are_records_lost(context: &Context, circulation: &Circulation, stream: &DaemonStream) -> bool {
+pub(super) fn are_records_lost(context: &Context, circulation: &Circulation, stream: &DaemonStream) -> bool {
     stream.channel.receiver.estimate_gap_age(context) > 8 * circulation.get_silence_limit(context)
 }
 
@@ -102,7 +102,7 @@ pub(super) fn assess_active_leaf(
         && load.is_some_and(|load| load.lagging_count <= 1);
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
-        _ if is_stuck || are_records_lost(context, circulation, stream) => SuspensionReason::LargeDatagramsLost,
+        _ if is_stuck || stream.are_records_lost => SuspensionReason::LargeDatagramsLost,
         _ if is_link_degraded && lag > 4 * silence_limit => SuspensionReason::Lagging,
         // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
         _ if lag > 8 * context.get_suspicion_timeout() + 2 * silence_limit && !are_most_lagging => {
@@ -124,9 +124,10 @@ pub(super) fn assess_suspended_daemon(
 ) -> Assessment {
     let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
     let max_lag = get_normal_lag(context, stream) + (circulation.get_silence_limit(context) - suspicion_timeout) / 2;
+    // A new upstream must notice lost records well before `are_records_lost` holds, or it would resume the daemon.
     let is_answering =
         stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < get_heartbeat_delay(context) + max_lag)
-            && !are_records_lost(context, circulation, stream);
+            && stream.channel.receiver.estimate_gap_age(context) < suspicion_timeout;
     if is_answering && stream.is_current(now, max_lag) {
         let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(stream.attachment.slot).failure_count.min(5));
         let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff;

@@ -6,7 +6,9 @@ use hashbrown::HashMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::Machine;
-use super::assessment::{Assessment, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag};
+use super::assessment::{
+    Assessment, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
+};
 use super::batcher::Batcher;
 use crate::Time;
 use crate::context::Context;
@@ -297,6 +299,7 @@ impl Monitor {
                 stream.timers_started_at = now;
             }
             let slot = stream.attachment.slot;
+            stream.are_records_lost = are_records_lost(context, circulation, stream);
             let assessment = if sequencer.suspended_daemons.contains(slot) {
                 assess_suspended_daemon(context, sequencer, circulation, stream, self.get_stall_time(context, slot))
             } else {
@@ -346,7 +349,9 @@ impl Monitor {
 }
 
 /// A stream without outstanding items acknowledges by itself. For a suspended daemon that would be false progress,
-/// so its stream counts only once the daemon has answered on it.
+/// so its stream counts only once the daemon has answered on it. Nor does it count while its records are lost, so that
+/// another member can take it over.
 fn is_reportable(stream: &DaemonStream, sequencer: &Sequencer) -> bool {
-    stream.channel.heard_at.is_some() || !sequencer.suspended_daemons.contains(stream.attachment.slot)
+    (stream.channel.heard_at.is_some() && !stream.are_records_lost)
+        || !sequencer.suspended_daemons.contains(stream.attachment.slot)
 }

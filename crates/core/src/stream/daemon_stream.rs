@@ -51,6 +51,8 @@ pub(crate) struct DaemonStream {
     peak_delay: (Duration, Time),
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
+    /// Whether, at the last token visit, its records had long been requested in vain.
+    pub are_records_lost: bool,
 }
 
 impl DaemonStream {
@@ -75,6 +77,7 @@ impl DaemonStream {
             timers_started_at: now,
             peak_delay: (Duration::ZERO, now),
             healthy_since: None,
+            are_records_lost: false,
         }
     }
 

@@ -249,3 +249,33 @@ fn changes_of_upstream_do_not_postpone_the_removal_of_a_leaf_that_none_can_serve
     });
     loaded.finish_run().assert_only_affected(&[leaf]);
 }
+
+#[test]
+fn leaf_whose_records_miss_its_upstream_resumes_under_another() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(12));
+    let leaf = loaded.leaves[1];
+    let upstream = loaded.simulation.cluster.get_upstream(leaf).expect("a leaf has an upstream");
+    let rule = LinkRule::impair_pair(leaf, upstream, Filter::LargerThan(1200), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    loaded.simulation.wait_until("the leaf is active under another upstream", 3 * SECOND, |cluster| {
+        cluster.get_upstream(leaf) != Some(upstream) && cluster.get_status(leaf).state == State::Active
+    });
+    let outcome = loaded.finish_without_healing();
+    outcome.assert_no_disconnect();
+    assert_eq!(outcome.count_suspensions(), 1);
+}
+
+#[test]
+fn leaf_whose_records_miss_every_upstream_stays_suspended() {
+    for delay in [MILLISECOND / 5, 5 * MILLISECOND] {
+        let mut parameters = build_parameters(12);
+        parameters.network.delay = delay;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let leaf = loaded.leaves[1];
+        let rule = LinkRule::impair_outbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), 15 * SECOND);
+        let outcome = loaded.finish_run();
+        outcome.assert_no_disconnect();
+        assert_eq!(outcome.count_suspensions(), 1);
+    }
+}
