@@ -62,8 +62,9 @@ fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
 
 /// How much longer than usual a working member may take to answer.
 pub(super) fn get_reply_delay(context: &Context, ring: &Ring) -> Duration {
-    // Streams keep a slow link full after the token has stopped. The usual wait has two retry intervals to spare.
-    let queueing_delay = ring.queueing_delay.saturating_sub(2 * get_retry_interval(context, ring));
+    // Streams keep a slow link full after the token has stopped, and a queue's peak is about twice its mean. The usual
+    // wait has two retry intervals to spare.
+    let queueing_delay = (2 * ring.queueing_delay).saturating_sub(2 * get_retry_interval(context, ring));
     get_catch_up_time(context, ring) + queueing_delay.min(context.get_suspicion_timeout())
 }
 
@@ -180,10 +181,12 @@ impl Coordinator {
             let plan = plan.get_or_insert_with(|| Plan { members: ring.config.members.clone(), reason });
             plan.members.retain(|peer| Some(peer) != lossy_index.map(|index| &ring.config.members[index]));
             if !is_explained {
-                // They have answered, and one may only have fetched the other's entries. As leaves they stay active.
-                let is_sole_holder = |peer: &Peer| {
-                    ring.config.find_member(peer.incarnation).is_some_and(|index| cut_promises[index].is_none())
-                };
+                // The member that cannot send lacks none of its own entries. Another may have fetched them all, so they
+                // become leaves and stay active.
+                let get_aru = |index: usize| promises[index].as_ref().map(|promise| promise.aru);
+                let max_aru = (0..promises.len()).filter_map(get_aru).max();
+                let is_sole_holder =
+                    |peer: &Peer| ring.config.find_member(peer.incarnation).and_then(get_aru) == max_aru;
                 plan.members.retain(|peer| !is_sole_holder(peer));
             }
             if lossy_index.is_some() || !is_explained {

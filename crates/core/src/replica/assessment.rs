@@ -75,7 +75,7 @@ pub(super) fn are_records_lost(context: &Context, circulation: &Circulation, str
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
-/// `is_link_busy` is whether it has recently sent bursts: to a learner, or to a leaf that acknowledged them late.
+/// `is_link_busy` is whether it has recently sent bursts: on a busy ring, to a learner, or to a leaf that acknowledged them late.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,

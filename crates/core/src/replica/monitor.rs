@@ -26,7 +26,8 @@ const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
-/// In suspicion timeouts: how long bursts can go on after a late acknowledgement. A fault's backlog takes seconds to drain.
+/// In suspicion timeouts: how long bursts can go on after a busy ring or a late acknowledgement. A fault's backlog takes
+/// seconds to drain.
 const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
 /// Likewise after the token last listed a learner.
 const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;

@@ -274,7 +274,7 @@ impl Circulation {
             self.is_multicast_disabled = true;
             ring.loss_meter.discard_samples();
         }
-        ring.queueing_delay = if token.is_ring_busy() { self.load.queueing.get_total() } else { Duration::ZERO };
+        ring.queueing_delay = self.load.queueing.get_total().min(self.get_rotation_time());
         let report = self.build_report(context, ring, progress_seq, load);
         token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         token.is_multicast_disabled = self.is_multicast_disabled;

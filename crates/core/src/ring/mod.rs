@@ -52,7 +52,7 @@ pub(crate) struct Ring {
     /// Measured on the hop to the successor.
     pub round_trip: RoundTrip,
     pub repair: Repair,
-    /// The sum of the members' queueing delays at this member's last visit, or zero if the ring was not busy.
+    /// The sum of the members' queueing delays at this member's last visit, as far as they also delayed the token.
     pub queueing_delay: Duration,
     loss_meter: LossMeter,
     /// The members of the epoch before, which serve the entries up to the cut.

@@ -387,3 +387,35 @@ fn ring_of_three_survives_a_crash_during_the_demotion_of_a_lossy_member() {
         loaded.finish_run().assert_only_affected(&[lossy_member, crashed_member]);
     }
 }
+
+/// The slow member's promise waits 50 ms in its queue. Later, only its nearest successors have some of its entries.
+#[test]
+fn pause_beside_a_full_link_suspends_or_demotes_no_healthy_member() {
+    for seed in [2, 11, 15] {
+        let mut loaded = LoadedCluster::start_with_groups(Parameters { seed, ..build_fast_parameters(45) }, 1);
+        let (slow_member, paused_member) = (loaded.ring[2], loaded.ring[7]);
+        loaded.set_send_rate(3000);
+        loaded.slow_down_members(&[2], LinkCapacity { bytes_per_microsecond: 20, transmit_queue_bytes: 1 << 20 });
+        loaded.simulation.run_for(600 * MILLISECOND);
+        loaded.run_fault(Fault::Pause(vec![paused_member]), 600 * MILLISECOND);
+        loaded.simulation.run_for(1600 * MILLISECOND);
+        loaded.set_send_rate(100);
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.count_suspensions(), 1);
+        outcome.assert_only_affected(&[slow_member, paused_member]);
+    }
+}
+
+#[test]
+fn leaf_whose_data_is_delayed_on_a_busy_ring_stays_active() {
+    let mut parameters = build_parameters(18);
+    parameters.network.delay = 2 * MILLISECOND;
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    loaded.simulation.run_for(4 * SECOND);
+    loaded.set_send_rate(10_000);
+    loaded.simulation.run_for(300 * MILLISECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 350 * MILLISECOND, max: 350 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&loaded.leaves[..1], Filter::Kind("StreamDown"), delay);
+    loaded.run_fault(Fault::Links(vec![rule]), 350 * MILLISECOND);
+    loaded.finish_without_blame();
+}
