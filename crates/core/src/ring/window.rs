@@ -23,8 +23,6 @@ pub(super) struct Window {
     visited_at: Time,
     /// What this member adds to the window.
     growth_bytes: usize,
-    /// The `seq` of the token at an earlier visit, and that visit's time. It is renewed once that entry is committed.
-    awaited_commit: (u64, Time),
 }
 
 impl Window {
@@ -41,22 +39,13 @@ impl Window {
         let window_bytes = compute_window_bytes(context, token, member_count, self.growth_bytes);
         self.adapt_growth(context, token, window_bytes);
         // All members of one rotation see the same summary, so backpressure affects them equally.
-        if self.is_commit_late(context, token) || token.summary.is_some_and(|summary| summary.load.is_overloaded()) {
+        if token.summary.is_some_and(|summary| summary.load.is_overloaded()) {
             context.counters.throttled_visit_count += 1;
             return 0;
         }
         let free_bytes = window_bytes.saturating_sub(token.rotation_bytes.saturating_sub(self.visit_bytes));
         let fair_bytes = window_bytes.saturating_mul(backlog_bytes) / token.backlog_bytes.max(1);
         free_bytes.min(fair_bytes).min(window_bytes / 2).max(window_bytes / member_count / 2).clamp(1, MAX_VISIT_BYTES)
-    }
-
-    /// Whether entries wait long for their repair. New ones could not be delivered, and would displace that repair from
-    /// a full queue.
-    fn is_commit_late(&mut self, context: &Context, token: &Token) -> bool {
-        if token.commit_seq >= self.awaited_commit.0 {
-            self.awaited_commit = (token.seq, context.now);
-        }
-        context.now - self.awaited_commit.1 > context.get_suspicion_timeout() / 2
     }
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
