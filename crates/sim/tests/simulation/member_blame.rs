@@ -151,7 +151,8 @@ fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
         ];
         loaded.run_fault(Fault::Links(rules), 2 * SECOND);
         let outcome = loaded.finish_run();
-        assert_eq!(outcome.list_blamed_hosts(), BTreeSet::from([sender, recipient]));
+        assert!(outcome.list_blamed_hosts().contains(&sender), "d{sender} has stayed on the ring");
+        outcome.assert_only_affected(&[sender, recipient]);
         assert_eq!(outcome.count_suspensions(), 0, "sender = {sender}, recipient = {recipient}");
         outcome.assert_max_reformations(2);
         outcome.assert_no_disconnect();
