@@ -47,6 +47,7 @@ The remaining ones had no earlier lag. A bare probe showed that one pair of host
 | While the ring has a learner | A wrong guess: the next run had a case without one, 1.5 s after 40 leaves had resumed |
 | Always | Not built. Every leaf that receives nothing would delay safe messages for 0.5 s |
 | While the ring has a learner, or for 3 s after one of the upstream's leaves acknowledged late | Chosen. Only answers can set it, so a leaf that receives nothing cannot |
+| Also for 3 s after 512 KiB of records waited for the token | Added after two leaves were suspended 0.19 s after a promotion, when every origin resubmits its backlog. On 20 hosts at 77,000 sends/s this is nearly always |
 
 A learner's repair timeout also grows while it gets duplicate answers. [The independent check](independent-check.md) has the runs.
 
@@ -60,6 +61,15 @@ for a first contact. A daemon also lost that allowance for good with its first s
 | A leaf's first window of 16 KiB instead of 64 | Not built. That the leaves' bursts cause the stall is only inferred |
 | 2.5 times the silence limit for the first 0.6 s of every stream that has been answered | A demoted member with a bad link then delayed a message for 1.003 s in the simulator, above the test's 1 s |
 | The same, and until the first answer, unless a token timeout or the daemon's own demotion caused the move | Chosen |
+
+## A leaf that loses only large datagrams
+
+A second reader found both defects in the simulator.
+
+| Direction | Defect | Change |
+| --- | --- | --- |
+| To the leaf, from every member | A new stream's checkpoints are recent, so each new upstream resumed the leaf or reported progress. It was removed after 20.8 s, and not within 90 s under a light load | The leaf must have passed a checkpoint. Removal takes 10.3 s |
+| From the leaf, to one member | Its acknowledgements were progress, so no other member took it over. It stayed suspended for all 35 s | The upstream stops reporting them. A new upstream does not resume it after 5 unanswered requests for records |
 
 ## A member's own stall
 

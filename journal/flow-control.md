@@ -52,6 +52,32 @@ That did not suffice at 77,000 sends/s, which is 70% of what the best ring on th
 
 The window cannot solve this. One host's link carried 950 Mbit/s and the load needed 900, and nearly all refusals fell while that host was on the ring. [The independent check](independent-check.md) has the runs.
 
+### One large message
+
+A 30-minute check had six seconds with up to 105 refusals on one host. **Wrong guess:** that the ring had too little spare capacity. That would refuse on every host.
+105 sends are 0.5 s of one daemon, and the run has about 18 safe messages of up to 1 MiB. Their 400 copies take the members' links over 0.3 s, and the message alone then exceeds the lower limit.
+The histories were no longer available to confirm this. In the simulator, one such message caused 11 refusals of another client's 40 sends.
+
+| Option | Result |
+| --- | --- |
+| Stop counting a safe message once its payload is ordered | Not built. A large agreed message behind a reformation has the same effect |
+| Count each request as at most 16 KiB | Not built. An overload of large messages would fill the whole buffer |
+| The lower limit excludes the largest request | Chosen: no refusal. An overload's backlog grows by at most one message per daemon |
+
+### No new entries while a commit is late
+
+With one member's link at 160 Mbit/s, the others' `aru` fell up to 100 entries behind its own, and its new entries displaced their repair. Commit 128f358 admits no client records
+once an entry has been uncommitted for 50 ms, and b7a1ede reverts it. The figures are from the simulator.
+
+| Condition | Without | With |
+| --- | --- | --- |
+| That link and a pause, 300 seeds: runs that blamed a healthy member | 11 | 7 |
+| The same: mean refusals, and longest wait | 2,740, 1.9 s | 3,860, 2.4 s |
+| Equal links with queues of 0.7, 1.5 and 2.8 MB, overloaded: accepted sends/s, mean of 4 seeds | 12,100, 15,600, 17,000 | 12,000, 15,200, 16,300 |
+| 5% and 15% loss on every link | 11,600, 6,100 | 11,400, 5,500 |
+
+The slow member dropped as much as before, and was demoted in 36 runs instead of 150.
+
 ### A larger window, with leaf shares
 
 Such a member now [gives up leaves](leaf-shares.md), so the larger window was tried again. Its visits of 400 KB go to 8 members at once, and that overflowed the 2,000-packet queues of the *fast* hosts.

@@ -35,6 +35,20 @@ On real processes at 100,000 sends/s, a member with 15% loss left after 253 ms, 
 - In a ring of 5, a member with 15% outbound loss got a healthy one demoted for inbound loss in 2 of 200 seeds. Only two of the four others see that sender among "the rest", which halved their mean.
   A member now reports no inbound loss while its predecessor's fragments arrive: 0 of 200. With 50% and 80% outbound loss, 6 of 400 seeds still demoted a healthy neighbor first.
 
+## Beside a full link
+
+Three seeds of the simulator failed with one full link. Each finding below was then measured alone, on a scripted fault.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| A sender's tail drop read as its recipient's inbound loss. The predecessor's fragments should have cleared that member, but those that follow the last token counted as lost | They are not yet expected | Ring of 3: a healthy member was demoted in 20 of 20 seeds, now in none |
+| Even a correct demotion leaves a ring of two, and one crash during it ended the generation | A ring of three first waits up to 1 s for a learner, and swaps both in one reformation | Any one of the three can crash at that moment |
+| Streams kept the link full after the token had stopped. The member's promise took 45 ms, and the coordinator waited 21 | The wait covers twice the members' queueing delay, but at most two rotations and 0.1 s | No healthy member suspended in 400 seeds |
+| A failing repair demoted every holder of the entry, among them the slow member's successors | Only those with the highest `aru` leave | A healthy member was demoted in 36 of 99 seeds, now in 4 of 99, and in 11 of 400 |
+
+Two versions of the wait were too short. With the mean delay, seed 7033718 still failed. With the delay only while 512 KiB of records waited, 2 of 300 seeds did.
+The remaining demotions are presumably of successors that hold every entry too.
+
 ## The token's round trip
 
 The acknowledgement of a retransmitted token was a round-trip sample, so loss lengthened the timeout that repairs it. Such a token now gives no sample and lengthens only the next timeout, as in Karn's algorithm.
@@ -44,3 +58,4 @@ With 30% of the tokens lost, the simulated median wait fell from 55.7 to 4.5 ms.
 
 - Detection needs traffic: four samples within 4 s.
 - In a ring of two, a loss cannot be attributed.
+- A ring of three without a ready leaf, or with a slow member, still shrinks to two, and then tolerates no failure.

@@ -122,12 +122,8 @@ In seed 6946518 (P6.4), a ring member lost every large datagram that it sent, bu
 It still heard heartbeats, so it asked no other member, and was removed. A leaf now also asks after 25 unanswered requests for one gap, and is resumed after 0.4 s.
 Without that change, the leaf's clients are disconnected in `leaf_with_an_unrepairable_gap_resumes_under_another_upstream`. The test needs a light load of small messages: under the default workload, the old code also recovered, after 1.5 s.
 
-**The last three seeds still fail,** as they do on 829c752. Each has one full link, and none has a wrong order, gap or silent loss.
-
-| Seeds | What happens | Not tried |
-| --- | --- | --- |
-| 7002966, 7036790 (P6.4) | In a ring of 3, a healthy member is demoted for loss just as another crashes. The remaining ring of 2 has no majority, so the generation ends and every client gets `no_quorum` | Keeping a demoted member until its replacement is ready. Not blaming a recipient for a sender's tail drop |
-| 7033718 (P10.3) | A member pauses, and the reformation also excludes the one with the full link, for 0.12 s. Presumably its promise waits in its own queue | A wait for promises that includes the members' queueing delays |
+In seeds 7002966 and 7036790 (P6.4), a ring of 3 demoted a healthy member for loss just as another crashed, and the generation ended. In seed 7033718 (P10.3), a pause also got the member with a full link excluded.
+[All three are fixed](lossy-members.md#beside-a-full-link). They are rare: 8,000 further seeds with slow links passed on the same code.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af.
 
@@ -137,7 +133,7 @@ In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 
 | Distant leaves starved a near one of the common limit on bytes in flight | A wait of 658 ms instead of 98, at a round trip of 40 ms | All streams have the limit of the longest path |
 | A leaf's pause changed a share | The leaf took 450 Mbit/s, and its catch-up filled its new upstream's link for 0.7 s | The decision was right. The test now allows that one change, which is a relaxation |
 | The first rule never fired under backpressure, because a throttled rotation carries no bytes and so counted as a light load | A share changed in 46 of 300 runs | The load is judged by the waiting records: 982 of 1,000 |
-| A tail-dropping member gets a healthy one demoted for loss | 9 of 400 runs, against 10 for the slow member. The five that were traced are rings of 3 | Not fixed. Presumably the copies that follow the token are dropped most, which reads as their recipient's inbound loss |
+| A tail-dropping member gets a healthy one demoted for loss | 9 of 400 runs, against 10 for the slow member. The five that were traced are rings of 3 | [Fixed later](lossy-members.md#beside-a-full-link) |
 
 **Wrong guess:** that the slow member caused the hundreds of Mbit/s of drops in `full_links.rs`. While the backlog drains, each of the eight fast members drops 100 to 160 Mbit/s at its queue of 4 MiB, mostly of its streams.
 
