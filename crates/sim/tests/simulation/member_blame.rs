@@ -139,7 +139,8 @@ fn members_that_cannot_send_entries_leave_the_ring() {
 
 #[test]
 fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
-    for (sender_index, recipient_index) in [(4, 0), (0, 4), (2, 3), (3, 2)] {
+    // In the first case, `recipient` has a lower `aru` than `sender`, so it stays on the ring.
+    for (sender_index, recipient_index, demoted_count) in [(4, 0, 1), (0, 4, 2), (2, 3, 2), (3, 2, 2)] {
         let mut loaded = LoadedCluster::start_default(build_parameters(12));
         let (sender, recipient) = (loaded.ring[sender_index], loaded.ring[recipient_index]);
         // Only `recipient` gets the entries of `sender`, and no member can fetch them from it. Both answer every
@@ -151,8 +152,8 @@ fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
         ];
         loaded.run_fault(Fault::Links(rules), 2 * SECOND);
         let outcome = loaded.finish_run();
-        assert!(outcome.list_blamed_hosts().contains(&sender), "d{sender} has stayed on the ring");
-        outcome.assert_only_affected(&[sender, recipient]);
+        let expected_hosts = BTreeSet::from_iter([sender, recipient].into_iter().take(demoted_count));
+        assert_eq!(outcome.list_blamed_hosts(), expected_hosts);
         assert_eq!(outcome.count_suspensions(), 0, "sender = {sender}, recipient = {recipient}");
         outcome.assert_max_reformations(2);
         outcome.assert_no_disconnect();
