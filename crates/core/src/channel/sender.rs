@@ -18,6 +18,8 @@ const MAX_CONGESTION_WINDOW_BYTES: u64 = 1 << 20;
 const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
 /// A smaller opening stays unused, because each tiny segment's acknowledgement would cause another tiny segment.
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
+/// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
+const MAX_QUEUEING_PROBE_BYTES: u64 = 2 << 10;
 
 /// Offsets satisfy `consumed_offset <= acked_offset <= sent_offset <= get_end_offset()`.
 pub(crate) struct Sender {
@@ -181,6 +183,10 @@ impl Sender {
         };
     }
 
+    fn get_probe_bytes(&self, segment_bytes: usize) -> u64 {
+        (segment_bytes as u64).min(if self.is_queueing { MAX_QUEUEING_PROBE_BYTES } else { u64::MAX })
+    }
+
     /// After a timeout, returns the last segment in flight, whose arrival makes the peer request any other.
     /// The range is empty if only a window update is outstanding.
     pub(super) fn take_probe(&mut self, context: &Context, segment_bytes: usize) -> Option<Range<u64>> {
@@ -190,7 +196,10 @@ impl Sender {
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
         self.restart_timer(context);
-        Some(self.sent_offset.saturating_sub(segment_bytes as u64).max(self.acked_offset)..self.sent_offset)
+        Some(
+            self.sent_offset.saturating_sub(self.get_probe_bytes(segment_bytes)).max(self.acked_offset)
+                ..self.sent_offset,
+        )
     }
 
     /// Limits `ranges` to the bytes in flight and to one congestion window.
@@ -217,7 +226,7 @@ impl Sender {
             && self.retransmitted_offsets.start == self.acked_offset
             && let Some(first) = selected.first().filter(|first| self.retransmitted_offsets.contains(&first.start))
         {
-            let probe = first.start..first.end.min(first.start + segment_bytes as u64);
+            let probe = first.start..first.end.min(first.start + self.get_probe_bytes(segment_bytes));
             selected.retain(|range| range.start >= self.retransmitted_offsets.end);
             selected.insert(0, probe);
         }

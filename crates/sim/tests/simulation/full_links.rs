@@ -419,3 +419,15 @@ fn leaf_whose_data_is_delayed_on_a_busy_ring_stays_active() {
     loaded.run_fault(Fault::Links(vec![rule]), 350 * MILLISECOND);
     loaded.finish_without_blame();
 }
+
+#[test]
+fn full_link_with_large_segments_sends_more_than_it_drops() {
+    let mut parameters = build_fast_parameters(17);
+    (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
+    (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    loaded.set_send_rate(400);
+    let interval = loaded.run_interval(2 * SECOND);
+    assert!(interval.dropped_permille < 1000, "{interval:?}");
+    loaded.finish_without_blame();
+}
