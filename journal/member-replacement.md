@@ -38,6 +38,7 @@ The leader then sends a committed `seq` every 10 ms, and the learner is ready wh
 | The same | A repeated request waits 40 ms | 4,152 |
 | **Those two changes were a regression.** At full load on one machine, some replacements took 6 to 8.5 s. A learner asked an entry's sender, which keeps only 20 ms of that log, and then waited. It closed 75 gaps per second while 100 opened | It asks only the leader, and the limit counts missing bytes | After a 70 ms pause of the learner: not promoted within 500 ms before, and after 32 ms now |
 | On 20 hosts, a member was excluded 0.36 s after its promotion. As a member it asked each entry's sender again, or a random member, and only the leader had kept the entry. That this caused the real case is inferred | A promoted member asks the previous leader for entries up to the cut | With gaps 35 ms old at 96 MB/s: excluded in 19 of 20 seeds before, in none now |
+| A member that was promoted during a demotion or a stop got no time to catch up | It gets that time whatever the reason is | With its entries blocked for 130 to 190 ms it stays active, but is still demoted for a broken link |
 | The founder of a flat ring sent 399 snapshots at once, and suspended its leaves behind that queue | All transfers together have 1 MiB in flight, and a ring grows by at most a factor of 9 | With 250 daemons on 320 Mbit/s, 249 suspensions became none. The two limits were not measured separately |
 | Under full load a ring of 5 demoted a busy member, which ended four transfers | A slow member has 0.5 s longer during a transfer | |
 | After loss on a host's link, three learners in a row were on that host | A domain with a recent failure ranks last among equals | |

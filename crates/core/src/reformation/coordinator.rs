@@ -57,7 +57,7 @@ pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
 /// The further time that members get to answer while promoted ones may still be fetching the entries up to the cut.
 fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
     let has_rotated = ring.known_hop > ring.get_member_count() as u64;
-    context.get_suspicion_timeout() * u32::from(ring.config.reason == ReformationReason::Promotion && !has_rotated)
+    context.get_suspicion_timeout() * u32::from(!has_rotated && ring.has_promoted_member())
 }
 
 /// How much longer than usual a working member may take to answer.

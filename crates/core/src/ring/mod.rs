@@ -102,6 +102,11 @@ impl Ring {
         self.config.members.len()
     }
 
+    /// A reformation can add members whatever its `reason` is.
+    pub fn has_promoted_member(&self) -> bool {
+        self.config.members.iter().any(|peer| !self.previous_members.contains(peer))
+    }
+
     fn get_predecessor_index(&self) -> Option<usize> {
         self.index.map(|index| index.checked_sub(1).unwrap_or(self.get_member_count() - 1))
     }

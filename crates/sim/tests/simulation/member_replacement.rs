@@ -219,3 +219,19 @@ fn members_that_start_late_after_their_promotion_stay() {
         loaded.finish_run().assert_only_affected(&crashed);
     }
 }
+
+/// The reformation that swaps them has the reason `PacketLoss`.
+#[test]
+fn replacement_of_a_lossy_member_is_not_suspended_while_it_fetches_its_gaps() {
+    let mut parameters = build_ring_parameters(12, 3);
+    parameters.settings.commit_copies = 2;
+    let workload = WorkloadParameters { mean_interval: MILLISECOND / 2, ..WorkloadParameters::new(24) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let loss_rule = LinkRule::impair_inbound(&[loaded.ring[2]], Filter::Kind("Entry"), Impairment::Loss(0.15));
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![loss_rule]));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), 3 * SECOND).expect("a transfer starts");
+    loaded.simulation.run_for(5 * MILLISECOND);
+    let gap_rule = LinkRule::impair_inbound(&loaded.leaves, Filter::Kind("Entry"), BLOCKED);
+    loaded.run_fault(Fault::Links(vec![gap_rule]), 160 * MILLISECOND);
+    assert_eq!(loaded.finish_run().count_suspensions(), 0);
+}
