@@ -169,10 +169,12 @@ impl Coordinator {
         let remaining = omit_sole_holders(promises, context.config.settings.commit_copies);
         let cut_promises = remaining.as_deref().unwrap_or(promises);
         // If a lossy or silent member explains the failing repair, the other holders stay and discard the entries. So
-        // they do if they are many, which indicates loss throughout the network.
+        // they do if they are many, which indicates loss throughout the network, or if the ring needs them.
         let omitted_count = cut_promises.iter().filter(|promise| promise.is_none()).count();
-        let is_explained =
-            lossy_index.is_some() || promises.iter().any(Option::is_none) || omitted_count > probe::MAX_SUSPECT_COUNT;
+        let is_explained = lossy_index.is_some()
+            || promises.iter().any(Option::is_none)
+            || omitted_count > probe::MAX_SUSPECT_COUNT
+            || !can_majority_reach_cut(cut_promises);
         let mut plan = self.plan.take();
         if remaining.is_some() || lossy_index.is_some() {
             // Loss explains why another member seemed slow or lossy. It is no reason to drop a promotion or a stop.
@@ -309,6 +311,13 @@ fn omit_sole_holders(promises: &[Option<Promise>], commit_copies: usize) -> Opti
     let max_aru = stuck_arus.into_iter().find(|&aru| is_quorum(aru))?;
     let omits_any = promises.iter().flatten().any(|promise| promise.aru > max_aru);
     omits_any.then(|| select_promises(max_aru).map(Option::<&Promise>::cloned).collect())
+}
+
+/// Whether most of the members with `promises` hold the entries up to their cut, or have no failing repair.
+fn can_majority_reach_cut(promises: &[Option<Promise>]) -> bool {
+    let cut_seq = promises.iter().flatten().map(|promise| promise.aru).max();
+    let can_reach_cut = |promise: &Promise| Some(promise.aru) == cut_seq || !promise.is_repair_failing;
+    is_majority(&Vec::from_iter(promises.iter().flatten().map(can_reach_cut)))
 }
 
 /// Returns the proposal, and the index of a member that holds its entries. `promises` determine the cut, and a member

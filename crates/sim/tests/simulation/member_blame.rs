@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ordercast_sim::{Fault, Filter, HostSet, Impairment, LinkRule, Parameters, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostSet, Impairment, LinkRule, Parameters, Trigger, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -159,4 +159,27 @@ fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
         outcome.assert_no_disconnect();
         outcome.assert_max_wait(&[], 500 * MILLISECOND);
     }
+}
+
+/// Without the sole holder, the ring's majority would need the member that receives no entry.
+#[test]
+fn sole_holder_stays_on_a_ring_that_needs_it() {
+    let mut parameters = build_ring_parameters(12, 3);
+    parameters.settings.commit_copies = 2;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let [blocked_member, recipient, holder] = loaded.ring[..] else { panic!("the ring is {:?}", loaded.ring) };
+    let entries = Filter::Kind("Entry");
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(
+        &[blocked_member],
+        entries,
+        BLOCKED,
+    )]));
+    loaded.simulation.run_for(50 * MILLISECOND);
+    let gap_rule = LinkRule::impair_pair(holder, recipient, entries, BLOCKED);
+    let gap = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![gap_rule]));
+    loaded.simulation.run_until_trigger(Trigger::Datagram("Accept"), SECOND).expect("a reformation is under way");
+    loaded.simulation.cluster.heal_fault(gap);
+    let outcome = loaded.finish_run();
+    outcome.assert_only_affected(&[blocked_member]);
+    outcome.assert_max_wait(&[blocked_member], 600 * MILLISECOND);
 }
