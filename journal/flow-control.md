@@ -114,6 +114,15 @@ Of 330,000 sends/s offered, 240,000, 248,000 and 247,000 were accepted, against 
 A member first took 16 KB from each of its daemons in turn, so after a stall the busiest daemon's sends waited longest. Turns are now in proportion to the backlogs, which approximates one FIFO.
 Its gain alone is within the spread of the fault runs.
 
+That approximation failed for two kinds of request. In the 30-minute check of de013f5, five daemons still refused sends 3 to 5 s after a fault, when the others had drained half of their backlogs.
+Three had just restarted. One join of a large group costs 16 KB of the window, which was a whole turn. The other two had a message of about 1 MiB, and got one fragment per turn.
+
+| Deliveries and fragments count against a turn | Simulated wait in a backlog: 1 MiB message, 250 joins and leaves |
+| --- | --- |
+| Fully | 2.03 s, 2.75 s |
+| As an eighth (chosen) | 0.56 s, 0.86 s |
+| Not at all | Not built. One daemon's large messages, or a restarted host's joins, would take whole visits |
+
 ## The window on real hosts
 
 On 20 hosts, six overloaded runs accepted 66,000 to 87,000 sends/s, and always 1,880 to 2,050 messages per rotation. **The links had been blamed, wrongly:** the hosts could send 2.3 Gbit/s, and the window was full.

@@ -40,6 +40,9 @@ const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
 const PATH_BYTES_PER_ROUND_TRIP_US: u64 = 256;
 /// What each estimated delivery counts against the ring's window. A join is tiny, but every member of its group gets one.
 const DELIVERY_COST_BYTES: usize = 16;
+/// Deliveries and fragments count this many times less against a daemon's turn than against the window. Turns follow the
+/// bytes that have arrived, which understate both, and the daemon's later requests wait behind them.
+const BULK_TURN_DIVISOR: usize = 8;
 /// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
 /// it is behind. See `journal/large-fan-out.md`.
 const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
@@ -228,10 +231,10 @@ impl Streams {
             let next_origin_seq = sequencer.get_daemon(attachment.slot).next_origin_seq;
             // Turns in proportion to the backlogs drain all of them in the same time, as one FIFO would.
             let share_bytes = budget_bytes * channel.receiver.get_readable().len() / backlog_bytes;
-            let turn_end_bytes = budget_bytes.min(cost_bytes + share_bytes.clamp(1, MAX_RECORD_BYTES));
+            let mut turn_bytes = share_bytes.clamp(1, MAX_RECORD_BYTES);
             let mut offset = 0;
-            while let Some(record) =
-                peek_frame(&channel.receiver.get_readable()[offset..]).filter(|_| cost_bytes < turn_end_bytes)
+            while let Some(record) = peek_frame(&channel.receiver.get_readable()[offset..])
+                .filter(|_| turn_bytes > 0 && cost_bytes < budget_bytes)
             {
                 let fan_out = sequencer.estimate_fan_out(record, &mut join_run).unwrap_or_default();
                 if fan_out.dense_count > 0 {
@@ -249,7 +252,13 @@ impl Streams {
                 if read_origin_seq(record).is_some_and(|origin_seq| origin_seq < next_origin_seq) {
                     continue;
                 }
-                cost_bytes += record.len() + DELIVERY_COST_BYTES * fan_out.delivery_count;
+                let (plain_bytes, bulk_bytes) = if fan_out.is_fragment {
+                    (0, record.len())
+                } else {
+                    (record.len(), DELIVERY_COST_BYTES * fan_out.delivery_count)
+                };
+                cost_bytes += plain_bytes + bulk_bytes;
+                turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes / BULK_TURN_DIVISOR);
                 if record.len() <= MAX_RECORD_BYTES
                     && split_frame(record).is_ok_and(|(record_type, _)| record_type != RecordType::Control as u8)
                 {

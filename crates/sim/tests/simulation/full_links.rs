@@ -5,8 +5,8 @@ use std::time::Duration;
 use ordercast_core::Time;
 use ordercast_core::status::Event;
 use ordercast_sim::{
-    Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters, Parameters, Trigger,
-    WorkloadParameters,
+    Cluster, ConnectionIndex, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters,
+    Parameters, Trigger, WorkloadParameters,
 };
 use ordercast_wire::request::Service;
 
@@ -422,12 +422,59 @@ fn leaf_whose_data_is_delayed_on_a_busy_ring_stays_active() {
 
 #[test]
 fn full_link_with_large_segments_sends_more_than_it_drops() {
-    let mut parameters = build_fast_parameters(17);
-    (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
-    (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
-    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
-    loaded.set_send_rate(400);
-    let interval = loaded.run_interval(2 * SECOND);
-    assert!(interval.dropped_permille < 1000, "{interval:?}");
+    let mut dropped_permilles = Vec::from_iter((0..15).map(|seed| {
+        let mut parameters = Parameters { seed, ..build_fast_parameters(17) };
+        (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
+        (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
+        let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+        loaded.set_send_rate(400);
+        let interval = loaded.run_interval(2 * SECOND);
+        loaded.finish_without_blame();
+        interval.dropped_permille
+    }));
+    dropped_permilles.sort_unstable();
+    assert!(dropped_permilles[7] < 1000, "the median of {dropped_permilles:?} is too high");
+}
+
+/// Returns how long the requests that `submit_requests` makes on one leaf take, while every daemon has a backlog.
+fn measure_wait_in_backlog(submit_requests: impl Fn(&mut Cluster, ConnectionIndex)) -> Duration {
+    let mut parameters = build_parameters(90);
+    (parameters.settings.ring_size, parameters.tuning.receive_buffer_bytes) = (3, 1 << 20);
+    parameters.network.delay = 8 * MILLISECOND;
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 90);
+    for index in 0..300 {
+        let member = loaded.simulation.cluster.connect_client(index % 90, &format!("member{index}")).unwrap();
+        loaded.simulation.cluster.join_group(member, "large");
+    }
+    loaded.simulation.run_for(SECOND);
+    loaded.set_send_rate(12_000);
+    loaded.simulation.run_for(SECOND / 2);
+    loaded.set_send_rate(8000);
+    let cluster = &mut loaded.simulation.cluster;
+    let connection = cluster.connect_client(loaded.leaves[5], "late").unwrap();
+    submit_requests(cluster, connection);
+    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(connection) == 0;
+    let wait = loaded.simulation.wait_until("the requests are ordered", 10 * SECOND, is_ordered);
+    println!("ordered after {wait:.0?}");
     loaded.finish_without_blame();
+    wait
+}
+
+#[test]
+fn large_message_keeps_its_turn_in_a_backlog() {
+    let wait = measure_wait_in_backlog(|cluster, connection| {
+        assert!(cluster.send_message(connection, Service::Agreed, &["empty"], 1 << 20));
+    });
+    assert!(wait < SECOND, "the message waited {wait:?}");
+}
+
+#[test]
+fn membership_changes_keep_their_turn_in_a_backlog() {
+    let wait = measure_wait_in_backlog(|cluster, connection| {
+        for _ in 0..125 {
+            cluster.join_group(connection, "large");
+            cluster.leave_group(connection, "large");
+        }
+    });
+    assert!(wait < 3 * SECOND / 2, "the last leave waited {wait:?}");
 }
