@@ -404,6 +404,72 @@ This is 829c752 plus the fix for the simulator's seed 6733526. One later change 
 
 Both complete runs pass `FlatResources`. Their medians still rose by 0.7 and 0.5 MiB in the last 15 minutes. They had the same seed, hosts and rate, and 1 and 48 violations, so one run proves little.
 
+## The check of de013f5
+
+The check and its limits are unchanged. **Only `namespaces` passed.** None of the four runs had a violation of order, gaps, loss, views, safe delivery, disconnect causes or the clocks.
+
+### 30 minutes of de013f5
+
+`hosts.toml` with seed 812, `send_rate` 77,000 and `churn_rate` 1,540, on a new set of 20 hosts of 6 cores. **It reported 6 violations.**
+
+The earlier list of external faults was not kept. [The new one](../crates/audit/scenarios/hosts-external-faults.json) was fixed before the run, and the check used its measured times, which were at most 0.8 s later.
+It has 3 pauses in place of a two-way partition, a one-way partition and a lossy link. With other hosts and faults, the fall from 48 violations is not a measure of the changes alone.
+
+| Figure | Value |
+| --- | --- |
+| Faults | 159: 49 pauses, 29 crashes, 12 stops, 29 two-way and 28 one-way partitions, 12 lossy links |
+| Of those, applied outside the agents | 21, among them 6 power losses |
+| Monitored | 137.6 million accepted sends, 682,408 refused, 1,560 million deliveries, 158 million views, in one generation |
+| Median latency per minute | 45 to 99 ms |
+| Longest latency between unaffected daemons, per fault | Median 678 ms, 90th percentile 1,514 ms, maximum 3,833 ms |
+
+| Violations | Observed | Assessment |
+| --- | --- | --- |
+| 3 `Liveness` | 185 refusals in the second before 117 s, 3.2 to 4.2 s after two crashed members had restarted. The backlog drained at rotations of 54 ms, while five members' hosts dropped packets. Only three daemons refused: the two restarted ones, which had held 128 KiB for 2 s, and one that held 1,092 KiB. The others held about 75 | Real. It misses the check's 3 s, and meets the guaranteed 20 s |
+| 2 `Liveness` | 51 refusals in the second before 1,597 s, 3.8 to 4.8 s after a member's restart and a host's one-way partition. A member that dropped 25,000 packets in that host's catch-up had been demoted, and the probes to a new member's host were up to 0.17 s late. Only two daemons refused: the restarted one at 128 KiB, and one that had held 915 KiB | The same |
+| 1 `HealthyIsActive` | At 1,521 s, a token timeout excluded the member on host 17, which was resumed after 0.22 s. The probes from all 8 other members' hosts to it were 0.15 to 0.39 s late, and those from it on time. It had 0.6 to 0.9 cores of steal time, its usual inbound rate, and no drop or TCP timeout. The last fault had ended 8 s earlier | The host's inbound path stalled, below the daemon. That steal time starved its tunnel is inferred. Counters of one second cannot exclude a short burst of the product's |
+
+All five `Liveness` reports have one pattern. While a fault's backlog drains, a daemon with extra work falls much further behind than the others: its recorded agreed sends took 2.5 to 3.7 s, against medians of 0.2 to 0.9 s.
+The extra work was a restarted daemon's joins, or about 0.9 MB that arrived within a second, presumably one large message. That later sends waited behind it, in the daemon's one order of records, is inferred.
+[Exempting the largest request](flow-control.md#one-large-message) does not cover this case, because those later sends fill the lower limit themselves.
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 189 longest-lived processes, MiB | 15.4 | 15.7 | 15.9 | 16.1 | 16.3 | 16.9 |
+| Highest RSS of any daemon, MiB | 332 | 250 | 248 | 270 | 306 | 318 |
+| Median and highest descriptor count | 421, 422 | 421, 422 | 421, 422 | 421, 422 | 421, 422 | 421, 422 |
+
+That passes `FlatResources`, but the median rose in every interval, so the run does not show where it ends. These samples are 15 s apart. Those of every second had a peak of 406 MiB, in a member that retained 148 MiB.
+
+### de013f5 on one machine
+
+| Scenario | Seed | Faults | Accepted sends/s | Refused sends | Median latency, ms | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `full` | 829 | 13 | 130,157 | 1,457,000 | 543 | **47 `Liveness`** |
+| `full` | 830 | 13 | 130,528 | 1,427,000 | 503 | **45 `Liveness`** |
+| `namespaces` | 831 | 12 | 1,949 | 3,064 | 25 | None |
+
+All 92 are refusals in the last 3 s of the load, its only checked part after the first fault. Both runs were overloaded throughout: the 32 cores were 85 to 91% busy, with 30 to 200 runnable processes, no other work, and at most 1% of steal time.
+This is another machine than that of 5d4f5af, which accepted 148,000 sends/s. **Whether the machine or the code is slower was not established**, because both comparisons were disturbed.
+
+| Comparison, seed 829 | Code | Accepted sends/s | Violations |
+| --- | --- | --- | --- |
+| Three alternating runs with `load_s` 40, on a second machine with 5 to 32% of steal time | 5d4f5af | 136,000, 82,000, 96,000 | 0, 3,619, 71 |
+| | de013f5 | 125,000, 105,000, 86,000 | 60,551, 41, 2 |
+| The first machine, where builds and simulations began during the run | 5d4f5af | 16,000 | 145,633, with a lost generation and no drain |
+
+The 60,551 include 59,779 `Drain`, 147 `NoGap`, 76 `Removal` and 35 `NoLoss`. The other alternating runs had only `Liveness` and `HealthyIsActive`. **That run's histories were not kept.**
+Its cores waited 406 s for the hypervisor, but hardly in the middle of the load, so the machine probably stalled during the drain. Events that are still under way at the end count as missing.
+To test that, three more such runs were confined to 3 cores for 15 s, from 6 s before the end of the load.
+
+| Code | `drain_s` | `Drain` | `NoGap` | `NoLoss` | `Removal` |
+| --- | --- | --- | --- | --- | --- |
+| de013f5 | 6 | 59,936 | 146 | 5,892 | 36 |
+| 5d4f5af | 6 | 59,503 | 3,001 | 3,552 | 83 |
+| de013f5 | 40 | 0 | 0 | 0 | 0 |
+
+Each of those `NoGap` reports is a missing suffix, and none a skipped event. That supports the explanation, but does not prove it for the run without histories.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
