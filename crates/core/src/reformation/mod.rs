@@ -198,6 +198,14 @@ impl Reformation {
         }
     }
 
+    /// Accepts the pending proposal once the log holds its entries.
+    pub fn poll_acceptance(&mut self, context: &mut Context, ring: &mut Ring, circulation: &Circulation) {
+        if let Some((ballot, proposal)) = self.pending.take_if(|(_, proposal)| ring.log.aru >= proposal.cut_seq) {
+            self.accepted = Some((ballot, proposal));
+            self.send_message(context, ring, circulation, ballot.1.into(), ReformationMessage::Accepted(ballot));
+        }
+    }
+
     /// Runs the timers. Returns the next ring once this member, as the coordinator, has a majority of accepts.
     pub fn poll_decision(
         &mut self,
@@ -208,10 +216,7 @@ impl Reformation {
         if !ring.is_caught_up() {
             return None;
         }
-        if let Some((ballot, proposal)) = self.pending.take_if(|(_, proposal)| ring.log.aru >= proposal.cut_seq) {
-            self.accepted = Some((ballot, proposal));
-            self.send_message(context, ring, circulation, ballot.1.into(), ReformationMessage::Accepted(ballot));
-        }
+        self.poll_acceptance(context, ring, circulation);
         let spread = coordinator::get_spread(context, ring);
         let timeout_at = ring.progress_at + circulation.get_token_timeout(context) + spread.mul_f32(self.jitter);
         if self.coordinator.is_none() && context.check_deadline(timeout_at.max(self.backoff_until)) {

@@ -20,8 +20,8 @@ use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, Rin
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::record::ControlRecord;
-use crate::reformation::Broadcast;
-use crate::ring::{Peer, Ring, RingConfig};
+use crate::reformation::{Broadcast, Reformation};
+use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
@@ -84,6 +84,12 @@ impl Machine {
     }
 }
 
+/// What a former member needs to answer a coordinator.
+struct Voter {
+    reformation: Reformation,
+    circulation: Circulation,
+}
+
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -94,6 +100,8 @@ enum Stage {
     Retired {
         ring: Box<Ring>,
         since: Time,
+        /// Present until this daemon has the decision that ended its epoch. The others may need its vote to repeat that.
+        voter: Option<Box<Voter>>,
     },
 }
 
@@ -190,6 +198,11 @@ impl Replica {
             ring.handle_repair_request(context, source, &entries);
         } else if let Stage::Member(member) = &mut self.stage {
             member.handle_message(context, sender_index, message);
+        } else if let Stage::Retired { ring, voter: Some(voter), .. } = &mut self.stage
+            && let RingMessage::Reformation(message) = message
+            && sender_index < ring.get_member_count()
+        {
+            voter.reformation.handle_message(context, ring, &voter.circulation, sender_index, message);
         }
     }
 
@@ -225,6 +238,9 @@ impl Replica {
             },
             stage => self.end_stage(context.now, stage),
         };
+        if let Stage::Retired { voter, .. } = &mut self.stage {
+            *voter = None;
+        }
         context.wake_now();
     }
 
@@ -233,7 +249,8 @@ impl Replica {
         match stage {
             Stage::Member(member) => {
                 self.garbage.add_state(Some(member.machine.sequencer), member.machine.store);
-                Stage::Retired { ring: Box::new(member.ring), since: now }
+                let voter = Voter { reformation: member.reformation, circulation: member.circulation };
+                Stage::Retired { ring: Box::new(member.ring), since: now, voter: Some(Box::new(voter)) }
             }
             Stage::Learner(learner) => {
                 learner.discard_state(&mut self.garbage);
@@ -296,7 +313,13 @@ impl Replica {
                 }
                 false
             }
-            Stage::Retired { since, .. } => context.check_deadline(*since + removal_timeout),
+            Stage::Retired { ring, since, voter } => {
+                if let Some(voter) = voter {
+                    ring.poll_repair(context, voter.circulation.get_rotation_time());
+                    voter.reformation.poll_acceptance(context, ring, &voter.circulation);
+                }
+                context.check_deadline(*since + removal_timeout)
+            }
         };
         if has_ended {
             self.replace_stage(context.now, Stage::None);

@@ -235,3 +235,28 @@ fn replacement_of_a_lossy_member_is_not_suspended_while_it_fetches_its_gaps() {
     loaded.run_fault(Fault::Links(vec![gap_rule]), 160 * MILLISECOND);
     assert_eq!(loaded.finish_run().count_suspensions(), 0);
 }
+
+/// The excluded member learns of the new ring from its stream, but the two others need its vote to repeat the decision.
+#[test]
+fn excluded_member_votes_until_it_has_the_decision() {
+    let mut parameters = build_ring_parameters(4, 4);
+    parameters.settings.commit_copies = 2;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let (ring, excluded) = (loaded.ring.clone(), loaded.ring[3]);
+    let cluster = &mut loaded.simulation.cluster;
+    let epoch = cluster.get_status(excluded).ring_epoch;
+    let has_reformed = |host| move |cluster: &Cluster| cluster.get_status(host).ring_epoch > epoch;
+    let lost_decision = cluster.inject_fault(build_uniform_loss(Filter::Kind("Decided"), 1.0));
+    let partition = cluster.inject_fault(Fault::Partition(vec![excluded]));
+    let find_coordinator = |cluster: &Cluster| ring.iter().copied().find(|&host| has_reformed(host)(cluster));
+    loaded.simulation.wait_until("a member has decided", SECOND, |cluster| find_coordinator(cluster).is_some());
+    let coordinator = find_coordinator(&loaded.simulation.cluster).expect("a member has decided");
+    let observer = if coordinator == ring[0] { ring[1] } else { ring[0] };
+    let lost_requests = loaded.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("PreVote"), 1.0));
+    loaded.simulation.cluster.heal_fault(partition);
+    loaded.simulation.wait_until("the stream shows the new ring", SECOND, has_reformed(excluded));
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![coordinator]));
+    [lost_decision, lost_requests].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
+    loaded.simulation.wait_until("the others have decided", SECOND, has_reformed(observer));
+    loaded.finish_run().assert_only_affected(&[coordinator, excluded]);
+}
