@@ -123,6 +123,9 @@ Three had just restarted. One join of a large group costs 16 KB of the window, w
 | As an eighth (chosen) | 0.56 s, 0.86 s |
 | Not at all | Not built. One daemon's large messages, or a restarted host's joins, would take whole visits |
 
+Records of dense groups still count fully. A reader found that one longer turn could use a visit's whole allowance for them, and starve the next daemon. That was not reproduced, and has no test.
+A daemon that keeps sending large messages now gets up to 8 times the bytes of another at an equal backlog. The cost to the others was not measured.
+
 ## The window on real hosts
 
 On 20 hosts, six overloaded runs accepted 66,000 to 87,000 sends/s, and always 1,880 to 2,050 messages per rotation. **The links had been blamed, wrongly:** the hosts could send 2.3 Gbit/s, and the window was full.

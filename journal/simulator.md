@@ -324,5 +324,6 @@ operations per second. `cargo test -p ordercast-sim -- --nocapture` prints them.
 - Heavy loss at one member blamed no healthy daemon in 800 runs. With two such members of five it still does.
 - A member whose delay is constant from its promotion on looks like a long path, so it keeps its share and stays on the ring.
 - A guest that moves to another upstream gets no wait, even if a new host list makes it a voter within the lease. This follows from reading the code.
+- A member that retires two epochs behind does not vote in the epoch that it missed, so a ring of four can still stall as in seed 7487871. This follows from reading the code.
 - Two of 26 variants of seed 8000674 fail on notices during the cold start. In the one that was traced, the notice was right.
 - A generation tolerates fewer failures while its ring is incomplete, and none between its founding and its first promotion.

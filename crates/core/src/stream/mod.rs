@@ -252,10 +252,12 @@ impl Streams {
                 if read_origin_seq(record).is_some_and(|origin_seq| origin_seq < next_origin_seq) {
                     continue;
                 }
-                let (plain_bytes, bulk_bytes) = if fan_out.is_fragment {
-                    (0, record.len())
-                } else {
-                    (record.len(), DELIVERY_COST_BYTES * fan_out.delivery_count)
+                let delivery_bytes = DELIVERY_COST_BYTES * fan_out.delivery_count;
+                let (plain_bytes, bulk_bytes) = match () {
+                    _ if fan_out.is_fragment => (0, record.len()),
+                    // A longer turn could use all of `DENSE_BURST`, and leave none for the next daemon.
+                    _ if fan_out.dense_count > 0 => (record.len() + delivery_bytes, 0),
+                    _ => (record.len(), delivery_bytes),
                 };
                 cost_bytes += plain_bytes + bulk_bytes;
                 turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes / BULK_TURN_DIVISOR);
