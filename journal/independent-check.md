@@ -470,6 +470,41 @@ To test that, three more such runs were confined to 3 cores for 15 s, from 6 s b
 
 Each of those `NoGap` reports is a missing suffix, and none a skipped event. That supports the explanation, but does not prove it for the run without histories.
 
+## 30 minutes of 7578d65
+
+This is de013f5 plus [fairer turns for large messages and joins](flow-control.md). The scenario, seed, rates, limits and 21 external faults are the same, on a new set of 20 hosts of 6 cores.
+**The run reported 63 `Liveness` violations, in two episodes, and did not pass.** It had no other violation.
+
+| Figure | de013f5 | 7578d65 |
+| --- | --- | --- |
+| Faults, generations | 159, 1 | 159, 1 |
+| Accepted sends, deliveries, in millions | 137.6, 1,560 | 137.2, 1,555 |
+| Refused sends | 682,408 | 1,083,722 |
+| Median latency, and its range per minute, ms | 57, 45 to 99 | 74, 50 to 357 |
+| Longest latency between unaffected daemons, per fault: median, 90th percentile, maximum, ms | 678, 1,514, 3,833 | 760, 1,626, 2,512 |
+| Packets that the hosts dropped on transmission, in millions | 3.4 | 6.7 |
+| Seconds in a backlog (a median send buffer of over 30 KiB on host 0, twice in a row) | 161 | 323 |
+| Median rotation without and with a backlog, ms | 28, 42 | 31, 52 |
+| Median positions/s in a backlog without backpressure. The load needs about 100,000 | 112,000 | 112,000 |
+
+| Violations | Observed | Inferred |
+| --- | --- | --- |
+| 57, at 475 to 478 s | 31,940 refusals on all 20 hosts, 3.1 to 6.1 s after two crashed members had restarted. The ring had 7 members for 4.5 s, and was complete after 5.2 s, against a median of 1.0. It ordered 66,000 to 106,000 positions/s, and each member's host dropped packets, up to 16,000/s. One member, with up to 0.7 cores of steal time, retransmitted 15,000 to 19,000 entry datagrams/s | Seven members' links could not carry the load. The learners caught up over those full links, which delayed the promotions that would have relieved them |
+| 6, at 170 to 172 s | 140 refusals by five daemons, 3.4 to 5.4 s after 6 s of loss on one host. The ring was complete, but ordered only 98,000 to 112,000 positions/s, at rotations of 54 to 59 ms, while members' hosts dropped up to 7,800 packets/s. Median send buffers stayed at 97 to 124 KiB | The ring had almost no spare capacity, so the backlog stayed near the limit of 128 KiB, and a few daemons reached it |
+
+Both are real. They miss the check's 3 s, and meet the guaranteed 20 s. The pattern of de013f5, a few daemons far behind the others, caused neither.
+From 113 to 117 s, where de013f5 had three reports, no recorded agreed send took over 1.2 s.
+
+**Whether the hosts or the change caused the additional refusals is not established**, because each commit ran once, on different hosts. The change leaves each record's cost against the window as it was.
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 188 longest-lived processes, MiB | 15.6 | 16.1 | 16.1 | 16.4 | 16.5 | 16.9 |
+| Highest RSS of any daemon, MiB | 332 | 274 | 247 | 242 | 320 | 328 |
+| Median and highest descriptor count | 421, 422 | 421, 422 | 421, 422 | 421, 422 | 421, 426 | 421, 422 |
+
+That passes `FlatResources`, but the median was still rising at the end.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
@@ -487,6 +522,7 @@ Each was read independently of its author, against the rule of 1e2f937.
 | b1c16c5 | Overlapping exclusions that stop the token for a restarted daemon's whole first `removal_timeout` explain its `no_quorum` notice | A relaxation. Each exclusion must follow an injected fault within 7 suspicion timeouts, so one slow exclusion excuses nothing |
 | 7a7d91f | The test that a pause changes no share now pauses an ordinary leaf. The original schedule, whose leaf takes 450 Mbit/s, may change one share | A relaxation. That leaf's catch-up did fill a link, and no promise forbids the change. The first version had dropped the schedule's third step, which was restored |
 | 5d4f5af | A daemon whose generation was replaced during its pause counts as faulty until it abandons that generation | A relaxation. It needs an abandonment and a founding before the pause ends, and covers only that daemon, for at most `removal_timeout` plus one suspicion timeout |
+| 7578d65 | The test of a full link with large segments applies its limit to the median of 15 seeds, instead of to seed 0, which now gives 1.25 dropped bytes per sent byte | As strict against its defect: without the probes' limit, or either half of it, the median is 2.82, 1.95 or 1.20, and the test fails. One seed was no valid test, because 19 of 90 exceed 1.0 before this commit and 14 after it, with medians of 0.63 and 0.61. A relaxation for single seeds: 7 of the 15 may exceed the limit, and 4 do, with up to 2.21 |
 
 ## Promises that the check lacked
 
