@@ -505,6 +505,15 @@ From 113 to 117 s, where de013f5 had three reports, no recorded agreed send took
 
 That passes `FlatResources`, but the median was still rising at the end.
 
+## `full` on the second machine
+
+These runs alternated with 067dcab on an otherwise idle machine. None of the 12 had a violation, and all accepted 147,000 to 150,000 sends/s. So the first machine, not the code, probably caused the overload of seeds 829 and 830.
+
+| Commit | Seeds | Refused sends | The same with 067dcab | Steal time, s | The same with 067dcab |
+| --- | --- | --- | --- | --- | --- |
+| 7578d65 | 832, 833, 834 | 70,000, 70,000, 42,000 | 144,000, 128,000, 41,000 | 0, 0, 2 | 70, 1, 0 |
+| 1289ed2 | 835, 836, 837 | 45,000, 76,000, 39,000 | 231,000, 73,000, 38,000 | 146, 3, 3 | 164, 65, 18 |
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
