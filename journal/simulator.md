@@ -111,6 +111,7 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 7,300,000 to 7,399,999, and 8,000 with slow links from 9,700,022 | de013f5 | None |
 | 7,400,000 to 7,499,999 | 7578d65 | 7487871 |
 | 7,500,000 to 7,599,999 | 1289ed2 | 7544458 |
+| 7,600,000 to 7,649,999 | 1bf6181 | 7646998 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
@@ -138,6 +139,8 @@ The seed fails on 76783dc too. Such a member now votes until it has the decision
 
 **Seed 7544458 (P6.4) still fails,** as it does on 76783dc. In a cluster of three, a partition of 103 ms ended just before the reformation, which removed the healthy successor for a broken link.
 The same member was partitioned again at that moment, so the ring of two had no majority, and clients got `no_quorum`. There was no wrong order, gap or silent loss. Not tried: keeping a ring of three whole at the first report of a broken link.
+
+**Seed 7646998 (P10.2) also still fails.** A client gets `no_quorum`, although its daemon returned within `removal_timeout`. The seed passes on 76783dc, and its cause is not established.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5.
 
