@@ -100,7 +100,7 @@ enum Stage {
     Retired {
         ring: Box<Ring>,
         since: Time,
-        /// Present until this daemon has the decision that ended its epoch. The others may need its vote to repeat that.
+        /// Present until this daemon has the decision that removed it. The others may need its vote to repeat that.
         voter: Option<Box<Voter>>,
     },
 }
@@ -238,8 +238,12 @@ impl Replica {
             },
             stage => self.end_stage(context.now, stage),
         };
-        if let Stage::Retired { voter, .. } = &mut self.stage {
-            *voter = None;
+        // A daemon that retired two epochs behind is still a member of the one that it missed.
+        if let Stage::Retired { ring, voter, .. } = &mut self.stage {
+            *voter = ring.index.map(|index| {
+                let circulation = Circulation::new(context.now, ring, index, None);
+                Box::new(Voter { reformation: Reformation::new(context, index), circulation })
+            });
         }
         context.wake_now();
     }

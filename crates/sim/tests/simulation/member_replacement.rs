@@ -236,15 +236,36 @@ fn replacement_of_a_lossy_member_is_not_suspended_while_it_fetches_its_gaps() {
     assert_eq!(loaded.finish_run().count_suspensions(), 0);
 }
 
-/// The excluded member learns of the new ring from its stream, but the two others need its vote to repeat the decision.
+fn start_flat_ring(member_count: usize) -> LoadedCluster {
+    let mut parameters = build_ring_parameters(member_count, member_count);
+    parameters.settings.commit_copies = 2;
+    LoadedCluster::start_default(parameters)
+}
+
 #[test]
 fn excluded_member_votes_until_it_has_the_decision() {
-    let mut parameters = build_ring_parameters(4, 4);
-    parameters.settings.commit_copies = 2;
-    let mut loaded = LoadedCluster::start_default(parameters);
-    let (ring, excluded) = (loaded.ring.clone(), loaded.ring[3]);
+    assert_lost_decision_is_repeated(start_flat_ring(4));
+}
+
+#[test]
+fn excluded_member_votes_in_an_epoch_that_it_has_missed() {
+    let mut loaded = start_flat_ring(5);
+    let (ring, cluster) = (loaded.ring.clone(), &mut loaded.simulation.cluster);
+    let lost_decisions = LinkRule::impair_inbound(&ring[3..4], Filter::Kind("Decided"), BLOCKED);
+    let links = cluster.inject_fault(Fault::Links(vec![lost_decisions]));
+    cluster.inject_fault(Fault::Stop(vec![ring[4]]));
+    let has_shrunk = |cluster: &Cluster| ring[..3].iter().all(|&host| cluster.get_status(host).ring.len() == 4);
+    loaded.simulation.wait_until("three members have the decision", SECOND, has_shrunk);
+    loaded.simulation.cluster.heal_fault(links);
+    assert_lost_decision_is_repeated(loaded);
+}
+
+/// Excludes the fourth member. It learns of the new ring from its stream, but the decision is lost with its coordinator,
+/// and the two others need its vote to repeat that.
+fn assert_lost_decision_is_repeated(mut loaded: LoadedCluster) {
+    let (ring, excluded) = (loaded.ring[..4].to_vec(), loaded.ring[3]);
     let cluster = &mut loaded.simulation.cluster;
-    let epoch = cluster.get_status(excluded).ring_epoch;
+    let epoch = cluster.get_status(ring[0]).ring_epoch;
     let has_reformed = |host| move |cluster: &Cluster| cluster.get_status(host).ring_epoch > epoch;
     let lost_decision = cluster.inject_fault(build_uniform_loss(Filter::Kind("Decided"), 1.0));
     let partition = cluster.inject_fault(Fault::Partition(vec![excluded]));
@@ -258,5 +279,6 @@ fn excluded_member_votes_until_it_has_the_decision() {
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![coordinator]));
     [lost_decision, lost_requests].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
     loaded.simulation.wait_until("the others have decided", SECOND, has_reformed(observer));
-    loaded.finish_run().assert_only_affected(&[coordinator, excluded]);
+    let faulty_hosts = [&[coordinator], &loaded.ring[3..]].concat();
+    loaded.finish_run().assert_only_affected(&faulty_hosts);
 }
