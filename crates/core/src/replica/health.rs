@@ -42,7 +42,7 @@ impl Health {
         circulation: &mut Circulation,
         is_transferring: bool,
     ) -> Option<(usize, ReformationReason)> {
-        self.lossy_index = self.lossy_index.or(self.find_lossy_index(context, ring, circulation));
+        self.lossy_index = self.lossy_index.or_else(|| self.find_lossy_index(context, ring, circulation));
         let lossy = self.lossy_index.map(|index| (index, ReformationReason::PacketLoss));
         // An incomplete ring has the most work and the least tolerance, and a reformation would end its transfers.
         let transfer_time = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
