@@ -136,9 +136,14 @@ The remaining two had no majority until the fault ended. The seed fails on 76783
 
 In seed 7487871 (P10.2), every copy of a decision was lost, and its coordinator paused. The excluded member had seen the new ring in its stream and retired, so the other two of four had no majority.
 The seed fails on 76783dc too. Such a member now votes until it has the decision, for at most `removal_timeout`. Not built: a later retirement, which would keep its stale sequencer answering other daemons.
+That fix left out a member that retires two epochs behind, which lost its vote with the first missed decision. It now votes in any epoch that lists it. Without that, `excluded_member_votes_in_an_epoch_that_it_has_missed` stalls.
 
-**Seed 7544458 (P6.4) still fails,** as it does on 76783dc. In a cluster of three, a partition of 103 ms ended just before the reformation, which removed the healthy successor for a broken link.
-The same member was partitioned again at that moment, so the ring of two had no majority, and clients got `no_quorum`. There was no wrong order, gap or silent loss. Not tried: keeping a ring of three whole at the first report of a broken link.
+In seed 7544458 (P6.4), a partition of 103 ms in a cluster of three ended just before the reformation, which removed the healthy successor for a broken link.
+The same member was partitioned again at that moment, so the ring of two had no majority, and clients got `no_quorum`. The seed fails on 76783dc too.
+The first idea was a rule against removals that leave no tolerance. The trace showed a narrower cause: the successor had long had the token, and only its acknowledgement was lost. The report was stale, as it could be in a ring of any size.
+A member now retransmits its token at its first promise and afterwards, and a report is withdrawn if the successor's replies to the probe show the token. The ring then keeps all members.
+That applies only after 8 rotations of the epoch, so a link that always delays the token costs one more reformation, and not an endless series.
+Of 120 partitions of 100 to 160 ms in a ring of three, 6 demoted a healthy member before, and none after. In a ring of nine, none did on either code. A lost retransmission can still leave the report standing.
 
 **Seed 7646998 (P10.2) also still fails.** A client gets `no_quorum`, although its daemon returned within `removal_timeout`. The seed passes on 76783dc, and its cause is not established.
 
@@ -331,6 +336,5 @@ operations per second. `cargo test -p ordercast-sim -- --nocapture` prints them.
 - Heavy loss at one member blamed no healthy daemon in 800 runs. With two such members of five it still does.
 - A member whose delay is constant from its promotion on looks like a long path, so it keeps its share and stays on the ring.
 - A guest that moves to another upstream gets no wait, even if a new host list makes it a voter within the lease. This follows from reading the code.
-- A member that retires two epochs behind does not vote in the epoch that it missed, so a ring of four can still stall as in seed 7487871. This follows from reading the code.
 - Two of 26 variants of seed 8000674 fail on notices during the cold start. In the one that was traced, the notice was right.
 - A generation tolerates fewer failures while its ring is incomplete, and none between its founding and its first promotion.

@@ -14,6 +14,8 @@ use crate::status::ReformationReason;
 const TIME_PER_MEMBER: Duration = Duration::from_micros(100);
 /// The copies of each retransmitted `Prepare`, shared among the members that have not answered when a majority has.
 const FINAL_PREPARE_COUNT: usize = 32;
+/// A link that fails within fewer rotations of an epoch's start counts as broken even if it works again.
+const MIN_STABLE_ROTATION_COUNT: u64 = 8;
 
 /// The ring that the leader asks for. Current members that do not answer are left out of it.
 pub(crate) struct Plan {
@@ -36,6 +38,8 @@ pub(super) struct Coordinator {
     phase_started_at: Time,
     /// For each member, whether it has answered in this phase.
     has_replied: Vec<bool>,
+    /// For each member, the highest `known_hop` in its promises.
+    known_hops: Vec<u64>,
     request_at: Time,
     /// The request that is still being sent.
     pub broadcast: Option<Broadcast>,
@@ -91,6 +95,7 @@ impl Coordinator {
             phase: Phase::PreVote,
             phase_started_at: context.now,
             has_replied: Vec::new(),
+            known_hops: vec![0; ring.get_member_count()],
             request_at: context.now,
             broadcast: None,
         };
@@ -200,6 +205,9 @@ impl Coordinator {
     }
 
     pub fn handle_reply(&mut self, now: Time, sender_index: usize, reply: ReformationMessage) {
+        if let ReformationMessage::Promised(_, promise) = &reply {
+            self.known_hops[sender_index] = self.known_hops[sender_index].max(promise.known_hop);
+        }
         match (&mut self.phase, reply) {
             (Phase::PreVote, ReformationMessage::PreVoteGranted(ballot)) if ballot == self.ballot => {}
             (Phase::Accept { .. }, ReformationMessage::Accepted(ballot)) if ballot == self.ballot => {}
@@ -229,7 +237,7 @@ impl Coordinator {
             {
                 let mut promises = promises.clone();
                 if !get_catch_up_time(context, ring).is_zero() {
-                    excuse_late_successors(&mut promises);
+                    excuse_late_successors(&mut promises, &self.known_hops);
                 }
                 let suspect_indexes = self.list_suspects(context, ring, &promises);
                 if suspect_indexes.len() > 1 {
@@ -247,7 +255,13 @@ impl Coordinator {
             Phase::Probe { promises, probe, wait_until }
                 if probe.is_complete() || context.check_deadline(*wait_until) =>
             {
-                self.begin_accept(context, ring, &promises.clone(), probe.find_lossy_index());
+                let (mut promises, lossy_index) = (promises.clone(), probe.find_lossy_index());
+                // An outage that has ended does not show which end of the link had failed.
+                if ring.known_hop > MIN_STABLE_ROTATION_COUNT * promises.len() as u64 {
+                    self.known_hops[usize::from(self.ballot.1)] = ring.known_hop;
+                    excuse_late_successors(&mut promises, &self.known_hops);
+                }
+                self.begin_accept(context, ring, &promises, lossy_index);
             }
             Phase::Accept { proposal, .. } if is_majority(&self.has_replied) => return Some(proposal.clone()),
             _ => {}
@@ -284,12 +298,11 @@ impl Coordinator {
     }
 }
 
-/// Withdraws each report of a silent successor that has since received the epoch's first token.
-fn excuse_late_successors(promises: &mut [Option<Promise>]) {
-    for index in 1..promises.len() {
-        // The member at `index` receives hop `index + 1`.
-        if let [Some(reporter), Some(successor)] = &mut promises[index - 1..=index] {
-            reporter.is_successor_silent &= successor.known_hop <= index as u64;
+/// Withdraws each report of a silent successor that has since received the token. `known_hops` are the members' latest.
+fn excuse_late_successors(promises: &mut [Option<Promise>], known_hops: &[u64]) {
+    for (promise, &successor_hop) in promises.iter_mut().zip(known_hops.iter().cycle().skip(1)) {
+        if let Some(promise) = promise {
+            promise.is_successor_silent &= successor_hop <= promise.known_hop;
         }
     }
 }

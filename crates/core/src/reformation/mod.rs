@@ -118,7 +118,7 @@ impl Reformation {
             }
             ReformationMessage::Prepare(ballot) => {
                 Some(self.promise_ballot(context, ring, ballot).unwrap_or_else(|| {
-                    let is_successor_silent = circulation.is_successor_silent(context);
+                    let is_successor_silent = circulation.is_successor_silent(context, ring);
                     ReformationMessage::Promised(
                         ballot,
                         Promise {

@@ -86,7 +86,12 @@ impl Member {
             RingMessage::Progress { hop, commit_seq } => self.ring.handle_progress(context.now, hop, commit_seq),
             RingMessage::TokenRequest => self.circulation.handle_token_request(),
             RingMessage::Reformation(message) => {
-                self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message)
+                let was_stopped = self.reformation.is_token_stopped();
+                self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message);
+                // The successor can then tell the coordinator whether the link works again.
+                if self.reformation.is_token_stopped() && !was_stopped {
+                    self.circulation.advance_retransmission(context.now);
+                }
             }
             RingMessage::RepairRequest(_) | RingMessage::EpochQuery => {}
         }
@@ -140,8 +145,8 @@ impl Member {
     /// Returns the next ring if this member has just decided it.
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
         self.circulation.poll_entries(context, &self.ring);
+        self.circulation.poll_retransmission(context, &mut self.ring);
         if !self.reformation.is_token_stopped() {
-            self.circulation.poll_retransmission(context, &mut self.ring);
             self.visit_token(context);
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());

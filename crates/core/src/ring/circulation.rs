@@ -112,8 +112,16 @@ impl Circulation {
     }
 
     /// Whether the successor has left the token unacknowledged for so long that the link is suspect.
-    pub fn is_successor_silent(&self, context: &Context) -> bool {
-        self.sent.as_ref().is_some_and(|sent| context.now - sent.sent_at > context.get_suspicion_timeout() / 2)
+    pub fn is_successor_silent(&self, context: &Context, ring: &Ring) -> bool {
+        let unacknowledged = self.sent.as_ref().filter(|sent| ring.known_hop < sent.hop);
+        unacknowledged.is_some_and(|sent| context.now - sent.sent_at > context.get_suspicion_timeout() / 2)
+    }
+
+    /// Makes the next retransmission of an unacknowledged token due at `now`.
+    pub fn advance_retransmission(&mut self, now: Time) {
+        if let Some(sent) = &mut self.sent {
+            sent.retry_at = now;
+        }
     }
 
     /// Whether tokens or repairs often need several attempts, which suggests that this member's own link loses datagrams.

@@ -21,6 +21,17 @@ fn lossy_ring_member_leaves_the_ring_and_stays_out() {
     outcome.assert_no_disconnect();
 }
 
+/// The partitions end before, during and after the reformation that they cause.
+#[test]
+fn brief_partition_of_a_member_demotes_no_other_member() {
+    for seed in 0..48 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(3) });
+        let member = loaded.ring[seed as usize % 3];
+        loaded.run_fault(Fault::Partition(vec![member]), 100 * MILLISECOND + MILLISECOND / 2 * seed as u32);
+        loaded.finish_run().assert_only_affected(&[member]);
+    }
+}
+
 #[test]
 fn degraded_host_cannot_blame_healthy_ones() {
     let delay = Impairment::Delay { probability: 1.0, min: Duration::ZERO, max: 3 * SECOND };
