@@ -143,6 +143,7 @@ The same member was partitioned again at that moment, so the ring of two had no 
 The first idea was a rule against removals that leave no tolerance. The trace showed a narrower cause: the successor had long had the token, and only its acknowledgement was lost. The report was stale, as it could be in a ring of any size.
 A member now retransmits its token at its first promise and afterwards, and a report is withdrawn if the successor's replies to the probe show the token. The ring then keeps all members.
 That applies only after 8 rotations of the epoch, so a link that always delays the token costs one more reformation, and not an endless series.
+The seed still failed with that alone: background loss took a few of the successor's 48 replies, so the probe called it lossy. A member whose link is excused must now lose a third of them.
 Of 120 partitions of 100 to 160 ms in a ring of three, 6 demoted a healthy member before, and none after. In a ring of nine, none did on either code. A lost retransmission can still leave the report standing.
 
 **Seed 7646998 (P10.2) also still fails.** A client gets `no_quorum`, although its daemon returned within `removal_timeout`. The seed passes on 76783dc, and its cause is not established.

@@ -255,12 +255,16 @@ impl Coordinator {
             Phase::Probe { promises, probe, wait_until }
                 if probe.is_complete() || context.check_deadline(*wait_until) =>
             {
-                let (mut promises, lossy_index) = (promises.clone(), probe.find_lossy_index());
+                let mut promises = promises.clone();
                 // An outage that has ended does not show which end of the link had failed.
                 if ring.known_hop > MIN_STABLE_ROTATION_COUNT * promises.len() as u64 {
                     self.known_hops[usize::from(self.ballot.1)] = ring.known_hop;
                     excuse_late_successors(&mut promises, &self.known_hops);
                 }
+                // A few lost replies can be one burst, and do not explain such an outage.
+                let suspect_indexes = self.list_suspects(context, ring, &promises);
+                let lossy_index =
+                    probe.find_lossy_index().filter(|index| probe.has_heavy_loss() || suspect_indexes.contains(index));
                 self.begin_accept(context, ring, &promises, lossy_index);
             }
             Phase::Accept { proposal, .. } if is_majority(&self.has_replied) => return Some(proposal.clone()),

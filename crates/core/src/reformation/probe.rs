@@ -7,8 +7,8 @@
 pub(super) const REQUEST_COUNT: usize = 48;
 /// A suspect is lossy if it loses this many replies, beyond twice the loss of any other probed member.
 const MIN_EXCESS_COUNT: usize = 4;
-/// The coordinator is lossy if every probed member loses this many replies.
-const MIN_OWN_LOST_COUNT: usize = REQUEST_COUNT / 3;
+/// A loss of this many replies can stop the token. It is the coordinator's if every probed member has it.
+const HEAVY_LOST_COUNT: usize = REQUEST_COUNT / 3;
 /// Bounds the burst of replies in a large ring.
 pub(super) const MAX_SUSPECT_COUNT: usize = 4;
 /// Other members that are probed, to measure the coordinator's own loss.
@@ -47,6 +47,10 @@ impl LossProbe {
         self.lost_counts.iter().all(|&(_, lost_count)| lost_count == 0)
     }
 
+    pub fn has_heavy_loss(&self) -> bool {
+        self.lost_counts.iter().any(|&(_, lost_count)| lost_count >= HEAVY_LOST_COUNT)
+    }
+
     /// Returns the suspect that loses significantly more than the other members, if there is one.
     pub fn find_lossy_index(&self) -> Option<usize> {
         // Each of these members has just sent a promise, so the replies are late and not lost.
@@ -61,7 +65,7 @@ impl LossProbe {
         let others = self.lost_counts.iter().filter(|(index, _)| *index != worst_index);
         // A ring of two has no reference, so the loss cannot be attributed.
         let reference_lost_count = others.map(|&(_, lost_count)| lost_count).max()?;
-        let lossy_index = if self.lost_counts.iter().all(|&(_, lost_count)| lost_count >= MIN_OWN_LOST_COUNT) {
+        let lossy_index = if self.lost_counts.iter().all(|&(_, lost_count)| lost_count >= HEAVY_LOST_COUNT) {
             Some(self.own_index)
         } else {
             (max_lost_count >= 2 * reference_lost_count + MIN_EXCESS_COUNT).then_some(worst_index)
