@@ -146,7 +146,9 @@ That applies only after 8 rotations of the epoch, so a link that always delays t
 The seed still failed with that alone: background loss took a few of the successor's 48 replies, so the probe called it lossy. A member whose link is excused must now lose a third of them.
 Of 120 partitions of 100 to 160 ms in a ring of three, 6 demoted a healthy member before, and none after. In a ring of nine, none did on either code. A lost retransmission can still leave the report standing.
 
-**Seed 7646998 (P10.2) also still fails.** A client gets `no_quorum`, although its daemon returned within `removal_timeout`. The seed passes on 76783dc, and its cause is not established.
+In seed 7646998 (P10.2), 10 of 18 daemons restarted behind a partition and founded a generation, whose only ring member crashed 6 ms after its quorum. The other nine waited a `removal_timeout` for it, as the guarantees state.
+Without them the old generation had no quorum either, so one of its daemons gave `no_quorum` after 2.9 s. The notice was right, but the nine returned in time for the other daemons, and the check expected that generation to end.
+It now counts such waiting daemons as faulty until the first one leaves, if a crash took half of their ring, their generation ended, and they are at least half of the hosts. This is a relaxation.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5.
 

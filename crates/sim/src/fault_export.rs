@@ -1,5 +1,6 @@
 //! Describes a run's faults to the checker, which requires that one of them explains each disconnect (P6.4).
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -57,6 +58,33 @@ impl Cluster {
         let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);
         let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
         (excess_count > 0).then_some(Stall { returning_members, required_count: excess_count })
+    }
+
+    /// Returns a generation that cannot continue after `fault`, which is about to be injected.
+    pub(crate) fn find_lost_generation(&self, fault: &Fault) -> Option<u64> {
+        let (Fault::Crash(hosts) | Fault::PowerLoss(hosts)) = fault else { return None };
+        let mut nodes = hosts.iter().filter_map(|&host| self.get_node(host));
+        let status =
+            nodes.find(|node| (node.get_role(), node.get_state()) == (Role::RingMember, State::Active))?.get_status();
+        let lost_count = status.ring.iter().filter(|name| hosts.contains(&parse_host_name(name))).count();
+        status.generation.filter(|_| 2 * lost_count >= status.ring.len())
+    }
+
+    /// Returns the hosts that waited a `removal_timeout` for the generation lost with `record`, and when the first left
+    /// it, if no other generation could have a quorum without them.
+    fn find_waiting_majority(&self, record: &FaultRecord) -> Option<(Vec<HostIndex>, Time)> {
+        let (generation, settings) = (record.lost_generation?, &self.parameters.settings);
+        let period = record.start..record.start + settings.removal_timeout + settings.suspicion_timeout;
+        let mut abandonments = self.events.iter().filter(|reported| {
+            reported.event == Event::GenerationAbandoned { generation, was_removed: false }
+                && reported.host < self.parameters.configured_host_count
+                && period.contains(&reported.time)
+        });
+        let hosts = Vec::from_iter(BTreeSet::from_iter(abandonments.clone().map(|reported| reported.host)));
+        let has_ended = self.iterate_nodes().all(|node| node.get_status().generation != Some(generation));
+        let first =
+            abandonments.next().filter(|_| has_ended && 2 * hosts.len() >= self.parameters.configured_host_count)?;
+        Some((hosts, first.time))
     }
 
     /// Returns when enough voters had returned, or all that could. `index` is the fault that began the stall.
@@ -175,6 +203,9 @@ impl Cluster {
                         add_fault(FaultKind::Degraded, &[host], end, Some(abandoned_at));
                     }
                 }
+            }
+            if let Some((hosts, end)) = self.find_waiting_majority(record) {
+                add_fault(FaultKind::Degraded, &hosts, record.start, Some(end));
             }
             if let Some(stall) = &record.stall {
                 let end = self.compute_stall_end(index, stall);

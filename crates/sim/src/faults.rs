@@ -39,6 +39,8 @@ pub(crate) struct FaultRecord {
     pub hosts: Vec<HostIndex>,
     /// Present if the generation may end because of this fault although few hosts have failed.
     pub stall: Option<Stall>,
+    /// A generation that has lost at least half of its ring members for good with this fault.
+    pub lost_generation: Option<u64>,
     pub start: Time,
     pub end: Option<Time>,
 }
@@ -46,6 +48,7 @@ pub(crate) struct FaultRecord {
 impl Cluster {
     pub fn inject_fault(&mut self, fault: Fault) -> FaultId {
         let (index, ring) = (self.faults.len(), self.list_ring_members());
+        let lost_generation = self.find_lost_generation(&fault);
         trace!(self.parameters.trace_level, Events, self.now, "FAULT {index}: {fault:?}");
         match &fault {
             Fault::Pause(hosts) => hosts.iter().for_each(|&host| self.hosts[host].pause_count += 1),
@@ -74,7 +77,7 @@ impl Cluster {
             }
         }
         let hosts = fault.list_faulty_hosts(self.hosts.len());
-        self.faults.push(FaultRecord { fault, hosts, stall: None, start: self.now, end: None });
+        self.faults.push(FaultRecord { fault, hosts, stall: None, lost_generation, start: self.now, end: None });
         self.faults[index].stall = self.find_stall(&ring);
         FaultId(index)
     }
