@@ -4,6 +4,7 @@ mod archive;
 mod daemon_stream;
 mod store;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ordercast_wire::frame::{peek_frame, split_frame};
@@ -62,6 +63,9 @@ pub(crate) struct Streams {
     batch_clock: Time,
     /// The earliest time at which a daemon can have delivered the admitted records of dense groups.
     dense_clock: Time,
+    /// The streams that lost a turn at a record of a dense group, each at most once. They get it before the round-robin
+    /// continues, which could otherwise reach the same few streams first at every visit.
+    deferred_indexes: VecDeque<usize>,
     adaptive_spacing: Duration,
     backlog_interval: Duration,
     spacing_expires_at: Time,
@@ -98,6 +102,7 @@ impl Streams {
         let index = self.indexes[usize::from(slot)];
         self.served.remove(slot);
         self.streams.swap_remove(index.into());
+        self.deferred_indexes.clear();
         if let Some(moved) = self.streams.get(usize::from(index)) {
             self.indexes[usize::from(moved.attachment.slot)] = index;
         }
@@ -213,6 +218,15 @@ impl Streams {
         self.streams.iter().any(|stream| peek_frame(stream.channel.receiver.get_readable()).is_some())
     }
 
+    /// Returns the index of the stream to take records from.
+    fn select_next_turn(&mut self, admits_dense_records: bool) -> usize {
+        if admits_dense_records && let Some(index) = self.deferred_indexes.pop_front() {
+            return index;
+        }
+        self.intake_cursor = (self.intake_cursor + 1) % self.streams.len();
+        self.intake_cursor
+    }
+
     /// Passes submitted records to `add_record` until their cost reaches `budget_bytes`, taking from each daemon in turn.
     /// With `is_bulk_paused`, a daemon's turn ends before its first fragment or record of a dense group.
     pub fn take_records(
@@ -225,9 +239,10 @@ impl Streams {
     ) {
         let (mut cost_bytes, mut empty_count, mut join_run) = (0, 0, JoinRun::default());
         let backlog_bytes = self.get_record_bytes().max(1);
+        let max_dense_clock = context.now + DENSE_BURST;
         while cost_bytes < budget_bytes && empty_count < self.streams.len() {
-            self.intake_cursor = (self.intake_cursor + 1) % self.streams.len();
-            let DaemonStream { channel, attachment, .. } = &mut self.streams[self.intake_cursor];
+            let index = self.select_next_turn(!is_bulk_paused && self.dense_clock <= max_dense_clock);
+            let DaemonStream { channel, attachment, .. } = &mut self.streams[index];
             let next_origin_seq = sequencer.get_daemon(attachment.slot).next_origin_seq;
             // Turns in proportion to the backlogs drain all of them in the same time, as one FIFO would.
             let share_bytes = budget_bytes * channel.receiver.get_readable().len() / backlog_bytes;
@@ -238,7 +253,10 @@ impl Streams {
             {
                 let fan_out = sequencer.estimate_fan_out(record, &mut join_run).unwrap_or_default();
                 if fan_out.dense_count > 0 {
-                    if is_bulk_paused || self.dense_clock > context.now + DENSE_BURST {
+                    if is_bulk_paused || self.dense_clock > max_dense_clock {
+                        if offset == 0 && !self.deferred_indexes.contains(&index) {
+                            self.deferred_indexes.push_back(index);
+                        }
                         break;
                     }
                     self.dense_clock =

@@ -1,0 +1,62 @@
+//! How a ring member divides its token visits among the daemons that it serves. See `journal/flow-control.md`.
+
+use std::time::Duration;
+
+use ordercast_sim::Simulation;
+use ordercast_wire::request::Service;
+
+use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
+
+/// Each of 36 daemons keeps a backlog of messages to a dense group, and a rotation takes about 6 ms. With
+/// `has_plain_senders`, the ring members' clients send to another group instead.
+/// Returns the longest time in which no message of one backlog was ordered.
+fn measure_dense_stall(has_plain_senders: bool) -> Duration {
+    const BACKLOG_COUNT: usize = 300;
+    let mut parameters = build_ring_parameters(36, 3);
+    parameters.network.delay = 2 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let cluster = &mut simulation.cluster;
+    for index in 0..200 {
+        let member = cluster.connect_client(0, &format!("member{index}")).unwrap();
+        cluster.join_group(member, "dense");
+    }
+    let ring = cluster.list_ring_members();
+    let (mut plain_senders, mut dense_senders) = (Vec::new(), Vec::new());
+    for host in 0..36 {
+        let senders = if has_plain_senders && ring.contains(&host) { &mut plain_senders } else { &mut dense_senders };
+        senders.push(cluster.connect_client(host, "sender").unwrap());
+    }
+    simulation.run_for(SECOND);
+    let mut progress_times = vec![simulation.cluster.get_time(); dense_senders.len()];
+    let mut max_stall = Duration::ZERO;
+    for _ in 0..300 {
+        let cluster = &mut simulation.cluster;
+        for &sender in &plain_senders {
+            assert!(cluster.send_message(sender, Service::Agreed, &["plain"], 100));
+        }
+        for (&sender, progress_at) in dense_senders.iter().zip(&mut progress_times) {
+            max_stall = max_stall.max(cluster.get_time() - *progress_at);
+            while cluster.get_unconfirmed_count(sender) < BACKLOG_COUNT {
+                assert!(cluster.send_message(sender, Service::Agreed, &["dense"], 100));
+                *progress_at = cluster.get_time();
+            }
+        }
+        simulation.run_for(MILLISECOND);
+    }
+    simulation.finish_run();
+    println!("longest stall with has_plain_senders = {has_plain_senders}: {max_stall:?}");
+    max_stall
+}
+
+#[test]
+fn one_turn_does_not_use_the_whole_allowance_for_dense_groups() {
+    let stall = measure_dense_stall(false);
+    assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
+}
+
+/// The same daemon then has the last turn of each visit.
+#[test]
+fn plain_sender_does_not_starve_senders_to_a_dense_group() {
+    let stall = measure_dense_stall(true);
+    assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
+}
