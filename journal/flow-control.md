@@ -123,8 +123,45 @@ Three had just restarted. One join of a large group costs 16 KB of the window, w
 | As an eighth (chosen) | 0.56 s, 0.86 s |
 | Not at all | Not built. One daemon's large messages, or a restarted host's joins, would take whole visits |
 
-Records of dense groups still count fully. A reader found that one longer turn could use a visit's whole allowance for them, and starve the next daemon. That was not reproduced, and has no test.
-A daemon that keeps sending large messages now gets up to 8 times the bytes of another at an equal backlog. The cost to the others was not measured.
+### The cost of longer turns
+
+An eighth gave a daemon that keeps sending large messages up to 8 times the bytes of another, and modest senders were refused for it.
+All turns of a visit together are now longer by at most a quarter of its budget.
+
+In these simulated runs of 4 s, some leaves keep three messages of 1 MiB unordered. Every other daemon sends 400 messages of 1,000 bytes per second.
+Each cell is one seed, and has those daemons' refusals and p99 latency.
+
+| Ring | Leaves with large messages | Counted fully | An eighth | An eighth, up to a quarter of the visit (chosen) |
+| --- | --- | --- | --- | --- |
+| 3 of 30 daemons, hops of 8 ms, a window of 768 KiB | 1 | 0, 85 ms | 0, 85 ms | 0, 85 ms |
+| | 3 | 0, 81 ms | 0, 108 ms | 0, 85 ms |
+| | 9 | 0, 109 ms | 7,790 of 33,600, 543 ms | 0, 142 ms |
+| | 18 | 0, 208 ms | 12,297 of 19,200, over 1 s | 0, 326 ms |
+| 9 of 45, hops of 0.5 ms, links of 950 Mbit/s | 1 | 0, 58 ms | 0, 58 ms | 0, 58 ms |
+| | 9 | 0, 107 ms | 0, 119 ms | 0, 107 ms |
+| | 27 | 0, 96 ms | 0, 279 ms | 0, 104 ms |
+| 9 of 45, hops of 3 ms, links of 2 Gbit/s | 27 | 0, 78 ms | 0, 272 ms | 0, 91 ms |
+
+With 18 such leaves, half of the visit still caused 4,490 refusals, and a third 645. A quarter lengthens the wait of the single 1 MiB message from 0.56 to 0.67 s, and leaves that of the joins at 0.86 s.
+Turns still follow the backlogs, so a large enough overload refuses modest senders too.
+
+### Turns at dense groups
+
+A member admits about 1 ms of deliveries to dense groups per visit. One longer turn could use all of that, so these deliveries count fully.
+
+**Wrong guess:** that this prevents starvation. A visit began after the last daemon that had supplied a record. If one daemon kept sending to another group, it was always that one,
+so the same few daemons used the allowance. A daemon that loses its turn this way now gets it first at a later visit.
+
+In the simulator, 36 daemons each keep 300 messages to a group of 200 members unordered. The figures are the longest time in which no message of one daemon was ordered.
+
+| Rule | All send to the dense group | One daemon per member sends to another group |
+| --- | --- | --- |
+| Deliveries count as an eighth | 59 ms | The whole run of 300 ms |
+| They count fully | 26 ms | The whole run |
+| As an eighth, and lost turns come first | 59 ms | 67 ms |
+| Fully, and lost turns come first (chosen) | 26 ms | 26 ms |
+
+Moving the round-robin back to the first such daemon was not built. Under overload, visits could then end before they reach the daemons furthest from it.
 
 ## The window on real hosts
 

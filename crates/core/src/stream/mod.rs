@@ -44,6 +44,9 @@ const DELIVERY_COST_BYTES: usize = 16;
 /// Deliveries and fragments count this many times less against a daemon's turn than against the window. Turns follow the
 /// bytes that have arrived, which understate both, and the daemon's later requests wait behind them.
 const BULK_TURN_DIVISOR: usize = 8;
+/// That lengthens all turns of a visit together by at most its budget divided by this. Daemons that keep sending large
+/// messages would otherwise take most of each visit. See `journal/flow-control.md`.
+const EXEMPT_BUDGET_DIVISOR: usize = 4;
 /// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
 /// it is behind. See `journal/large-fan-out.md`.
 const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
@@ -239,6 +242,7 @@ impl Streams {
     ) {
         let (mut cost_bytes, mut empty_count, mut join_run) = (0, 0, JoinRun::default());
         let backlog_bytes = self.get_record_bytes().max(1);
+        let mut exempt_budget_bytes = budget_bytes / EXEMPT_BUDGET_DIVISOR;
         let max_dense_clock = context.now + DENSE_BURST;
         while cost_bytes < budget_bytes && empty_count < self.streams.len() {
             let index = self.select_next_turn(!is_bulk_paused && self.dense_clock <= max_dense_clock);
@@ -278,7 +282,9 @@ impl Streams {
                     _ => (record.len(), delivery_bytes),
                 };
                 cost_bytes += plain_bytes + bulk_bytes;
-                turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes / BULK_TURN_DIVISOR);
+                let exempt_bytes = (bulk_bytes - bulk_bytes / BULK_TURN_DIVISOR).min(exempt_budget_bytes);
+                exempt_budget_bytes -= exempt_bytes;
+                turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
                 if record.len() <= MAX_RECORD_BYTES
                     && split_frame(record).is_ok_and(|(record_type, _)| record_type != RecordType::Control as u8)
                 {

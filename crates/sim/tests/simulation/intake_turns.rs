@@ -60,3 +60,33 @@ fn plain_sender_does_not_starve_senders_to_a_dense_group() {
     let stall = measure_dense_stall(true);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
 }
+
+/// The ring's window limits the rate. Nine leaves keep 3 MiB unordered, and each other daemon sends 400 KB/s.
+#[test]
+fn backlogs_of_large_messages_cause_no_refusal_on_other_daemons() {
+    let mut parameters = build_ring_parameters(30, 3);
+    (parameters.settings.max_datagram_bytes, parameters.tuning.receive_buffer_bytes) = (8900, 1 << 20);
+    parameters.network.delay = 8 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let ring = simulation.cluster.list_ring_members();
+    let mut hosts = Vec::from_iter(0..30);
+    hosts.sort_by_key(|host| ring.contains(host));
+    let senders = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
+    let (bulk_senders, plain_senders) = senders.split_at(9);
+    simulation.run_for(SECOND);
+    let mut refused_count = 0;
+    for _ in 0..1200 {
+        let cluster = &mut simulation.cluster;
+        for &sender in bulk_senders {
+            if cluster.get_unconfirmed_count(sender) < 3 {
+                cluster.send_message(sender, Service::Agreed, &["empty"], 1 << 20);
+            }
+        }
+        for &sender in plain_senders {
+            refused_count += u32::from(!cluster.send_message(sender, Service::Agreed, &["empty"], 1000));
+        }
+        simulation.run_for(SECOND / 400);
+    }
+    simulation.finish_run();
+    assert_eq!(refused_count, 0, "daemons without large messages refused sends");
+}
