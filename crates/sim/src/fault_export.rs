@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     /// Returns the hosts that waited a `removal_timeout` for the generation lost with `record`, and when the first left
-    /// it, if no other generation could have a quorum without them.
+    /// it, if an earlier generation has survived the run and had no quorum without them.
     fn find_waiting_majority(&self, record: &FaultRecord) -> Option<(Vec<HostIndex>, Time)> {
         let (generation, settings) = (record.lost_generation?, &self.parameters.settings);
         let period = record.start..record.start + settings.removal_timeout + settings.suspicion_timeout;
@@ -82,8 +82,13 @@ impl Cluster {
         });
         let hosts = Vec::from_iter(BTreeSet::from_iter(abandonments.clone().map(|reported| reported.host)));
         let has_ended = self.iterate_nodes().all(|node| node.get_status().generation != Some(generation));
-        let first =
-            abandonments.next().filter(|_| has_ended && 2 * hosts.len() >= self.parameters.configured_host_count)?;
+        let earlier_events = self.events.iter().filter(|reported| reported.time < record.start);
+        let has_survivor = self
+            .iterate_nodes()
+            .filter_map(|node| node.get_status().generation)
+            .any(|generation| earlier_events.clone().any(|reported| reported.event == Event::Admission { generation }));
+        let blocks_quorum = 2 * hosts.len() >= self.parameters.configured_host_count;
+        let first = abandonments.next().filter(|_| has_ended && has_survivor && blocks_quorum)?;
         Some((hosts, first.time))
     }
 

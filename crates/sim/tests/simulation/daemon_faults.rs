@@ -358,3 +358,19 @@ fn idle_daemon_accepts_a_burst_after_a_host_list_change() {
     (0..20).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100_000)));
     simulation.finish_run();
 }
+
+/// Tests the check: `Noise` is not exported, so it stands for a bug that disconnects clients of the next generation.
+#[test]
+#[should_panic(expected = "no fault explains it")]
+fn lost_ring_excuses_no_later_disconnect_in_the_next_generation() {
+    let mut parameters = Parameters { seed: 1, ..build_ring_parameters(15, 3) };
+    parameters.settings.removal_timeout = 3 * SECOND;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    loaded.run_fault(Fault::Crash(loaded.ring[..2].to_vec()), MILLISECOND);
+    loaded.simulation.run_for(15 * SECOND);
+    let ring = loaded.simulation.cluster.list_ring_members();
+    let leaf = *loaded.leaves.iter().find(|host| !ring.contains(host)).expect("most hosts are leaves");
+    let rules = LinkRule::impair_inbound(&[leaf], Filter::All, BLOCKED).add_reverse_direction();
+    loaded.run_fault(Fault::Noise(rules), 4 * SECOND);
+    loaded.finish_run();
+}
