@@ -142,9 +142,11 @@ In seed 7544458 (P6.4), a partition of 103 ms in a cluster of three ended just b
 The same member was partitioned again at that moment, so the ring of two had no majority, and clients got `no_quorum`. The seed fails on 76783dc too.
 The first idea was a rule against removals that leave no tolerance. The trace showed a narrower cause: the successor had long had the token, and only its acknowledgement was lost. The report was stale, as it could be in a ring of any size.
 A member now retransmits its token at its first promise and afterwards, and a report is withdrawn if the successor's replies to the probe show the token. The ring then keeps all members.
-That applies only after 8 rotations of the epoch, so a link that always delays the token costs one more reformation, and not an endless series.
+The first version excused any outage after 8 rotations of an epoch. An independent reading showed that a member which paused for 115 ms every 315 ms then stayed on a ring of nine:
+30 reformations in 10 s instead of 2, and 21% of deliveries over 50 ms instead of 4%. One outage per `removal_timeout` is now excused, which gives 3 and 5%.
 The seed still failed with that alone: background loss took a few of the successor's 48 replies, so the probe called it lossy. A member whose link is excused must now lose a third of them.
 Of 120 partitions of 100 to 160 ms in a ring of three, 6 demoted a healthy member before, and none after. In a ring of nine, none did on either code. A lost retransmission can still leave the report standing.
+A link that loses 70 to 80% between one pair of members can stay longer: 4.2 s instead of 1.7 in one run.
 
 In seed 7646998 (P10.2), 10 of 18 daemons restarted behind a partition and founded a generation, whose only ring member crashed 6 ms after its quorum. The other nine waited a `removal_timeout` for it, as the guarantees state.
 Without them the old generation had no quorum either, so one of its daemons gave `no_quorum` after 2.9 s. The notice was right, but the nine returned in time for the other daemons, and the check expected that generation to end.

@@ -14,8 +14,6 @@ use crate::status::ReformationReason;
 const TIME_PER_MEMBER: Duration = Duration::from_micros(100);
 /// The copies of each retransmitted `Prepare`, shared among the members that have not answered when a majority has.
 const FINAL_PREPARE_COUNT: usize = 32;
-/// A link that fails within fewer rotations of an epoch's start counts as broken even if it works again.
-const MIN_STABLE_ROTATION_COUNT: u64 = 8;
 
 /// The ring that the leader asks for. Current members that do not answer are left out of it.
 pub(crate) struct Plan {
@@ -256,8 +254,8 @@ impl Coordinator {
                 if probe.is_complete() || context.check_deadline(*wait_until) =>
             {
                 let mut promises = promises.clone();
-                // An outage that has ended does not show which end of the link had failed.
-                if ring.known_hop > MIN_STABLE_ROTATION_COUNT * promises.len() as u64 {
+                // An outage that has ended does not show which end of the link had failed. One that recurs counts.
+                if ring.excused_at.is_none_or(|time| context.now - time >= context.config.settings.removal_timeout) {
                     self.known_hops[usize::from(self.ballot.1)] = ring.known_hop;
                     excuse_late_successors(&mut promises, &self.known_hops);
                 }

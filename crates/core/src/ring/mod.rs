@@ -20,6 +20,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::round_trip::RoundTrip;
+use crate::status::ReformationReason;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
 pub(crate) use config::{Peer, RingConfig};
@@ -49,6 +50,8 @@ pub(crate) struct Ring {
     pub known_hop: u64,
     /// When the token was last known to move, or the epoch began.
     pub progress_at: Time,
+    /// When a reformation after a token timeout last kept every member.
+    pub excused_at: Option<Time>,
     /// Measured on the hop to the successor.
     pub round_trip: RoundTrip,
     pub repair: Repair,
@@ -71,6 +74,7 @@ impl Ring {
             commit_seq: applied_seq,
             known_hop: 0,
             progress_at: now,
+            excused_at: None,
             round_trip: RoundTrip::default(),
             repair: Repair::default(),
             queueing_delay: Duration::ZERO,
@@ -95,6 +99,9 @@ impl Ring {
         self.index = config.find_member(incarnation);
         (self.known_hop, self.progress_at) = (0, now);
         (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
+        if config.reason == ReformationReason::TokenTimeout && config.members == self.config.members {
+            self.excused_at = Some(now);
+        }
         self.previous_members = std::mem::replace(&mut self.config, config).members;
     }
 

@@ -32,6 +32,22 @@ fn brief_partition_of_a_member_demotes_no_other_member() {
     }
 }
 
+/// Each pause ends during the reformation that it causes.
+#[test]
+fn member_that_pauses_periodically_leaves_the_ring() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(10) });
+        let member = loaded.ring[seed as usize];
+        for _ in 0..10 {
+            loaded.run_fault(Fault::Pause(vec![member]), 115 * MILLISECOND);
+            loaded.simulation.run_for(200 * MILLISECOND);
+        }
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.list_blamed_hosts(), BTreeSet::from([member]));
+        outcome.assert_max_reformations(3);
+    }
+}
+
 #[test]
 fn degraded_host_cannot_blame_healthy_ones() {
     let delay = Impairment::Delay { probability: 1.0, min: Duration::ZERO, max: 3 * SECOND };
