@@ -73,6 +73,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
             _ = controller.call_function(Duration::MAX, move |event_loop| {
                 // A ring member soon reuses its free memory, and the release would delay the token.
                 if event_loop.get_role() != Role::RingMember {
+                    event_loop.compact_idle_sessions();
                     release_free_memory();
                 }
             });

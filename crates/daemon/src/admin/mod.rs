@@ -133,7 +133,7 @@ pub struct NetworkCounters {
     /// Datagrams that no key authenticates: a wrong key, corruption, or foreign traffic.
     pub authentication_failure_count: u64,
     pub version_mismatch_count: u64,
-    /// Authentic datagrams that were duplicates, or older than the replay window.
+    /// Authentic datagrams that were duplicates, older than the replay window, or reordered by more than 5 s.
     pub replay_count: u64,
     pub shaper_drop_count: u64,
     /// The size of the receive buffer that the kernel granted.

@@ -36,6 +36,14 @@ struct Session {
     cluster_key: ClusterKey,
 }
 
+/// What replay detection needs of a [`Session`] whose peer is idle: 44 bytes instead of 2.6 KiB.
+struct IdleSession {
+    id: SessionId,
+    /// The highest accepted counter. All counters up to it count as replays.
+    highest_counter: u32,
+    cluster_key: ClusterKey,
+}
+
 #[derive(Default)]
 struct Peer {
     /// Most recently used first.
@@ -53,19 +61,51 @@ pub struct Opener {
     address: EncodedAddress,
     peers: HashMap<SocketAddr, Peer>,
     opened_count: u64,
+    /// For addresses in `peers`, the continuation of `Peer::sessions`. `MAX_SESSIONS_PER_PEER` limits both together.
+    /// It is a separate table so that an entry of `peers` keeps the size of a cache line.
+    idle_sessions: HashMap<SocketAddr, Vec<IdleSession>>,
+    /// The value of `opened_count` at the last call of `compact_idle_sessions`.
+    last_compaction: u64,
 }
 
 impl Opener {
     /// `address` is this daemon's own.
     pub fn new(cluster_keys: Vec<ClusterKey>, address: SocketAddr) -> Self {
-        Self { cluster_keys, address: encode_address(address), peers: HashMap::new(), opened_count: 0 }
+        Self {
+            cluster_keys,
+            address: encode_address(address),
+            peers: HashMap::new(),
+            opened_count: 0,
+            idle_sessions: HashMap::new(),
+            last_compaction: 0,
+        }
     }
 
     pub fn set_cluster_keys(&mut self, cluster_keys: Vec<ClusterKey>) {
         for peer in self.peers.values_mut() {
             peer.sessions.retain(|session| cluster_keys.contains(&session.cluster_key));
         }
+        for sessions in self.idle_sessions.values_mut() {
+            sessions.retain(|session| cluster_keys.contains(&session.cluster_key));
+        }
         self.cluster_keys = cluster_keys;
+    }
+
+    /// Frees the session keys and replay windows of each peer without an accepted datagram since the previous call.
+    /// Those sessions then accept only counters above the highest one so far.
+    pub fn compact_idle_sessions(&mut self) {
+        for (&address, peer) in &mut self.peers {
+            if peer.last_use <= self.last_compaction && peer.sessions.capacity() > 0 {
+                let sessions = std::mem::take(&mut peer.sessions);
+                let compacted = sessions.iter().map(|session| IdleSession {
+                    id: session.id,
+                    highest_counter: session.window.get_highest_counter(),
+                    cluster_key: session.cluster_key,
+                });
+                self.idle_sessions.entry(address).or_default().splice(..0, compacted);
+            }
+        }
+        self.last_compaction = self.opened_count;
     }
 
     /// Decrypts in place, and returns the plaintext.
@@ -83,12 +123,12 @@ impl Opener {
             peer.last_use = self.opened_count;
             return Ok(plaintext);
         }
-        self.open_new_session(source, header, ciphertext)
+        self.open_new_or_idle_session(source, header, ciphertext)
     }
 
     #[cold]
     #[inline(never)]
-    fn open_new_session<'a>(
+    fn open_new_or_idle_session<'a>(
         &mut self,
         source: SocketAddr,
         header: &Header,
@@ -96,13 +136,20 @@ impl Opener {
     ) -> Result<&'a [u8], OpenError> {
         // A failed attempt overwrites its input.
         let original = ciphertext.to_vec();
+        let idle_session =
+            self.idle_sessions.get(&source).into_iter().flatten().find(|session| session.id == header.session_id);
         let session = self.cluster_keys.iter().find_map(|&cluster_key| {
             let key = derive_session_key(&cluster_key, source, header.session_id);
-            let mut session = Session { id: header.session_id, key, window: ReplayWindow::new(), cluster_key };
+            let window = idle_session
+                .map_or_else(ReplayWindow::new, |idle| ReplayWindow::from_highest_counter(idle.highest_counter));
+            let mut session = Session { id: header.session_id, key, window, cluster_key };
             ciphertext.copy_from_slice(&original);
-            open_in_session(&mut session, self.address, header, ciphertext).is_ok().then_some(session)
+            match open_in_session(&mut session, self.address, header, ciphertext) {
+                Err(OpenError::Unauthentic) => None,
+                result => Some(result.map(|_| session)),
+            }
         });
-        self.insert_session(source, session.ok_or(OpenError::Unauthentic)?);
+        self.insert_session(source, session.unwrap_or(Err(OpenError::Unauthentic))?);
         Ok(&ciphertext[..original.len() - TAG_BYTES])
     }
 
@@ -113,15 +160,25 @@ impl Opener {
         peer.sessions.truncate(MAX_SESSIONS_PER_PEER - 1);
         peer.sessions.reserve_exact(1);
         peer.sessions.insert(0, session);
+        if let Some(idle_sessions) = self.idle_sessions.get_mut(&source) {
+            idle_sessions.retain(|idle| idle.id != peer.sessions[0].id);
+            idle_sessions.truncate(MAX_SESSIONS_PER_PEER - peer.sessions.len());
+        }
         if self.peers.len() > MAX_PEER_COUNT {
             let oldest_use = self.peers.values().map(|peer| peer.last_use).min();
             self.peers.retain(|_, peer| Some(peer.last_use) != oldest_use);
+            self.idle_sessions.retain(|address, _| self.peers.contains_key(address));
         }
     }
 
     #[cfg(test)]
     pub(super) fn get_session_count(&self) -> usize {
         self.peers.values().map(|peer| peer.sessions.len()).sum()
+    }
+
+    #[cfg(test)]
+    pub(super) fn get_idle_session_count(&self) -> usize {
+        self.idle_sessions.values().map(Vec::len).sum()
     }
 }
 

@@ -16,6 +16,19 @@ impl ReplayWindow {
         Self { newest_word_index: 0, words: [0; WORD_COUNT] }
     }
 
+    /// Returns a window that rejects every counter up to and including `highest_counter`.
+    pub fn from_highest_counter(highest_counter: u32) -> Self {
+        let mut window = Self { newest_word_index: highest_counter as usize / 64, words: [u64::MAX; WORD_COUNT] };
+        window.words[window.newest_word_index % WORD_COUNT] >>= 63 - highest_counter % 64;
+        window
+    }
+
+    /// Returns the highest accepted counter, or 0 if there is none.
+    pub fn get_highest_counter(&self) -> u32 {
+        let bit_index = self.words[self.newest_word_index % WORD_COUNT].checked_ilog2().unwrap_or(0);
+        self.newest_word_index as u32 * 64 + bit_index
+    }
+
     /// Records the counter of an authentic datagram. Returns false if it is repeated, or older than the window.
     pub fn accept_counter(&mut self, counter: u32) -> bool {
         let word_index = counter as usize / 64;

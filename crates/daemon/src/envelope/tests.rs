@@ -113,3 +113,87 @@ fn cache_is_bounded_and_keeps_the_sessions_in_use() {
     }
     assert_eq!(opener.get_session_count(), MAX_PEER_COUNT - 1 + MAX_SESSIONS_PER_PEER);
 }
+
+/// The first call ends the interval in which the peers were in use.
+fn compact_all_sessions(opener: &mut Opener) {
+    opener.compact_idle_sessions();
+    opener.compact_idle_sessions();
+    assert_eq!(opener.get_session_count(), 0);
+}
+
+#[test]
+fn compaction_frees_idle_sessions_and_keeps_the_window_of_an_active_peer() {
+    let (mut sealer, mut opener) = (Sealer::new(OLD_KEY, SENDER), Opener::new(vec![OLD_KEY], RECEIVER));
+    let delayed = seal_text(&mut sealer, None);
+    for restart_index in 0..400 {
+        let source = make_address(10 + restart_index % 200);
+        open_text(&mut opener, source, &seal_text(&mut Sealer::new(OLD_KEY, source), None)).unwrap();
+        open_text(&mut opener, SENDER, &seal_text(&mut sealer, None)).unwrap();
+        opener.compact_idle_sessions();
+        assert_eq!((opener.get_session_count(), opener.get_idle_session_count()), (2, restart_index.into()));
+    }
+    assert_eq!(open_text(&mut opener, SENDER, &delayed), Ok(()));
+}
+
+#[test]
+fn idle_session_resumes_only_with_an_authentic_higher_counter() {
+    for highest_counter in [1, 63, 64, 16_383, 16_384, 100_000, RECIPIENT_FLAG - 3] {
+        let (mut sealer, mut opener) = (Sealer::new(OLD_KEY, SENDER), Opener::new(vec![NEW_KEY, OLD_KEY], RECEIVER));
+        sealer.next_counter = highest_counter - 1;
+        let [delayed, accepted, next, last] = [(); 4].map(|()| seal_text(&mut sealer, Some(RECEIVER)));
+        open_text(&mut opener, SENDER, &accepted).unwrap();
+        compact_all_sessions(&mut opener);
+        assert_eq!(open_text(&mut opener, SENDER, &accepted), Err(OpenError::Replay));
+        assert_eq!(open_text(&mut opener, SENDER, &last[..last.len() - 1]), Err(OpenError::Unauthentic));
+        assert_eq!((opener.get_session_count(), opener.get_idle_session_count()), (0, 1));
+        assert_eq!(open_text(&mut opener, SENDER, &last), Ok(()));
+        assert_eq!(open_text(&mut opener, SENDER, &next), Ok(()));
+        assert_eq!((opener.get_session_count(), opener.get_idle_session_count()), (1, 0));
+        for datagram in [delayed, accepted, next, last] {
+            assert_eq!(open_text(&mut opener, SENDER, &datagram), Err(OpenError::Replay));
+        }
+    }
+}
+
+#[test]
+fn key_revocation_removes_idle_sessions() {
+    let (mut sealer, mut opener) = (Sealer::new(OLD_KEY, SENDER), Opener::new(vec![OLD_KEY], RECEIVER));
+    open_text(&mut opener, SENDER, &seal_text(&mut sealer, None)).unwrap();
+    compact_all_sessions(&mut opener);
+    opener.set_cluster_keys(vec![NEW_KEY]);
+    assert_eq!(opener.get_idle_session_count(), 0);
+    assert_eq!(open_text(&mut opener, SENDER, &seal_text(&mut sealer, None)), Err(OpenError::Unauthentic));
+}
+
+#[test]
+fn idle_session_count_is_bounded() {
+    let mut opener = Opener::new(vec![OLD_KEY], RECEIVER);
+    for port in 10..20 + MAX_PEER_COUNT as u16 {
+        for source in [SENDER, make_address(port)] {
+            open_text(&mut opener, source, &seal_text(&mut Sealer::new(OLD_KEY, source), None)).unwrap();
+        }
+        compact_all_sessions(&mut opener);
+    }
+    assert_eq!(opener.get_idle_session_count(), MAX_PEER_COUNT - 1 + MAX_SESSIONS_PER_PEER);
+}
+
+proptest! {
+    /// Without reordering, compaction changes no result: not for a replay, and not for an evicted session.
+    #[test]
+    fn compaction_does_not_change_replay_detection_or_eviction(
+        steps in prop::collection::vec(
+            (0..MAX_SESSIONS_PER_PEER + 2, prop_oneof![Just(0), 1..100u32, 1..40_000u32], 0..3),
+            1..200,
+        ),
+    ) {
+        let [mut opener, mut reference] = [(); 2].map(|()| Opener::new(vec![OLD_KEY], RECEIVER));
+        let mut sealers = [(); MAX_SESSIONS_PER_PEER + 2].map(|()| Sealer::new(OLD_KEY, SENDER));
+        for (session_index, counter_increment, compaction_count) in steps {
+            let sealer = &mut sealers[session_index];
+            sealer.next_counter = sealer.next_counter.saturating_sub(1) + counter_increment;
+            let datagram = seal_text(sealer, None);
+            prop_assert_eq!(open_text(&mut opener, SENDER, &datagram), open_text(&mut reference, SENDER, &datagram));
+            (0..compaction_count).for_each(|_| opener.compact_idle_sessions());
+        }
+    }
+}

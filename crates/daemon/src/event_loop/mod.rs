@@ -128,6 +128,10 @@ impl EventLoop {
         Ok(())
     }
 
+    pub fn compact_idle_sessions(&mut self) {
+        self.network.compact_idle_sessions();
+    }
+
     fn has_ended(&self) -> bool {
         self.is_aborted || (self.is_stopping && self.node.get_state() == State::Stopped && self.clients.is_drained())
     }

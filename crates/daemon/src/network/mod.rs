@@ -169,6 +169,11 @@ impl Network {
         self.receiver.opener.set_cluster_keys(keys);
     }
 
+    /// See [`Opener::compact_idle_sessions`].
+    pub fn compact_idle_sessions(&mut self) {
+        self.receiver.opener.compact_idle_sessions();
+    }
+
     pub fn set_shaper_rules(&mut self, rules: &[ShaperRule]) -> anyhow::Result<()> {
         let Some(shaper) = &mut self.receiver.shaper else {
             bail!("the configuration has no [shaper] table, so the shaper's rules cannot be set");

@@ -127,7 +127,7 @@ impl SendTable {
     }
 }
 
-/// Receive buffers. Only the pages that the kernel has filled are resident.
+/// Receive buffers. With mimalloc, all 2 MiB are resident from the start.
 pub struct ReceiveTable {
     table: Box<MessageTable>,
     /// Never reallocated, because the headers point into it.
