@@ -53,3 +53,27 @@ The overhead is 29 bytes: a version, a 64-bit session id, a 32-bit nonce and the
 
 A receiver that has restarted, or has evicted a session, accepts a recorded datagram once more. A handshake would prevent that, but needs state for each
 pair of daemons and a round trip before the first datagram. The protocol must tolerate duplicates and datagrams of earlier incarnations anyway.
+
+## Idle sessions
+
+Searching and suspended daemons send to random hosts, so a leaf gradually cached up to 4 sessions for every host, each in 3 KiB of heap. The replay window is 2 KiB of that, so freeing only the key schedule would gain little.
+[The journal on memory](memory-retention.md#idle-sessions-and-free-blocks) has the measurements.
+
+| Option | Result |
+| --- | --- |
+| Evict idle sessions, or those of earlier incarnations | Not built: a recorded datagram would be accepted again after each eviction |
+| Keep the window's non-zero words | Not built: it changes no result, but a former upstream's window has few zero words |
+| Keep the id, the cluster key and the highest accepted counter | Chosen: 44 bytes |
+
+Every 5 s, a daemon outside the ring compacts the sessions of each peer from which it has accepted nothing since the previous compaction.
+A datagram of such a session takes the path of a new session, which derives the key. Its window starts with every counter up to the highest one marked as accepted.
+
+- **Every replay that was rejected still is.** No accepted counter exceeds the highest one. Idle sessions keep their order of use and count towards the same limits of sessions and peers, so compaction evicts none.
+- **Only an accepted datagram restores a session.** A replay costs key derivations, as garbage does, and changes no state.
+- **Nonces are unaffected.** Only the sender chooses them, and neither it nor the format has changed.
+- **One more kind of datagram is rejected:** one that is read more than 5 s after a later one of its session. It counts as a replay, and the protocol repairs it like any loss. At a ring member's full rate, the window spans only 80 ms anyway.
+- **A datagram of a cached session takes the same path as before.** The compaction uses the existing `last_use`, and idle sessions have their own table.
+
+The earlier sessions of a peer that is still active keep their full size. A leaf has one such peer, its upstream.
+
+A property test gives the same datagrams to an opener with compaction and to one without. It found a bug in the first version: a replay in an idle session was rejected as unauthentic, which would have logged a wrong warning about `key_file`.

@@ -23,7 +23,7 @@ No allocation site grew without a bound. The tables of groups, connections and m
 | --- | --- | --- | --- |
 | Byte queues: the origin's records, both directions of the uplink, safe payloads | 0.5 to 1 MiB each after one pause or one large message, and never less again. The uplink's are freed only with a change of upstream | 4 MiB each while empty | They shrink |
 | The buffers for one request and for one safe message | The size of the largest message so far | About 1 MiB each | They shrink |
-| The receive slots of `recvmmsg` | By reading: a burst touches further pages of one allocation | 2 MiB | Kept |
+| The receive slots of `recvmmsg` | By reading: a burst touches further pages of one allocation | 2 MiB | Kept. A later measurement found them fully resident from the start |
 | The first 64 KiB of each client queue | The table above. A backlog touches further pages | 128 KiB per client | Kept at first, [now freed](#the-release-of-free-pages) |
 | Encryption sessions with their replay windows | A suspended or restarted daemon asks random hosts. With 400 daemons, six leaves gained 8 to 34 KiB during 14 faults | 4 sessions of about 2.6 KiB per host | Kept: they detect replays |
 | A former member's heap | 9 to 19 MiB resident with mimalloc, against 4 to 5 MiB live, as in a leaf. On the 20 hosts, their RSS stayed at 30 to 57 MiB | The member's peak | Kept at first, [now partly freed](#the-release-of-free-pages) |
@@ -136,6 +136,8 @@ The queue of items for active daemons still doubles. It is limited to about 96 M
 
 ## What still grows
 
+[A later change](#idle-sessions-and-free-blocks) addresses the first two of the three sources in this section.
+
 55 daemons ran for 30 minutes with both releases and the patch, which itself allocates once per second. Compared with `hosts.toml`, there were 5 times as many faults, and per daemon 4 times the membership churn and 7 times the reconnections.
 These are the medians of the 23 long-lived leaves' minima per 200 s, and the minima of the two daemons that were ring members throughout, in MiB:
 
@@ -158,3 +160,79 @@ The live blocks and the queues stop growing. **The anonymous memory had not quit
 This run shows memory only. It was stopped 14 times, for up to 108 s, while other measurements used the machine, and its drain fell into a stop. Its check therefore failed, with 16,729 reports.
 Those of disconnects and losses all fell at the end of a stop, where overdue kills were applied outside their recorded times, and those of gaps and removals at the run's last positions.
 Two uninterrupted runs of 8 and 15 minutes, with 209 and 274 faults, had no violation.
+
+## Idle sessions and free blocks
+
+In the next run on 20 hosts, the long-lived daemons' median RSS per 5 minutes was 15.6, 16.1, 16.1, 16.4, 16.5 and 16.9 MiB.
+
+**Wrong guess:** that each restarted host leaves 6 to 12 KiB of encryption sessions on every leaf, which would be the whole rise.
+For the 160 long-lived daemons that were never members, the change of the mean RSS per minute has a correlation of 0.10 with the number of restarts, of which there were 394.
+That test is weak, because the mean varies by up to 1.3 MiB between minutes. But a restarted daemon probes only the first hosts by name and one random host per round, and usually finds the ring at once.
+The second host by name gained 1.4 MiB between the second and the last interval, about twice as much as a typical leaf. The records have only the RSS, so the rest was measured locally.
+
+A temporary patch logged the live and resident bytes of each size class, and on some daemons the live bytes of each allocation site. Means of 207 leaves in an [overloaded run](#reports-of-the-local-runs) of 400 daemons, in KiB:
+
+| Part | Minute 1 | Minute 4 | Minute 8 |
+| --- | --- | --- | --- |
+| Anonymous | 8,005 | 9,424 | 10,311 |
+| Resident minus live bytes of the pages in use | 623 | 1,801 | 2,264 |
+| Encryption sessions, at 3 KiB each | 765 | 1,179 | 1,665 |
+| Receive slots of `recvmmsg` | 2,056 | 2,056 | 2,056 |
+
+Sessions accumulate when daemons search or are suspended for long: the cold start alone, which took 6.5 s there, left 254. Most of the free bytes were in blocks of 14 to 192 KiB, the sizes of member lists and byte queues.
+
+| Option | Result |
+| --- | --- |
+| [Compact idle sessions](datagram-encryption.md#idle-sessions) | Adopted |
+| Every 5 s, a leaf allocates its free blocks of 10 KiB or more, calls `MADV_DONTNEED` on them and frees them | Adopted |
+| `MADV_DONTNEED` without allocating the blocks | Not built: it depends on what mimalloc stores in a free block |
+| `MADV_DONTNEED` in each large deallocation | Not built: a system call during deliveries |
+| Release the receive slots | Not built: it would save up to 2 MiB, but they do not grow |
+| Shrink member lists | Not built: they gained only 42 KiB in the run below |
+
+The comparison ran for 30 minutes on one machine, with 160 daemons of 150 clients, 5,000 sends/s, a `churn_rate` of 500 and 271 faults with 816 restarts. The faults were those of `hosts.toml` at intervals of 5 to 9 s,
+with 4 times the kills of hosts, and with `stop` as the only one that selects ring members. The daemons used different builds, chosen by their index. Medians of the long-lived leaves per 5 minutes, in MiB:
+
+| Part | Build | Leaves | 1 | 2 | 3 | 4 | 5 | 6 | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Anonymous | Before | 19 | 5.52 | 5.85 | 6.07 | 6.26 | 6.38 | 6.52 | 0.0209 |
+| | Idle sessions | 11 | 5.52 | 5.89 | 5.97 | 6.18 | 6.31 | 6.34 | 0.0210 |
+| | Idle sessions and free blocks | 17 | 5.06 | 5.22 | 5.28 | 5.30 | 5.35 | 5.38 | 0.0207 |
+| RSS | Before | | 13.42 | 13.64 | 13.84 | 14.01 | 14.14 | 14.44 | |
+| | Idle sessions | | 13.32 | 13.66 | 13.84 | 14.02 | 14.11 | 14.11 | |
+| | Idle sessions and free blocks | | 12.90 | 12.96 | 13.06 | 13.03 | 13.10 | 13.13 | |
+
+So at the end the free blocks account for about 1.0 MiB and the sessions for 0.2. The CPU times have standard errors of 0.0001 to 0.0003. A leaf has 7 page faults per second instead of 2.
+The release of typically 16 blocks took a median of 0.4 ms, with a p99 of 11 ms and a maximum of 50 ms. Those are wall times at a load average of about 100 on 32 cores, so they include preemption. The effect on delivery latency was not measured.
+
+That run is too small to show the gain of the sessions clearly. Another had 400 daemons of 5 clients for 4 minutes, with 800 restarts and 800 suspensions by `drop_inbound`. Anonymous memory per 40 s:
+
+| Build | Leaves | 1 | 2 | 3 | 4 | 5 | 6 | Cores, standard error 0.00004 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 95 | 3.98 | 4.01 | 4.03 | 4.06 | 4.10 | 4.14 | 0.00266 |
+| Idle sessions | 96 | 3.88 | 3.89 | 3.88 | 3.90 | 3.90 | 3.91 | 0.00275 |
+
+Both runs preceded the correction of the error code for a replay in an idle session.
+
+**A leaf is still not exactly flat.** At the end it gained 0.03 MiB per 5 minutes instead of 0.14. No allocation site gained more than 45 KiB in the whole run. The largest gains were those of the send buffer and the member lists, and both had stopped.
+Free blocks under 10 KiB stay resident. A ring member makes neither release, and the run on 20 hosts was not repeated.
+
+`crates/cli/tests/allocator.rs` frees 5 MB in partly used pages. Without the release of free blocks, none of it returned in 100 runs. `crates/daemon/tests/memory_release.rs` fails without the periodic compaction.
+
+### Reports of the local runs
+
+Other work saturated the machine, so these runs say little about liveness. None had a report of order or integrity.
+
+| Run | Reports |
+| --- | --- |
+| The comparison of 30 minutes | 3 of `HealthyIsActive` |
+| The comparison of 4 minutes | None |
+| A trial with 100 daemons, 50 s | 30 of `HealthyIsActive`, 1 of `PauseIsContained` |
+| A trial with 400 daemons, 25 s, before the changes | 1 of `HealthyIsActive`, and 48,022 of `Drain`, for which it allowed only 3 s |
+| 400 daemons and 60,000 clients on 8 shared cores, 8 minutes, before the changes | 630,808 |
+
+The last one was too large for its cores. The median latency reached 55 s, the cluster went through 4 generations, and it had not recovered by the end of the drain. Its reports of gaps and losses were:
+
+- 508 of `NoGap`. In each, the missing position follows the connection's last one, and was delivered elsewhere only after the drain's deadline, while the agents were exiting.
+- 184 of `NoLoss` for sends of the last generation that were still undelivered at that exit.
+- 1 of `NoLoss` for a client that closed without a flush while its daemon was suspended. The ring removed that daemon 5 s later, which discards its unordered sends. The check excuses that only after an injected fault.

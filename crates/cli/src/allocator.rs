@@ -13,7 +13,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A smaller free block rarely contains a whole kernel page besides the one with its free-list pointer.
 const MIN_RELEASED_BLOCK_BYTES: usize = 10 << 10;
-/// Limits the duration of one call. A leaf has under 100 free blocks of that size.
+/// Limits the duration of one call. A leaf typically has about 20 free blocks of that size.
 const MAX_RELEASED_BLOCK_COUNT: usize = 1024;
 
 type AreaVisitor = extern "C" fn(*const c_void, &mi_heap_area_t, *mut c_void, usize, &mut Vec<usize>) -> bool;
