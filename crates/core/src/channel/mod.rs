@@ -111,7 +111,7 @@ impl Channel {
             ChannelBody::MissingRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
-                for range in self.sender.select_retransmissions(now, ranges, get_segment_bytes(context)) {
+                for range in self.sender.select_retransmissions(context, ranges, get_segment_bytes(context)) {
                     context.counters.channel_retransmission_count += self.send_range(context, range);
                 }
             }

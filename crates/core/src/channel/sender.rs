@@ -37,7 +37,7 @@ pub(crate) struct Sender {
     recovery_offset: u64,
     /// When that happened.
     pub congested_at: Option<Time>,
-    /// Whether the last round-trip sample was far above the shortest.
+    /// Whether the last round-trip sample, or the delay of a later request, was far above the shortest round trip.
     is_queueing: bool,
     /// Whether new data must wait, because the channels that share the link have too much in flight.
     pub is_link_full: bool,
@@ -52,6 +52,8 @@ pub(crate) struct Sender {
     pub loss_reported_at: Option<Time>,
     /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
     retransmitted_offsets: Range<u64>,
+    /// When the first gap was last retransmitted.
+    retransmitted_at: Time,
     /// When `acked_offset` last advanced, or data was sent while none was in flight.
     advanced_at: Time,
 }
@@ -77,6 +79,7 @@ impl Sender {
             timeout_count: 0,
             loss_reported_at: None,
             retransmitted_offsets: 0..0,
+            retransmitted_at: Time(0),
             advanced_at: Time(0),
         }
     }
@@ -183,10 +186,6 @@ impl Sender {
         };
     }
 
-    fn get_probe_bytes(&self, segment_bytes: usize) -> u64 {
-        (segment_bytes as u64).min(if self.is_queueing { MAX_QUEUEING_PROBE_BYTES } else { u64::MAX })
-    }
-
     /// After a timeout, returns the last segment in flight, whose arrival makes the peer request any other.
     /// The range is empty if only a window update is outstanding.
     pub(super) fn take_probe(&mut self, context: &Context, segment_bytes: usize) -> Option<Range<u64>> {
@@ -196,20 +195,23 @@ impl Sender {
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
         self.restart_timer(context);
-        Some(
-            self.sent_offset.saturating_sub(self.get_probe_bytes(segment_bytes)).max(self.acked_offset)
-                ..self.sent_offset,
-        )
+        let probe_bytes =
+            (segment_bytes as u64).min(if self.is_queueing { MAX_QUEUEING_PROBE_BYTES } else { u64::MAX });
+        Some(self.sent_offset.saturating_sub(probe_bytes).max(self.acked_offset)..self.sent_offset)
     }
 
     /// Limits `ranges` to the bytes in flight and to one congestion window.
     pub(super) fn select_retransmissions(
         &mut self,
-        now: Time,
+        context: &Context,
         ranges: &[MissingRange],
         segment_bytes: usize,
     ) -> Vec<Range<u64>> {
-        self.timed_batch = None;
+        // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
+        if let Some((_, sent_at)) = self.timed_batch.take() {
+            self.is_queueing |=
+                context.now - sent_at > 2 * self.round_trip.get_min() + context.get_suspicion_timeout() / 4;
+        }
         let mut selected: Vec<_> = ranges
             .iter()
             .map(|range| range.start.get().max(self.acked_offset)..range.end.get().min(self.sent_offset))
@@ -218,17 +220,15 @@ impl Sender {
         // Scattered loss is not congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
         if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
-            (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(now));
-            self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
+            (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
+            self.halve_congestion_window();
         }
-        // In a long queue the last answer may be still under way. If it was lost, one segment restores progress.
-        if self.is_queueing
-            && self.retransmitted_offsets.start == self.acked_offset
-            && let Some(first) = selected.first().filter(|first| self.retransmitted_offsets.contains(&first.start))
-        {
-            let probe = first.start..first.end.min(first.start + self.get_probe_bytes(segment_bytes));
-            selected.retain(|range| range.start >= self.retransmitted_offsets.end);
-            selected.insert(0, probe);
+        match selected.first() {
+            Some(first) if first.start < self.retransmitted_offsets.end => {
+                self.limit_repetitions(context, &mut selected, segment_bytes)
+            }
+            Some(first) if first.start == self.acked_offset => self.retransmitted_at = context.now,
+            _ => {}
         }
         let mut budget_bytes = self.congestion_window_bytes;
         selected.retain_mut(|range| {
@@ -239,9 +239,38 @@ impl Sender {
             budget_bytes -= range.end - range.start;
             true
         });
-        let end_offset = selected.iter().map(|range| range.end).fold(self.retransmitted_offsets.end, u64::max);
-        self.retransmitted_offsets = self.acked_offset..end_offset;
+        if let Some(end_offset) = selected.iter().map(|range| range.end).max() {
+            self.retransmitted_offsets = self.acked_offset..end_offset.max(self.retransmitted_offsets.end);
+        }
         selected
+    }
+
+    /// On a queueing path, removes from `ranges` what was retransmitted before, because that may be still under way.
+    /// See `journal/stream-retransmission.md`.
+    fn limit_repetitions(&mut self, context: &Context, ranges: &mut Vec<Range<u64>>, segment_bytes: usize) {
+        let stall_time = context.now - self.advanced_at;
+        let interval = self.round_trip.get_mean().max(stall_time / 2).min(context.get_suspicion_timeout() / 2);
+        let is_due = !self.is_queueing || context.now - self.retransmitted_at >= interval;
+        let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
+        if is_due {
+            self.retransmitted_at = context.now;
+        }
+        if !self.is_queueing || (is_due && has_advanced) {
+            return;
+        }
+        let Range { start, end } = ranges[0];
+        ranges.retain(|range| range.start >= self.retransmitted_offsets.end);
+        if is_due {
+            // One segment restores progress. A shorter one would hide a path that loses every full segment.
+            ranges.insert(0, start..end.min(start + MIN_CONGESTION_WINDOW_BYTES.min(segment_bytes as u64)));
+            if stall_time > 2 * (self.round_trip.get_min() + context.get_max_retry_interval()) {
+                self.halve_congestion_window();
+            }
+        }
+    }
+
+    fn halve_congestion_window(&mut self) {
+        self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
     }
 
     pub(super) fn move_to_receiver(&mut self, receiver: &mut Receiver) {

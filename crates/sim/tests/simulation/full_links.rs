@@ -478,3 +478,14 @@ fn membership_changes_keep_their_turn_in_a_backlog() {
     });
     assert!(wait < 3 * SECOND / 2, "the last leave waited {wait:?}");
 }
+
+#[test]
+fn retransmissions_do_not_keep_a_link_full_after_an_overload() {
+    let mut parameters = Parameters { seed: 235, ..build_fast_parameters(17) };
+    (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
+    (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    loaded.set_send_rate(400);
+    loaded.run_interval(2 * SECOND);
+    loaded.finish_without_blame();
+}

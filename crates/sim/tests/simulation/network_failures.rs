@@ -279,3 +279,30 @@ fn leaf_whose_records_miss_every_upstream_stays_suspended() {
         assert_eq!(outcome.count_suspensions(), 1);
     }
 }
+
+/// The delay makes the path count as queueing, so its probes are short enough to pass.
+#[test]
+fn short_probes_do_not_hide_a_path_that_loses_full_segments() {
+    for is_uplink in [false, true] {
+        let mut parameters = build_ring_parameters(12, 5);
+        parameters.settings.max_datagram_bytes = 8900;
+        let workload =
+            WorkloadParameters { min_payload_bytes: 6000, max_payload_bytes: 12_000, ..WorkloadParameters::new(24) };
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let (leaf, simulation) = (loaded.leaves[0], &mut loaded.simulation);
+        let upstream = simulation.cluster.get_upstream(leaf).unwrap();
+        let (source, destination) = if is_uplink { (leaf, upstream) } else { (upstream, leaf) };
+        let delay = Impairment::Delay { probability: 1.0, min: 15 * MILLISECOND, max: 15 * MILLISECOND };
+        let delay_rule = LinkRule::impair_pair(source, destination, Filter::All, delay);
+        simulation.cluster.inject_fault(Fault::Noise(vec![delay_rule]));
+        simulation.run_for(200 * MILLISECOND);
+        let loss_rule = LinkRule::impair_pair(source, destination, Filter::LargerThan(4000), BLOCKED);
+        simulation.cluster.inject_fault(Fault::Links(vec![loss_rule]));
+        simulation.wait_until("another member serves the leaf", 2 * SECOND, |cluster| {
+            cluster.get_upstream(leaf).is_some_and(|host| host != upstream)
+        });
+        let outcome = loaded.finish_run();
+        outcome.assert_no_disconnect();
+        outcome.assert_only_affected(&[leaf]);
+    }
+}
