@@ -152,6 +152,7 @@ In seed 7646998 (P10.2), 10 of 18 daemons restarted behind a partition and found
 Without them the old generation had no quorum either, so one of its daemons gave `no_quorum` after 2.9 s. The notice was right, but the nine returned in time for the other daemons, and the check expected that generation to end.
 It now counts such waiting daemons as faulty until the first one leaves, if a crash took half of their ring, their generation ended, and they are at least half of the hosts. This is a relaxation.
 An independent reading found that this also applied to 17 of 400 ordinary seeds, and hid an unexplained disconnect in the next generation in 4 of 6 scripted runs. An earlier generation must now also survive the run.
+Seed 11020054 has the same course, but the lost ring's other member served its leaves for another 0.3 s, so they left too late to be counted. Only the first to leave now has a deadline, since the excuse ends with it.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5.
 

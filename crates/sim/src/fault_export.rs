@@ -74,11 +74,11 @@ impl Cluster {
     /// it, if an earlier generation has survived the run and had no quorum without them.
     fn find_waiting_majority(&self, record: &FaultRecord) -> Option<(Vec<HostIndex>, Time)> {
         let (generation, settings) = (record.lost_generation?, &self.parameters.settings);
-        let period = record.start..record.start + settings.removal_timeout + settings.suspicion_timeout;
+        let deadline = record.start + settings.removal_timeout + settings.suspicion_timeout;
         let mut abandonments = self.events.iter().filter(|reported| {
             reported.event == Event::GenerationAbandoned { generation, was_removed: false }
                 && reported.host < self.parameters.configured_host_count
-                && period.contains(&reported.time)
+                && reported.time >= record.start
         });
         let hosts = Vec::from_iter(BTreeSet::from_iter(abandonments.clone().map(|reported| reported.host)));
         let has_ended = self.iterate_nodes().all(|node| node.get_status().generation != Some(generation));
@@ -88,7 +88,8 @@ impl Cluster {
             .filter_map(|node| node.get_status().generation)
             .any(|generation| earlier_events.clone().any(|reported| reported.event == Event::Admission { generation }));
         let blocks_quorum = 2 * hosts.len() >= self.parameters.configured_host_count;
-        let first = abandonments.next().filter(|_| has_ended && has_survivor && blocks_quorum)?;
+        let first =
+            abandonments.next().filter(|first| first.time < deadline && has_ended && has_survivor && blocks_quorum)?;
         Some((hosts, first.time))
     }
 
