@@ -53,7 +53,9 @@ pub(super) fn get_phase_timeout(context: &Context, ring: &Ring) -> Duration {
 }
 
 pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
-    ring.round_trip.get_timeout(0, context.get_max_retry_interval()) + TIME_PER_MEMBER * ring.get_member_count() as u32
+    ring.round_trip.get_timeout(0, context.get_max_retry_interval())
+        + ring.retry_margin
+        + TIME_PER_MEMBER * ring.get_member_count() as u32
 }
 
 /// The further time that members get to answer while promoted ones may still be fetching the entries up to the cut.

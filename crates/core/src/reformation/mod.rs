@@ -59,6 +59,8 @@ pub(crate) struct Reformation {
     /// How many promises this member has replaced with one for a higher ballot.
     preempted_count: u32,
     coordinator: Option<Coordinator>,
+    /// Whether a pre-vote was granted after its attempt had ended.
+    has_late_grant: bool,
     /// No attempt starts earlier, because another one is in progress or has just failed.
     backoff_until: Time,
     /// This member's share of the spread between the members' timeouts, from 0 to 1.
@@ -75,6 +77,7 @@ impl Reformation {
             highest_attempt: 0,
             preempted_count: 0,
             coordinator: None,
+            has_late_grant: false,
             backoff_until: context.now,
             jitter: context.random.f32(),
         }
@@ -143,6 +146,12 @@ impl Reformation {
                 })
             }
             ReformationMessage::Rejected(ballot) => return self.yield_to_ballot(context, ring, ballot),
+            ReformationMessage::PreVoteGranted(ballot)
+                if self.coordinator.as_ref().is_none_or(|coordinator| coordinator.ballot != ballot) =>
+            {
+                self.has_late_grant = true;
+                None
+            }
             reply => {
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_reply(context.now, sender_index, reply);
@@ -225,6 +234,10 @@ impl Reformation {
         let coordinator = self.coordinator.as_mut()?;
         let is_token_moving = coordinator.is_pre_voting() && context.now < timeout_at;
         if is_token_moving || context.check_deadline(coordinator.expires_at) {
+            if std::mem::take(&mut self.has_late_grant) && !is_token_moving {
+                let suspicion_timeout = context.get_suspicion_timeout();
+                ring.retry_margin = (ring.retry_margin + suspicion_timeout / 10).min(2 * suspicion_timeout);
+            }
             self.coordinator = None;
             self.backoff_until = context.now + context.draw_duration(2 * spread);
             context.wake_now();

@@ -54,6 +54,8 @@ pub(crate) struct Ring {
     pub excused_at: Option<Time>,
     /// Measured on the hop to the successor.
     pub round_trip: RoundTrip,
+    /// Lengthens this epoch's reformation timeouts. A path longer than the token's longest retry interval gives no sample.
+    pub retry_margin: Duration,
     pub repair: Repair,
     /// The sum of the members' queueing delays at this member's last visit, as far as they also delayed the token.
     pub queueing_delay: Duration,
@@ -76,6 +78,7 @@ impl Ring {
             progress_at: now,
             excused_at: None,
             round_trip: RoundTrip::default(),
+            retry_margin: Duration::ZERO,
             repair: Repair::default(),
             queueing_delay: Duration::ZERO,
             loss_meter: LossMeter::default(),
@@ -97,7 +100,7 @@ impl Ring {
         self.log.insert_entry(now, config.get_first_seq(), config.build_first_entry().into());
         self.commit_seq = config.get_first_seq();
         self.index = config.find_member(incarnation);
-        (self.known_hop, self.progress_at) = (0, now);
+        (self.known_hop, self.progress_at, self.retry_margin) = (0, now, Duration::ZERO);
         (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
         if config.reason == ReformationReason::TokenTimeout && config.members == self.config.members {
             self.excused_at = Some(now);

@@ -306,3 +306,20 @@ fn short_probes_do_not_hide_a_path_that_loses_full_segments() {
         outcome.assert_only_affected(&[leaf]);
     }
 }
+
+/// Every token is retransmitted on these paths, so the members have no round-trip sample.
+#[test]
+fn ring_with_long_round_trips_reforms_after_a_crash() {
+    for (ring_size, round_trip_ms) in [(3, 40), (3, 80), (3, 120), (5, 60), (9, 40), (9, 60)] {
+        for seed in 0..6 {
+            println!("ring_size = {ring_size}, round_trip_ms = {round_trip_ms}, seed = {seed}");
+            let mut parameters = Parameters { seed, ..build_ring_parameters(ring_size + 2, ring_size) };
+            parameters.network.delay = round_trip_ms * MILLISECOND / 2;
+            let mut loaded = LoadedCluster::start_default(parameters);
+            let member = loaded.ring[seed as usize % 3];
+            loaded.run_fault(Fault::Crash(vec![member]), 3 * SECOND);
+            assert!(!loaded.simulation.cluster.list_ring_members().contains(&member));
+            loaded.finish_run().assert_only_affected(&[member]);
+        }
+    }
+}
