@@ -39,6 +39,10 @@ impl RoundTrip {
         self.mean_ns = (7 * self.mean_ns + sample_ns) / 8;
     }
 
+    pub fn has_sample(&self) -> bool {
+        self.min_ns != u64::MAX
+    }
+
     pub fn get_mean(&self) -> Duration {
         Duration::from_nanos(self.mean_ns)
     }

@@ -42,8 +42,8 @@ pub(crate) struct Sender {
     /// Whether new data must wait, because the channels that share the link have too much in flight.
     pub is_link_full: bool,
     pub round_trip: RoundTrip,
-    /// The end offset and send time of the batch whose acknowledgement gives the next round-trip sample.
-    timed_batch: Option<(u64, Time)>,
+    /// The offsets and send time of the batch whose acknowledgement gives the next round-trip sample.
+    timed_batch: Option<(Range<u64>, Time)>,
     /// How much longer than the estimated round trip the peer may currently hold an acknowledgement.
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
@@ -130,7 +130,7 @@ impl Sender {
             self.advanced_at = context.now;
         }
         self.sent_offset = range.end;
-        self.timed_batch.get_or_insert((range.end, context.now));
+        self.timed_batch.get_or_insert((range.clone(), context.now));
         self.restart_timer(context);
         Some(range)
     }
@@ -158,7 +158,7 @@ impl Sender {
             self.queue.discard(acked_bytes as usize);
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
-        if let Some((_, sent_at)) = self.timed_batch.take_if(|(end_offset, _)| *end_offset <= received_offset) {
+        if let Some((_, sent_at)) = self.timed_batch.take_if(|(batch, _)| batch.end <= received_offset) {
             self.round_trip.record_sample(context.now - sent_at);
             self.is_queueing = context.now - sent_at > self.round_trip.get_min() + context.get_suspicion_timeout() / 10;
         }
@@ -208,9 +208,16 @@ impl Sender {
         segment_bytes: usize,
     ) -> Vec<Range<u64>> {
         // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
-        if let Some((_, sent_at)) = self.timed_batch.take() {
-            self.is_queueing |=
-                context.now - sent_at > 2 * self.round_trip.get_min() + context.get_suspicion_timeout() / 4;
+        // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
+        if let Some((batch, sent_at)) = self.timed_batch.take().filter(|_| self.round_trip.has_sample()) {
+            let (delay, min_round_trip) = (context.now - sent_at, self.round_trip.get_min());
+            if delay > 2 * min_round_trip + context.get_suspicion_timeout() / 4 {
+                self.is_queueing = true;
+            } else if delay < min_round_trip * 3 / 2 + context.get_suspicion_timeout() / 10
+                && ranges.last().is_some_and(|range| range.start.get() >= batch.start)
+            {
+                self.is_queueing = false;
+            }
         }
         let mut selected: Vec<_> = ranges
             .iter()
