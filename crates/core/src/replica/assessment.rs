@@ -15,6 +15,8 @@ const LOSSY_LINK_FACTOR: u32 = 4;
 const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
 /// In suspicion timeouts: how long a stream's path counts as new.
 const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
+/// In suspicion timeouts: how long the failure that caused an attachment can explain a degraded link.
+const SUSPECT_TIMEOUT_COUNT: u32 = 10;
 
 pub(super) enum Assessment {
     Unchanged,
@@ -100,10 +102,14 @@ pub(super) fn assess_active_leaf(
     let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
         && lossy_stream_count <= 1
         && load.is_some_and(|load| load.lagging_count <= 1);
+    // No burst excuses that if a failure has just moved the daemon here, because safe messages have already waited.
+    let is_suspect = sequencer.get_daemon(stream.attachment.slot).is_suspect
+        && now - stream.opened_at < SUSPECT_TIMEOUT_COUNT * context.get_suspicion_timeout();
+    let degraded_lag = if is_suspect { stream.get_lag(now) } else { lag };
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
         _ if is_stuck || stream.are_records_lost => SuspensionReason::LargeDatagramsLost,
-        _ if is_link_degraded && lag > 4 * silence_limit => SuspensionReason::Lagging,
+        _ if is_link_degraded && degraded_lag > 4 * silence_limit => SuspensionReason::Lagging,
         // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
         _ if lag > 8 * context.get_suspicion_timeout() + 2 * silence_limit && !are_most_lagging => {
             SuspensionReason::Lagging
