@@ -102,3 +102,14 @@ The node subtracts from its clock any time by which it is called later than it a
 
 A member times out when it has seen no hop of the token for the silence limit plus three rotations. An idle token rotates every 25 ms for that purpose.
 Probing each successor would detect a failure sooner in a flat ring, but needs a second mechanism, and gains nothing in a ring of 9.
+
+## Long round trips
+
+An independent reading found that a ring with round trips over 35 ms never reformed after a crash, so that all clients got `no_quorum`. The random schedules had not shown that.
+A token is retransmitted after at most 20 ms, and a retransmitted one gives no round-trip sample. The members thus kept the initial estimate of 1 ms, and each pre-vote expired after 35 ms.
+
+| Option | Assessment |
+| --- | --- |
+| Sample retransmitted tokens too | Not built: one pause or loss would slow the next reformation |
+| Derive the timeouts from the rotation time | Not built: that estimate needs about ten rotations, and would change every overloaded ring |
+| **Chosen:** an attempt that expires after a late grant adds 10 ms to the epoch's retry interval, up to 200 ms | It has no effect until an attempt has failed in that way. Rings of 3 to 9 reform at 40 to 120 ms, in all 36 runs of the test |

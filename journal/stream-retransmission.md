@@ -35,6 +35,24 @@ A least window of 4 KiB instead of 16 gave 0.31 instead of 0.41 with 44 leaves. 
 
 The probe after a timeout stays short. It repeats the last bytes in flight, so it cannot fill a gap piece by piece.
 
+## Clearing the state
+
+A second reading found that the first version of the chosen rule stuck under random loss, because only a round-trip sample cleared it. A prompt request for the timed batch now does too,
+and the rule applies only after a first sample. The overload figures are unchanged. Each run has one impaired leaf, and the times are the median and the maximum, in ms.
+
+| Case | Before | First version | Now |
+| --- | --- | --- | --- |
+| 15% loss, round trip of 2 ms: longest wait | 125, 205 | 322, 1,241 | 131, 281 |
+| 15% loss, round trip of 20 ms: inactive after a partition of 0.5 s | 640, 1,050 | 840, 1,670 | 640, 1,050 |
+| The same at 40 ms | 705, 1,020 | 995, 3,960 | **895, 2,960** |
+| 15% loss, and a round trip that has risen from 2 to 22 ms: longest wait | 206, 298 | 301, 431 | **Not addressed** |
+
+With that change, `degraded_host_cannot_blame_healthy_ones` failed: a safe message waited 1,017 ms, above its limit of 1 s. So did 6 of 192 runs with further seeds, and 2 on the earlier code, with up to 1,453 ms.
+A member with 80% loss first took 0.2 to 0.8 s to leave the ring, and then got a leaf's whole burst allowance. For 1 s after a failure has moved it, a daemon that alone lags and loses datagrams now gets none.
+2 of the 192 runs still take 1,037 ms, and for a member with 80% loss the median fell from 750-810 to 540-660.
+
 ## What remains
+
+With an `mtu` above 16 KiB, a queueing path that loses only datagrams above that size is still not noticed, probably because the least congestion window keeps the segments below it.
 
 With 29 or 44 leaves, the overload leaves a backlog of 10 s or more, and nearly every run suspends some healthy leaves as lagging. That was so before with 44, and 29 was not run then. None of these runs lost a message or a connection.
