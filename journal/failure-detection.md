@@ -113,3 +113,7 @@ A token is retransmitted after at most 20 ms, and a retransmitted one gives no r
 | Sample retransmitted tokens too | Not built: one pause or loss would slow the next reformation |
 | Derive the timeouts from the rotation time | Not built: that estimate needs about ten rotations, and would change every overloaded ring |
 | **Chosen:** an attempt that expires after a late grant adds 10 ms to the epoch's retry interval, up to 200 ms | It has no effect until an attempt has failed in that way. Rings of 3 to 9 reform at 40 to 120 ms, in all 36 runs of the test |
+
+In a second reading, 648 runs with crashes, pauses, partitions, stops and loss at 40 to 80 ms blamed no healthy daemon. A crash stalls the ring for about 1 s at 40 ms, and 3 to 4 s at 100.
+At 100 ms, 11 of 216 runs demoted a healthy member, because the loss probe ended before its replies came. With a longer wait, none did.
+At 110 and 120 ms, a healthy leaf is still suspended for about 1 s in a third of the runs, so the guarantees limit the round trip to `suspicion_timeout`.

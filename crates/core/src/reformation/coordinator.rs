@@ -34,6 +34,8 @@ pub(super) struct Coordinator {
     plan: Option<Plan>,
     phase: Phase,
     phase_started_at: Time,
+    /// How long a majority took to promise, which includes one round trip.
+    majority_delay: Duration,
     /// For each member, whether it has answered in this phase.
     has_replied: Vec<bool>,
     /// For each member, the highest `known_hop` in its promises.
@@ -94,6 +96,7 @@ impl Coordinator {
             plan,
             phase: Phase::PreVote,
             phase_started_at: context.now,
+            majority_delay: Duration::ZERO,
             has_replied: Vec::new(),
             known_hops: vec![0; ring.get_member_count()],
             request_at: context.now,
@@ -214,6 +217,9 @@ impl Coordinator {
             (Phase::Prepare { promises, wait, wait_until }, ReformationMessage::Promised(ballot, promise))
                 if ballot == self.ballot =>
             {
+                if !is_majority(&self.has_replied) {
+                    self.majority_delay = now - self.phase_started_at;
+                }
                 // A late promise shows that datagrams are lost or delayed, so the missing ones may still arrive too.
                 if promises[sender_index].replace(promise).is_none() && *wait_until - now < *wait / 2 {
                     (self.expires_at, *wait_until) = (self.expires_at + (now + *wait - *wait_until), now + *wait);
@@ -243,7 +249,8 @@ impl Coordinator {
                 if suspect_indexes.len() > 1 {
                     let probe = LossProbe::new(self.ballot.1.into(), suspect_indexes, &self.has_replied);
                     // On busy hosts the replies take about as long as the promises did, and must not count as lost.
-                    let reply_time = (2 * (context.now - self.phase_started_at)).min(context.get_suspicion_timeout());
+                    let max_reply_time = context.get_suspicion_timeout().max(self.majority_delay * 3 / 2);
+                    let reply_time = (2 * (context.now - self.phase_started_at)).min(max_reply_time);
                     let wait = reply_time.max(context.get_suspicion_timeout() / 10 + get_retry_interval(context, ring));
                     let phase = Phase::Probe { promises, probe, wait_until: context.now + wait };
                     self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
