@@ -50,6 +50,7 @@ and the rule applies only after a first sample. The overload figures are unchang
 With that change, `degraded_host_cannot_blame_healthy_ones` failed: a safe message waited 1,017 ms, above its limit of 1 s. So did 6 of 192 runs with further seeds, and 2 on the earlier code, with up to 1,453 ms.
 A member with 80% loss first took 0.2 to 0.8 s to leave the ring, and then got a leaf's whole burst allowance. For 1 s after a failure has moved it, a daemon that alone lags and loses datagrams now gets none.
 2 of the 192 runs still take 1,037 ms, and for a member with 80% loss the median fell from 750-810 to 540-660.
+That version also suspended healthy leaves of a crashed member whose data was 430 ms late, so the daemon must now have failed itself.
 
 ## What remains
 

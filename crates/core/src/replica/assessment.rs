@@ -102,8 +102,10 @@ pub(super) fn assess_active_leaf(
     let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
         && lossy_stream_count <= 1
         && load.is_some_and(|load| load.lagging_count <= 1);
-    // No burst excuses that if a failure has just moved the daemon here, because safe messages have already waited.
-    let is_suspect = sequencer.get_daemon(stream.attachment.slot).is_suspect
+    // No burst excuses that if its own failure has just moved the daemon here, because safe messages have already waited.
+    let daemon = sequencer.get_daemon(stream.attachment.slot);
+    let is_suspect = daemon.is_suspect
+        && daemon.failure_count > 0
         && now - stream.opened_at < SUSPECT_TIMEOUT_COUNT * context.get_suspicion_timeout();
     let degraded_lag = if is_suspect { stream.get_lag(now) } else { lag };
     let reason = match () {
