@@ -154,11 +154,9 @@ impl Planner {
             return None;
         }
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
-            let mut staying = members.clone();
-            if let Some(index) = slow_index.filter(|_| is_replacement_due) {
-                staying.remove(index);
-            }
-            let learners = self.select_learners(context, sequencer, &staying);
+            let replaced = slow_index.filter(|_| is_replacement_due).map(|index| members[index]);
+            let staying = members.iter().copied().filter(|&peer| Some(peer) != replaced);
+            let learners = self.select_learners(context, sequencer, staying);
             self.begin_transfers(context, ring, machine, learners);
         }
         let sequencer = &machine.sequencer;
@@ -271,10 +269,15 @@ impl Planner {
     }
 
     /// Returns the leaves that fill the ring, or that spread it better over failure domains.
-    fn select_learners(&self, context: &Context, sequencer: &Sequencer, members: &[Peer]) -> Vec<Peer> {
+    fn select_learners(
+        &self,
+        context: &Context,
+        sequencer: &Sequencer,
+        members: impl Iterator<Item = Peer>,
+    ) -> Vec<Peer> {
         let ring_size = context.config.settings.ring_size;
-        let mut chosen: Vec<_> =
-            members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
+        let mut chosen: Vec<_> = members.chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
+        let member_count = chosen.len() - self.transfers.len();
         let mut counts = count_by_domain(sequencer, &chosen);
 
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
@@ -288,7 +291,7 @@ impl Planner {
             .map(|(slot, daemon)| (self.demotions.get_last_time(slot), daemon))
             .collect();
         let affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
-        while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * members.len().max(1) {
+        while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
@@ -306,6 +309,6 @@ impl Planner {
             chosen.push(get_peer(daemon));
             *counts.entry(&daemon.identity.failure_domain).or_default() += 1;
         }
-        chosen.split_off(members.len() + self.transfers.len())
+        chosen.split_off(member_count + self.transfers.len())
     }
 }
