@@ -62,6 +62,8 @@ pub(crate) struct Ring {
     loss_meter: LossMeter,
     /// The members of the epoch before, which serve the entries up to the cut.
     previous_members: Vec<Peer>,
+    /// The indexes in `config.members` of those that `previous_members` lacks.
+    promoted_indexes: Vec<usize>,
     epoch_notice_at: Time,
 }
 
@@ -83,6 +85,7 @@ impl Ring {
             queueing_delay: Duration::ZERO,
             loss_meter: LossMeter::default(),
             previous_members: Vec::new(),
+            promoted_indexes: Vec::new(),
             epoch_notice_at: now,
         }
     }
@@ -106,6 +109,8 @@ impl Ring {
             self.excused_at = Some(now);
         }
         self.previous_members = std::mem::replace(&mut self.config, config).members;
+        let is_promoted = |&index: &usize| !self.previous_members.contains(&self.config.members[index]);
+        self.promoted_indexes = (0..self.get_member_count()).filter(is_promoted).collect();
     }
 
     pub fn get_member_count(&self) -> usize {
@@ -114,7 +119,7 @@ impl Ring {
 
     /// A reformation can add members whatever its `reason` is.
     pub fn has_promoted_member(&self) -> bool {
-        self.config.members.iter().any(|peer| !self.previous_members.contains(peer))
+        !self.promoted_indexes.is_empty()
     }
 
     fn get_predecessor_index(&self) -> Option<usize> {

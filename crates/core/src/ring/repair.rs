@@ -63,7 +63,7 @@ impl Ring {
         let margin = self.repair.request_margin.get_delay();
         let (members, own_index) = (&self.config.members, self.index);
         let predecessor_index = self.get_predecessor_index();
-        let was_learner = || own_index.is_some_and(|index| !self.previous_members.contains(&members[index]));
+        let was_learner = || own_index.is_some_and(|index| self.promoted_indexes.contains(&index));
         let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
         let mut learner_bytes = 0;
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
