@@ -166,17 +166,21 @@ fn members_that_cannot_send_entries_leave_the_ring() {
 
 #[test]
 fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
-    // In the first case, `recipient` has a lower `aru` than `sender`, so it stays on the ring.
+    // In the first case, `recipient` gets its entries late. It has a lower `aru` than `sender`, so it stays on the ring.
     for (sender_index, recipient_index, demoted_count) in [(4, 0, 1), (0, 4, 2), (2, 3, 2), (3, 2, 2)] {
         let mut loaded = LoadedCluster::start_default(build_parameters(12));
         let (sender, recipient) = (loaded.ring[sender_index], loaded.ring[recipient_index]);
         // Only `recipient` gets the entries of `sender`, and no member can fetch them from it. Both answer every
         // `Prepare`, so the loss probe identifies neither.
         let entry_rule = LinkRule::impair_outbound(&[sender], Filter::Kind("Entry"), BLOCKED);
-        let rules = vec![
+        let mut rules = vec![
             LinkRule { destinations: HostSet::Except(vec![recipient]), ..entry_rule },
             LinkRule::impair_inbound(&[recipient], Filter::Kind("RepairRequest"), BLOCKED),
         ];
+        if demoted_count == 1 {
+            let delay = Impairment::Delay { probability: 1.0, min: 5 * MILLISECOND, max: 5 * MILLISECOND };
+            rules.push(LinkRule::impair_inbound(&[recipient], Filter::Kind("Entry"), delay));
+        }
         loaded.run_fault(Fault::Links(rules), 2 * SECOND);
         let outcome = loaded.finish_run();
         let expected_hosts = BTreeSet::from_iter([sender, recipient].into_iter().take(demoted_count));
