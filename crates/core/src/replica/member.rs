@@ -13,7 +13,7 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Malformed, RingMessage};
 use crate::reformation::{Broadcast, Reformation};
-use crate::ring::{Circulation, Ring, RingConfig, get_max_entry_bytes};
+use crate::ring::{Circulation, Ring, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
 use crate::stream::{DaemonStream, Streams};
 use crate::{InputDeferral, Time};
@@ -39,6 +39,8 @@ pub(crate) struct Member {
     monitor: Monitor,
     leaf_share: LeafShare,
     lease: QuorumLease,
+    /// The token's `pinned_seq` at the last visit.
+    pinned_seq: Option<u64>,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
     deliverable_times: VecDeque<(u64, Time)>,
 }
@@ -55,6 +57,7 @@ impl Member {
             leaf_share: LeafShare::default(),
             lease: QuorumLease::new(context, real_prepared_at),
             planner: Planner::default(),
+            pinned_seq: None,
             deliverable_times: VecDeque::new(),
             ring,
             machine,
@@ -167,8 +170,8 @@ impl Member {
                 self.reformation.begin_planned(context, &self.ring, plan);
             }
         }
-        let stable_seq = self.circulation.summary.map_or(0, |summary| summary.min_progress.0);
-        self.ring.trim_log(stable_seq.min(self.machine.applied_seq).min(self.planner.get_pinned_seq()));
+        let pinned_seq = self.planner.get_pinned_seq().or(self.pinned_seq);
+        self.ring.trim_log(self.get_stable_seq().min(pinned_seq.unwrap_or(u64::MAX)));
         if !self.reformation.is_token_stopped() && self.circulation.is_possibly_idle() && self.has_work() {
             self.circulation.request_token(context, &self.ring);
         }
@@ -193,6 +196,17 @@ impl Member {
     /// How long the oldest unapplied entry has been deliverable.
     fn get_apply_lag(&self, now: Time) -> Duration {
         self.deliverable_times.front().map_or(Duration::ZERO, |&(_, since)| now - since)
+    }
+
+    /// No member needs the entries up to this one from this log.
+    fn get_stable_seq(&self) -> u64 {
+        self.circulation.summary.map_or(0, |summary| summary.min_progress.0).min(self.machine.applied_seq)
+    }
+
+    /// The entries that are kept only for learners do not count.
+    fn is_log_full(&self) -> bool {
+        let log = &self.ring.log;
+        log.byte_count > MAX_LOG_BYTES && log.count_bytes_after(self.get_stable_seq()) > MAX_LOG_BYTES
     }
 
     /// Whether this member needs the token to keep moving.
@@ -253,9 +267,8 @@ impl Member {
         load.queueing = self.leaf_share.measure_queueing(&self.streams);
         let max_apply_lag = context.get_suspicion_timeout() / 4 + self.circulation.get_rotation_time();
         let is_applying_late = self.get_apply_lag(context.now) > max_apply_lag;
-        let is_log_full = self.ring.log.byte_count > MAX_LOG_BYTES && self.planner.get_pinned_seq() == u64::MAX;
         load.is_backlog_full |=
-            is_applying_late || is_log_full || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+            is_applying_late || self.is_log_full() || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
         let is_busy = self.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
@@ -267,11 +280,12 @@ impl Member {
 
     /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
     fn update_learners(&mut self) -> Vec<SocketAddr> {
-        let slots = &mut self.circulation.get_token_mut().learners;
+        let Token { learners, pinned_seq, .. } = self.circulation.get_token_mut();
         if self.ring.index == Some(0) {
-            *slots = self.planner.list_learner_slots();
+            (*learners, *pinned_seq) = (self.planner.list_learner_slots(), self.planner.get_pinned_seq());
         }
-        slots.iter().filter_map(|&slot| Some(self.machine.sequencer.find_daemon(slot)?.identity.address)).collect()
+        self.pinned_seq = *pinned_seq;
+        learners.iter().filter_map(|&slot| Some(self.machine.sequencer.find_daemon(slot)?.identity.address)).collect()
     }
 
     fn apply_entries(&mut self, context: &mut Context) {

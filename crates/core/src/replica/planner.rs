@@ -95,8 +95,8 @@ impl Planner {
     }
 
     /// The log must keep the entries after this one for the learners.
-    pub fn get_pinned_seq(&self) -> u64 {
-        self.transfers.iter().map(|transfer| transfer.consumed_seq).min().unwrap_or(u64::MAX)
+    pub fn get_pinned_seq(&self) -> Option<u64> {
+        self.transfers.iter().map(|transfer| transfer.consumed_seq).min()
     }
 
     pub fn list_learner_slots(&self) -> Vec<Slot> {

@@ -1,8 +1,8 @@
 //! Brings a learner up to date.
 //!
 //! One channel from the leader carries the sequencer, its groups and then the retained items. The entries after that
-//! snapshot come from the members that create them, so that the leader's link does not have to carry the whole log a
-//! second time. See `journal/member-replacement.md`.
+//! snapshot come from the members that create them, and all members repair them, so that the leader's link does not have
+//! to carry the whole log a second time. See `journal/member-replacement.md`.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -121,7 +121,7 @@ pub(super) struct Transfer {
     min_ready_seq: u64,
     /// How long the learner took for the last checkpoint after the whole snapshot.
     checkpoint_delay: Option<Duration>,
-    /// The leader's log keeps the entries after this one.
+    /// The members' logs keep the entries after this one.
     pub consumed_seq: u64,
 }
 

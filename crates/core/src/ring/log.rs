@@ -70,6 +70,11 @@ impl Log {
         }
     }
 
+    /// Returns the size of the complete entries after `seq`.
+    pub fn count_bytes_after(&self, seq: u64) -> usize {
+        (seq.max(self.base_seq)..self.get_last_seq()).filter_map(|seq| self.get_entry(seq + 1)).map(Bytes::len).sum()
+    }
+
     /// Notes that every entry up to `seq` exists.
     pub fn expect_entries(&mut self, now: Time, seq: u64) {
         for _ in self.get_last_seq()..seq.min(self.aru + MAX_AHEAD_ENTRY_COUNT) {

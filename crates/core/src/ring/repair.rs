@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::{FragmentSet, Ring};
+use super::{FragmentSet, Peer, Ring};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
@@ -15,8 +15,8 @@ use crate::round_trip::{RequestMargin, RoundTrip};
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
 /// Entries that are requested at one time. This bounds the burst of answers.
 const MAX_REQUESTED_ENTRY_COUNT: usize = 32;
-/// A learner starts with a long gap that only the leader can fill, so it requests about this much at one time.
-const MAX_LEARNER_REQUEST_BYTES: usize = 192 << 10;
+/// A learner starts with a long gap, so it requests about this much from each holder at one time.
+const LEARNER_REQUEST_BYTES_PER_HOLDER: usize = 192 << 10;
 /// Times the ring's size, the least interval between a member's repeated requests. The requests of all members together
 /// then have a bounded rate, however large the ring is.
 const RETRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(20);
@@ -35,6 +35,17 @@ pub(crate) struct Repair {
     pub(super) peak_entry_bytes: usize,
     /// No request is repeated before this.
     retry_at: Time,
+}
+
+/// Spreads a learner's requests over the members, because one full link cannot repair what all of them drop. The leader
+/// also sends the snapshot, so it gets only each third attempt. That finds an entry which the others had freed before the
+/// token listed the learner. See `journal/member-replacement.md`.
+fn select_holder_for_learner(members: &[Peer], seq: u64, request_count: u32) -> &Peer {
+    let (leader, others) = members.split_first().expect("a ring has a member");
+    if others.is_empty() || request_count % 3 == 2 {
+        return leader;
+    }
+    &others[(seq.wrapping_add(request_count.into()) % others.len() as u64) as usize]
 }
 
 impl Ring {
@@ -69,7 +80,7 @@ impl Ring {
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
         for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
             if self.is_learner {
-                if learner_bytes >= MAX_LEARNER_REQUEST_BYTES {
+                if learner_bytes >= LEARNER_REQUEST_BYTES_PER_HOLDER * (members.len() - 1).max(1) {
                     break;
                 }
                 let missing_bytes = entry.missing.count_ones() as usize * context.config.settings.max_datagram_bytes;
@@ -105,8 +116,7 @@ impl Ring {
             // An index from the previous epoch can now be this member's own.
             let sender_index = entry.sender_index.map(usize::from).filter(|&index| Some(index) != own_index);
             let holder = if self.is_learner {
-                // Only the leader keeps old entries for a learner.
-                &members[0]
+                select_holder_for_learner(members, seq, entry.request_count)
             } else if entry.request_count % 2 == 1 {
                 // One draw lets the entries share a datagram.
                 &holders[*random_number.get_or_insert_with(|| context.random.usize(..)) % holders.len()]

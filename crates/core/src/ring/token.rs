@@ -27,6 +27,8 @@ pub(crate) struct Token {
     pub visit_fragment_count: u64,
     /// The leaves to which the members also send their entries. The leader sets this.
     pub learners: Vec<Slot>,
+    /// The members keep the entries after this one, to repair the gaps of `learners`. The leader sets this.
+    pub pinned_seq: Option<u64>,
     /// From this rotation's holders so far.
     pub change_requests: ChangeRequests,
     /// Consecutive holders that found every entry committed and had nothing to do.

@@ -1,8 +1,11 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
+use std::time::Duration;
+
 use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
 };
+use ordercast_wire::request::Service;
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
@@ -54,7 +57,54 @@ fn busy_ring_replaces_its_members_within_2_s() {
     }
 }
 
-/// The members keep 2 MiB of old entries, which is 20 ms of this log. Only the leader can repair an older gap.
+/// Seven members cannot carry this log of 56 MB/s, so their transmit queues drop many of the learners' copies. The leader's
+/// link has the longest queue.
+#[test]
+fn overloaded_ring_replaces_its_members_within_2_s() {
+    let (host_count, group_count, send_interval) = (81, 9, SECOND / 14_000);
+    // In the second case, the learners fall far behind before they can request a repair.
+    for (seed, blocked_time) in [(0, Duration::ZERO), (1, SECOND)] {
+        let mut parameters = Parameters { seed, ..build_parameters(host_count) };
+        (parameters.settings.max_datagram_bytes, parameters.tuning.receive_buffer_bytes) = (8900, 8 << 20);
+        (parameters.network.delay, parameters.network.jitter) = (MILLISECOND, MILLISECOND / 2);
+        (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (140, 2800 << 10);
+        let workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(host_count) };
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let (simulation, crashed) = (&mut loaded.simulation, &loaded.ring[3..5].to_vec());
+        // The workload's monitors join all of its groups, which would load their upstreams more than the others.
+        let connections = Vec::from_iter((0..host_count).filter(|host| !crashed.contains(host)).map(|host| {
+            let connection = simulation.cluster.connect_client(host, "load").unwrap();
+            simulation.cluster.join_group(connection, &format!("load{}", host % group_count));
+            connection
+        }));
+        let mut sends = connections.iter().cycle().zip((0..group_count).cycle());
+        let mut run_load = |simulation: &mut Simulation, duration: Duration| {
+            for (&sender, group) in sends.by_ref().take(duration.div_duration_f64(send_interval) as usize) {
+                simulation.cluster.send_message(sender, Service::Agreed, &[&format!("load{group}")], 4000);
+                simulation.run_for(send_interval);
+            }
+        };
+        let leader_link = LinkCapacity { bytes_per_microsecond: 115, transmit_queue_bytes: 8 << 20 };
+        simulation.cluster.inject_fault(Fault::SlowLink(vec![loaded.ring[0]], leader_link));
+        run_load(simulation, SECOND / 2);
+        simulation.cluster.inject_fault(Fault::Crash(crashed.clone()));
+        let crashed_at = simulation.cluster.get_time();
+        let request_rule = LinkRule::impair_outbound(&loaded.leaves, Filter::Kind("RepairRequest"), BLOCKED);
+        let request_fault = simulation.cluster.inject_fault(Fault::Noise(vec![request_rule]));
+        run_load(simulation, blocked_time);
+        simulation.cluster.heal_fault(request_fault);
+        while simulation.cluster.list_ring_members().iter().filter(|host| !crashed.contains(host)).count() < 9 {
+            assert!(simulation.cluster.get_time() - crashed_at < 2 * SECOND, "the ring is incomplete, seed = {seed}");
+            run_load(simulation, 20 * MILLISECOND);
+        }
+        println!("replaced in {:.0?}", simulation.cluster.get_time() - crashed_at);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(crashed);
+        outcome.assert_max_reformations(2);
+    }
+}
+
+/// Without a learner, the members keep 2 MiB of old entries, which is 20 ms of this log.
 fn start_fast_log(parameters: Parameters) -> LoadedCluster {
     let workload = WorkloadParameters {
         group_count: 2000,
