@@ -48,6 +48,13 @@ fn select_holder_for_learner(members: &[Peer], seq: u64, request_count: u32) -> 
     &others[(seq.wrapping_add(request_count.into()) % others.len() as u64) as usize]
 }
 
+/// Returns one of `holders`, which has `own_address` only if there is no other.
+fn select_random_holder(holders: &[Peer], own_address: SocketAddr, random_number: usize) -> &Peer {
+    let mut others = holders.iter().filter(|holder| holder.address != own_address);
+    let other_count = others.clone().count();
+    others.nth(random_number % other_count.max(1)).unwrap_or(&holders[0])
+}
+
 impl Ring {
     pub fn is_repair_failing(&mut self) -> bool {
         // Until a proposal names a holder, most requests in a large ring go to members that lack the entry too.
@@ -119,7 +126,8 @@ impl Ring {
                 select_holder_for_learner(members, seq, entry.request_count)
             } else if entry.request_count % 2 == 1 {
                 // One draw lets the entries share a datagram.
-                &holders[*random_number.get_or_insert_with(|| context.random.usize(..)) % holders.len()]
+                let random_number = *random_number.get_or_insert_with(|| context.random.usize(..));
+                select_random_holder(holders, context.config.address, random_number)
             } else if is_before_cut && was_learner() {
                 // The previous epoch's leader still has them.
                 &holders[0]
@@ -160,3 +168,6 @@ impl Ring {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
