@@ -40,6 +40,8 @@ pub(super) struct Coordinator {
     has_replied: Vec<bool>,
     /// For each member, the highest `known_hop` in its promises.
     known_hops: Vec<u64>,
+    /// Likewise the highest `aru`. The first promise can precede entries that are in flight.
+    arus: Vec<u64>,
     request_at: Time,
     /// The request that is still being sent.
     pub broadcast: Option<Broadcast>,
@@ -99,6 +101,7 @@ impl Coordinator {
             majority_delay: Duration::ZERO,
             has_replied: Vec::new(),
             known_hops: vec![0; ring.get_member_count()],
+            arus: vec![0; ring.get_member_count()],
             request_at: context.now,
             broadcast: None,
         };
@@ -193,7 +196,8 @@ impl Coordinator {
             if !is_explained {
                 // The member that cannot send lacks none of its own entries. Another may have fetched them all, so they
                 // become leaves and stay active.
-                let get_aru = |index: usize| promises[index].as_ref().map(|promise| promise.aru);
+                self.arus[usize::from(self.ballot.1)] = ring.log.aru;
+                let get_aru = |index: usize| self.arus.get(index);
                 let max_aru = (0..promises.len()).filter_map(get_aru).max();
                 let is_sole_holder =
                     |peer: &Peer| ring.config.find_member(peer.incarnation).and_then(get_aru) == max_aru;
@@ -210,6 +214,7 @@ impl Coordinator {
     pub fn handle_reply(&mut self, now: Time, sender_index: usize, reply: ReformationMessage) {
         if let ReformationMessage::Promised(_, promise) = &reply {
             self.known_hops[sender_index] = self.known_hops[sender_index].max(promise.known_hop);
+            self.arus[sender_index] = self.arus[sender_index].max(promise.aru);
         }
         match (&mut self.phase, reply) {
             (Phase::PreVote, ReformationMessage::PreVoteGranted(ballot)) if ballot == self.ballot => {}
