@@ -43,7 +43,64 @@ The leader then sends a committed `seq` every 10 ms, and the learner is ready wh
 | Under full load a ring of 5 demoted a busy member, which ended four transfers | A slow member has 0.5 s longer during a transfer | |
 | After loss on a host's link, three learners in a row were on that host | A domain with a recent failure ranks last among equals | |
 
+## A learner behind full links
+
+In [the check of 7578d65](independent-check.md), a ring of 7 took 4.5 s to promote a member, and could not carry the load meanwhile. The leader had the slowest link, with probe delays of 50 to 130 ms to the learners' hosts.
+Its RSS grew from 127 to 261 MiB, against 130 to 176 on other members, so a learner was over 1.5 s of log behind. It retransmitted 15,000 to 19,000 entry datagrams/s, against about 3,500 on the others.
+Its channel retransmissions were high only in the second second. The daemons log no transfer phases, so the rest comes from the simulator.
+
+A member sends the learners' copies last, so a full transmit queue drops those most. The learner requested all of them from the leader, 192 KiB per round trip, which was slower than new gaps opened.
+In one trace the snapshot took 0.5 s, and the learner then chased the log for longer than that.
+
+The simulator had 81 daemons, 14,000 sends/s of 4,000 bytes to 9 daemons each, and 4 MB of groups. Datagrams had 1,400 bytes, queues 2.8 MB, and the round trip 2.5 ms. Two members crash.
+Each time is from the crash to a complete ring, as the median of 12 seeds. It includes 0.55 s before any transfer starts.
+
+| Option, on links of 1,120 Mbit/s | Time, s | Verdict |
+| --- | --- | --- |
+| None | Over 4 | |
+| Repeat a request only after 100 ms | Over 4 | **Wrong guess:** that duplicate answers were the cause |
+| Request only committed entries | Over 4 | |
+| Hold back the snapshot's items that active daemons will soon acknowledge | Over 4 | No gain with the chosen option either |
+| Throttle the ring while a learner lags by 200 ms | Over 4 | Three times the refusals |
+| Send the learners' copies through the pacer, in the same or a longer time | 3.6, 2.0 | No gain with the chosen option |
+| A request limit of 4 or 7 times the size, still to the leader | 1.4, 1.6 | Twice the refusals of the chosen option. With a slow leader 2.2 s |
+| Spread the requests over the members, with the old limit | Over 4 | |
+| Spread them, with the limit for each member | 1.2 | |
+| The same, but the leader gets only each third attempt | 1.1 | Chosen. Half of that limit did as well |
+| With it, keep the window's growth across epochs | 1.15 | A fifth more refusals |
+| With it, spread a promoted member's requests too | 1.15 | |
+| With it, start the transfer at once, or after 100 ms, instead of 300 | 0.6, 0.8 | Not chosen. On links of 1,600 Mbit/s, 0 refusals became 206 and 3, and the longest wait rose from 280 to 384 and 360 ms |
+
+The other members must then still have the entries.
+
+| They keep | Result |
+| --- | --- |
+| The usual 2 MiB | 1.1 s, but over 3 s with a slow leader |
+| 16 MiB while the token lists a learner, which needs no change of format | As fast as the next row, until a gap is older. With the requests blocked until 1.3 s: over 3.5 s. On faster, lossy links that case took 3.2 s, against 1.9 before any change |
+| The entries after the token's `pinned_seq` (chosen) | 1.9 and 1.5 s in those two cases |
+
+| Links, Mbit/s | Time before, s | Time after, s | Refusals before, within 4 s | Refusals after |
+| --- | --- | --- | --- | --- |
+| 1,000, with four crashes | Over 4 | 1.68 | 23,300 | 10,300 |
+| 1,120 | Over 4 | 1.06 | 3,200 | 2,700 |
+| 1,120, with queues of 8 MB | 1.66 | 1.53 | 2,600 | 1,600 |
+| 1,200, and a leader with 920 and a queue of 8 MB | Over 4 | 1.79 | 6,300 | 4,400 |
+| 1,360 | 2.52 | 1.02 | 2 | 10 |
+| 1,600 | 1.02 | 0.85 | 0 | 0 |
+| 10,000 | 0.58 | 0.58 | 0 | 0 |
+
+In the second row the refusals end after 1.6 s instead of continuing, and the largest log is 21 MiB instead of 140. In the last two the longest wait is unchanged. **None of this has run on real hosts.**
+
+In the check's other episode, from 168 to 173 s, retransmissions were at most 2.4% of the members' sent bytes. Avoiding them would not have drained that backlog much faster.
+
+### A test that passed by chance
+
+The longer token changed the timing of `sole_holders_of_entries_leave_the_ring_without_a_suspension`, which then failed. The coordinator compared the `aru` of the first promises, and those race with entries in flight.
+Before any change, its first case had the expected result in 18 of 60 seeds, and its last in 107 of 120. The coordinator now compares the probe's later replies, and the first case delays the entries that it needs to be late.
+Each case then passes in all 120 seeds. Excluding the requester from the draw of a random holder had no measurable effect on those counts.
+
 ## Limits
 
+- Every member keeps the log for a lagging learner, up to about 160 MiB. Before, only the leader did.
 - Any reformation ends the transfers in progress. The first ready learner waits for the others for as long again as it took.
 - Retained items still come from the leader alone, so a replacement takes longer while many daemons are suspended.
