@@ -182,8 +182,12 @@ impl Coordinator {
         // If a lossy or silent member explains the failing repair, the other holders stay and discard the entries. So
         // they do if they are many, which indicates loss throughout the network, or if the ring needs them.
         let omitted_count = cut_promises.iter().filter(|promise| promise.is_none()).count();
+        // A queue that the learners' traffic has filled explains it too.
+        let is_promotion_queueing = ring.queueing_delay > context.get_suspicion_timeout() / 10
+            && self.plan.as_ref().is_some_and(|plan| plan.reason == ReformationReason::Promotion);
         let is_explained = lossy_index.is_some()
             || promises.iter().any(Option::is_none)
+            || is_promotion_queueing
             || omitted_count > probe::MAX_SUSPECT_COUNT
             || !can_majority_reach_cut(cut_promises);
         let mut plan = self.plan.take();
