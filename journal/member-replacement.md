@@ -99,6 +99,17 @@ The longer token changed the timing of `sole_holders_of_entries_leave_the_ring_w
 Before any change, its first case had the expected result in 18 of 60 seeds, and its last in 107 of 120. The coordinator now compares the probe's later replies, and the first case delays the entries that it needs to be late.
 Each case then passes in all 120 seeds. Excluding the requester from the draw of a random holder had no measurable effect on those counts.
 
+The later `aru` demoted more healthy members beside a full link, mostly as sole holders during a promotion. A promotion now demotes none while the members' links are queueing.
+These are the runs of `pause_beside_a_full_link_suspends_or_demotes_no_healthy_member` that miss its conditions, with further seeds.
+
+| Code | Runs |
+| --- | --- |
+| Before the spread repairs | 5 of 768 |
+| With them | 9 of 768 |
+| And the later `aru` | 5 of about 108 |
+| And no such demotion in any promotion | Rejected: a member that cannot send stayed, which `promotion_that_meets_a_failing_repair_keeps_its_learner` forbids |
+| **Chosen:** none while the links are queueing | 3 of 768. Seeds 76 and 493 demote 4 and 1 healthy members, and seed 372 suspends a second daemon during the pause (P10.3) |
+
 ## Limits
 
 - Every member keeps the log for a lagging learner, up to about 160 MiB. Before, only the leader did.

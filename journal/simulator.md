@@ -115,6 +115,7 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 7,800,000 to 7,899,999 | ee58b4f | None |
 | 65,000 from 7,900,000, stopped for the next fix | 81a0b5a | None |
 | 8,100,000 to 8,149,999, and 3,000 with slow links from 11,000,022 | 6ef33b5 | 11020054 |
+| 25,000 from 8,200,000, stopped for the next fix, and 3,000 with slow links from 11,200,022 | d069cbb | None |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
