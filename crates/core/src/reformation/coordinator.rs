@@ -201,7 +201,7 @@ impl Coordinator {
                 // The member that cannot send lacks none of its own entries. Another may have fetched them all, so they
                 // become leaves and stay active.
                 self.arus[usize::from(self.ballot.1)] = ring.log.aru;
-                let get_aru = |index: usize| self.arus.get(index);
+                let get_aru = |index: usize| self.arus.get(index).filter(|_| cut_promises[index].is_none());
                 let max_aru = (0..promises.len()).filter_map(get_aru).max();
                 let is_sole_holder =
                     |peer: &Peer| ring.config.find_member(peer.incarnation).and_then(get_aru) == max_aru;

@@ -166,8 +166,8 @@ fn members_that_cannot_send_entries_leave_the_ring() {
 
 #[test]
 fn sole_holders_of_entries_leave_the_ring_without_a_suspension() {
-    // In the first case, `recipient` gets its entries late. It has a lower `aru` than `sender`, so it stays on the ring.
-    for (sender_index, recipient_index, demoted_count) in [(4, 0, 1), (0, 4, 2), (2, 3, 2), (3, 2, 2)] {
+    // In the first case, `recipient` gets its last entries after the probe. With its lower `aru`, it stays on the ring.
+    for (sender_index, recipient_index, demoted_count) in [(4, 0, 1), (4, 0, 2), (0, 4, 2), (2, 3, 2), (3, 2, 2)] {
         let mut loaded = LoadedCluster::start_default(build_parameters(12));
         let (sender, recipient) = (loaded.ring[sender_index], loaded.ring[recipient_index]);
         // Only `recipient` gets the entries of `sender`, and no member can fetch them from it. Both answer every
