@@ -110,8 +110,11 @@ These are the runs of `pause_beside_a_full_link_suspends_or_demotes_no_healthy_m
 | And no such demotion in any promotion | Rejected: a member that cannot send stayed, which `promotion_that_meets_a_failing_repair_keeps_its_learner` forbids |
 | **Chosen:** none while the links are queueing | 3 of 768. Seeds 76 and 493 demote 4 and 1 healthy members, and seed 372 suspends a second daemon during the pause (P10.3) |
 
+An independent reading found that a repair which succeeded during the probe could give healthy members the highest `aru`. Only members that the cut omits now count as sole holders.
+It also required that the test keep its first case without the delay, which it now does, with both holders demoted.
+
 ## Limits
 
-- Every member keeps the log for a lagging learner, up to about 160 MiB. Before, only the leader did.
+- Every member keeps the log for a lagging learner, up to about 160 MiB. Before, only the leader did. The pause when they all free it was not measured.
 - Any reformation ends the transfers in progress. The first ready learner waits for the others for as long again as it took.
 - Retained items still come from the leader alone, so a replacement takes longer while many daemons are suspended.
