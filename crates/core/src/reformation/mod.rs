@@ -3,6 +3,7 @@
 mod broadcast;
 mod coordinator;
 mod probe;
+mod proposal;
 
 use serde::{Deserialize, Serialize};
 
