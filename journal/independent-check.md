@@ -514,6 +514,71 @@ These runs alternated with 067dcab on an otherwise idle machine. None of the 12 
 | 7578d65 | 832, 833, 834 | 70,000, 70,000, 42,000 | 144,000, 128,000, 41,000 | 0, 0, 2 | 70, 1, 0 |
 | 1289ed2 | 835, 836, 837 | 45,000, 76,000, 39,000 | 231,000, 73,000, 38,000 | 146, 3, 3 | 164, 65, 18 |
 
+## The check of cde6e4c
+
+Since 7578d65, [a learner's repairs are spread over the members](member-replacement.md), and [stream retransmissions are paced](stream-retransmission.md). The check and its limits are unchanged.
+**Only `namespaces` passed.** None of the five runs had a violation of order, gaps, loss, views, safe delivery, disconnect causes or the clocks, and each had one generation.
+
+**The failed run of 400 daemons on separate hosts was not repeated,** because the budget allowed only 20 hosts of one core. Neither 30-minute run below replaces it, or shows that its two episodes are fixed.
+
+| Scenario | Hosts | Seed | Faults | Offered, accepted sends/s | Refused sends | Median latency, ms | Steal time, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `small-hosts` | 20 of one core | 840 | 163 | 16,800, 16,652 | 151,583 | 62 | About 1,700 | **11 `HealthyIsActive`, 2 `PauseIsContained`, 1 `Liveness`** |
+| `hosts` | 20 namespaces | 812 | 159 | 77,000, 63,459 | 23,986,000 | 982 | 264 | **13,911 `Liveness`** |
+| `full` | One machine | 841 | 12 | 150,000, 107,648 | 3,066,000 | 734 | 60 | **144 `Liveness`** |
+| `full` | One machine | 842 | 13 | 150,000, 111,822 | 2,768,000 | 684 | 44 | **64 `Liveness`** |
+| `namespaces` | 12 namespaces | 843 | 12 | 2,000, 1,943 | 3,134 | 26 | 8 | None |
+
+Both `full` runs were overloaded, without other work on the 32 cores, and all their violations are refusals. Seed 841 with the daemon of 7578d65 failed there too, with 141 `Liveness` violations, so the failure is not new.
+It accepted 118,566 sends/s, with 3 s of steal time. **One pair of runs does not show whether the code or the machine caused the 9% difference.**
+
+### 30 minutes on 20 hosts of one core
+
+`small-hosts.toml` has 60 daemons and 9,000 clients. Each core runs three daemons, their clients, the diagnostics and the tunnel. The link MTU was 60,000, and the least round trip 2 ms.
+The criterion for a held rate was fixed beforehand: 15 s without faults have no refusal, and no recorded delivery on the sender's host takes over 1 s.
+In one run each, 6,000, 10,000, 15,000, 22,000 and 24,000 sends/s were held, and 26,000, 28,000, 30,000 and 33,000 were not. So `send_rate` was 16,800 and `churn_rate` 336.
+
+The 21 external faults were those of `hosts.toml`. Before the run, the first was moved from 60 to 77 s, because with the seed's partition it could have cut off 5 of 9 ring members.
+In all there were 51 pauses, 30 crashes (6 of them power losses), 12 stops, 29 two-way and 28 one-way partitions, and 13 lossy links. The monitors checked 334 million deliveries.
+The longest latency between unaffected daemons, per fault, had a median of 795 ms and a maximum of 1,712. The ring was complete again after a median of 0.8 s, and at most 2.6 s.
+
+| Violations | Observed | Inferred |
+| --- | --- | --- |
+| 11 `HealthyIsActive`, at 10 instants | Each was a leaf that shared its core with a ring member, and was suspended as silent for 0.3 to 1.5 s. Around those instants the core was 0 to 23% idle, with 9 to 38% of steal time. The medians of members' hosts were 27 and 5%. At five instants, probes to or from the host were up to 52-115 ms late | The leaf got no CPU time for its silence limit. Its own scheduling delay was not recorded, so a defect in failure detection is not excluded |
+| 2 `PauseIsContained` | Two of those instants, at 370 and 778 s, fell in another daemon's pause | The same. At 370 s the member had just been promoted, so the pause probably contributed |
+| 1 `Liveness` | One leaf refused 7 sends in the second before 725 s, 6 to 7 s after a partition. It held 365 KiB, and its host's other daemons 46 and 67. Rotations took 45 to 60 ms, and backpressure stopped up to 10 visits per second | A large message, and the sends behind it, as with de013f5 |
+
+### 30 minutes of 400 daemons in namespaces
+
+This was the failed run's scenario, seed, rates and external faults on one machine of 32 cores. Each host was a network namespace behind a router, with `tbf rate 1gbit burst 128kb limit 3000000` on its outbound link
+and `one_way_delay_us = 1000`. The router's nftables applied the external partitions and loss, and a power loss was SIGKILL of the host's processes.
+
+**It tested 30 minutes of overload, not 70% of a held rate.** Before the first fault, 2 s into the load, the members' links already carried up to 880 Mbit/s. The backlog then never drained, and 17% of the sends were refused.
+Rotations took about 50 ms, backpressure stopped visits throughout, and the cores were 80% busy. The monitors checked 1,293 million deliveries.
+The ring was complete again after a median of 1.1 s, and at most 3.0 s.
+
+| `Liveness` reports | Observed |
+| --- | --- |
+| 13,811 | A host's refusals in one second |
+| 77 | Reconnections of up to 12.6 s, to three leaves that had been paused for 10 s. One of them was resumed 3 s after its pause, and drained 1.6 MiB for another 5 s |
+| 23 | 20 other reconnections and 3 deliveries, of 3.0 to 3.6 s |
+
+The links were probably the limit, but no run without the cap confirms that. They were worse than the real hosts', which sent about 1.1 Gbit/s while they dropped packets, and 1.3 to 2.0 at their peaks.
+`tbf` also drops a whole segmentation-offload batch at once. 80 s of 7578d65 were overloaded in the same way: from 24 to 78 s it refused 14,500 sends/s, against 10,400 for cde6e4c.
+
+### Memory and descriptors
+
+| Run | Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 daemons | Median RSS of the 189 longest-lived processes, MiB | 15.4 | 15.7 | 15.8 | 15.9 | 16.1 | 16.1 |
+| | Highest RSS of any daemon, MiB | 339 | 304 | 229 | 273 | 324 | 346 |
+| | Median and highest descriptor count | 421, 422 | 421, 422 | 421, 422 | 421, 423 | 421, 422 | 421, 422 |
+| 60 daemons | Median RSS of the 28 longest-lived processes, MiB | 12.8 | 14.1 | 15.6 | 16.0 | 16.1 | 16.3 |
+| | Highest RSS of any daemon, MiB | 80 | 76 | 73 | 77 | 69 | 88 |
+| | Median and highest descriptor count | 421, 422 | 421, 423 | 421, 422 | 421, 422 | 421, 422 | 421, 422 |
+
+Both pass `FlatResources`, and descriptors are flat. The medians still rose by 0.2 and 0.3 MiB in the last 10 minutes, against 0.5 with 7578d65, so the runs do not show where they end.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
@@ -532,6 +597,7 @@ Each was read independently of its author, against the rule of 1e2f937.
 | 7a7d91f | The test that a pause changes no share now pauses an ordinary leaf. The original schedule, whose leaf takes 450 Mbit/s, may change one share | A relaxation. That leaf's catch-up did fill a link, and no promise forbids the change. The first version had dropped the schedule's third step, which was restored |
 | 5d4f5af | A daemon whose generation was replaced during its pause counts as faulty until it abandons that generation | A relaxation. It needs an abandonment and a founding before the pause ends, and covers only that daemon, for at most `removal_timeout` plus one suspicion timeout |
 | 7578d65 | The test of a full link with large segments applies its limit to the median of 15 seeds, instead of to seed 0, which now gives 1.25 dropped bytes per sent byte | As strict against its defect: without the probes' limit, or either half of it, the median is 2.82, 1.95 or 1.20, and the test fails. One seed was no valid test, because 19 of 90 exceed 1.0 before this commit and 14 after it, with medians of 0.63 and 0.61. A relaxation for single seeds: 7 of the 15 may exceed the limit, and 4 do, with up to 2.21 |
+| ee58b4f, 84a96f3, 9dc53d8 | [Hosts that wait for a crashed ring](simulator.md#the-campaigns-with-slow-links) excuse a lost quorum | A relaxation. The first version hid later disconnects, and was narrowed |
 
 ## Promises that the check lacked
 
