@@ -532,6 +532,13 @@ Since 7578d65, [a learner's repairs are spread over the members](member-replacem
 Both `full` runs were overloaded, without other work on the 32 cores, and all their violations are refusals. Seed 841 with the daemon of 7578d65 failed there too, with 141 `Liveness` violations, so the failure is not new.
 It accepted 118,566 sends/s, with 3 s of steal time. **One pair of runs does not show whether the code or the machine caused the 9% difference.**
 
+On the second machine, `full` then alternated between f4a8c2a and fa70f51, which adds one small fix to cde6e4c. These are seeds 841, 842 and 843. The steal time differs too much to show a gain.
+
+| Commit | Accepted sends/s | Steal time, s | Violations |
+| --- | --- | --- | --- |
+| f4a8c2a | 145,630, 149,856, 141,477 | 101, 45, 104 | 2 `HealthyIsActive` and 1 `Liveness`; none; 29 `Liveness` |
+| fa70f51 | 149,464, 149,618, 147,811 | 28, 96, 37 | None |
+
 ### 30 minutes on 20 hosts of one core
 
 `small-hosts.toml` has 60 daemons and 9,000 clients. Each core runs three daemons, their clients, the diagnostics and the tunnel. The link MTU was 60,000, and the least round trip 2 ms.

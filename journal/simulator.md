@@ -116,6 +116,8 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 65,000 from 7,900,000, stopped for the next fix | 81a0b5a | None |
 | 8,100,000 to 8,149,999, and 3,000 with slow links from 11,000,022 | 6ef33b5 | 11020054 |
 | 25,000 from 8,200,000, stopped for the next fix, and 3,000 with slow links from 11,200,022 | d069cbb | None |
+| 8,300,000 to 8,314,999 | cde6e4c | None |
+| 8,400,000 to 8,499,999 | 8ead978 | 8455067 |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
@@ -157,6 +159,11 @@ Without them the old generation had no quorum either, so one of its daemons gave
 It now counts such waiting daemons as faulty until the first one leaves, if a crash took half of their ring, their generation ended, and they are at least half of the hosts. This is a relaxation.
 An independent reading found that this also applied to 17 of 400 ordinary seeds, and hid an unexplained disconnect in the next generation in 4 of 6 scripted runs. An earlier generation must now also survive the run.
 Seed 11020054 has the same course, but the lost ring's other member served its leaves for another 0.3 s, so they left too late to be counted. Only the first to leave now has a deadline, since the excuse ends with it.
+
+**Seed 8455067 (P6.4) still fails.** A ring member delayed 80% of its datagrams by up to 1.7 suspicion timeouts, and stayed on the ring. Two of its healthy leaves were suspended as lagging,
+and removed at the seed's `retention_bytes` of 41,784. Their clients got a notice, and there was no wrong order, gap or silent loss. The seed passes on f4a8c2a, but the defect is older.
+With that fault scripted for 8 s on a ring of five with 12 leaves, the member stayed in all 64 runs on both commits. At 4,000 sends/s, all 32 runs blamed a healthy daemon, and the longest wait had a median of 4.8 s.
+At 1,000, 6 of 32 did before and 3 after. With the default retention, none of these runs failed the check. Why the member is neither relieved nor replaced was not examined.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5.
 
