@@ -165,7 +165,7 @@ and removed at the seed's `retention_bytes` of 41,784. Their clients got a notic
 With that fault scripted for 8 s on a ring of five with 12 leaves, the member stayed in all 64 runs on both commits. At 4,000 sends/s, all 32 runs blamed a healthy daemon, and the longest wait had a median of 4.8 s.
 At 1,000, 6 of 32 did before and 3 after. With the default retention, none of these runs failed the check. Why the member is neither relieved nor replaced was not examined.
 
-In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5.
+In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5, and again on 8ead978.
 
 | Finding | Evidence | Outcome |
 | --- | --- | --- |
