@@ -255,14 +255,18 @@ impl Sender {
     /// On a queueing path, removes from `ranges` what was retransmitted before, because that may be still under way.
     /// See `journal/stream-retransmission.md`.
     fn limit_repetitions(&mut self, context: &Context, ranges: &mut Vec<Range<u64>>, segment_bytes: usize) {
+        if !self.is_queueing {
+            self.retransmitted_at = context.now;
+            return;
+        }
         let stall_time = context.now - self.advanced_at;
         let interval = self.round_trip.get_mean().max(stall_time / 2).min(context.get_suspicion_timeout() / 2);
-        let is_due = !self.is_queueing || context.now - self.retransmitted_at >= interval;
+        let is_due = context.now - self.retransmitted_at >= interval;
         let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
         if is_due {
             self.retransmitted_at = context.now;
         }
-        if !self.is_queueing || (is_due && has_advanced) {
+        if is_due && has_advanced {
             return;
         }
         let Range { start, end } = ranges[0];

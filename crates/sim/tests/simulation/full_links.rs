@@ -420,18 +420,21 @@ fn leaf_whose_data_is_delayed_on_a_busy_ring_stays_active() {
     loaded.finish_without_blame();
 }
 
+/// Overloads a ring of one for 2 s, requires that no daemon is blamed, and returns [`Interval::dropped_permille`].
+fn overload_link_with_large_segments(seed: u64) -> u64 {
+    let mut parameters = Parameters { seed, ..build_fast_parameters(17) };
+    (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
+    (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
+    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
+    loaded.set_send_rate(400);
+    let interval = loaded.run_interval(2 * SECOND);
+    loaded.finish_without_blame();
+    interval.dropped_permille
+}
+
 #[test]
 fn full_link_with_large_segments_sends_more_than_it_drops() {
-    let mut dropped_permilles = Vec::from_iter((0..15).map(|seed| {
-        let mut parameters = Parameters { seed, ..build_fast_parameters(17) };
-        (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
-        (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
-        let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
-        loaded.set_send_rate(400);
-        let interval = loaded.run_interval(2 * SECOND);
-        loaded.finish_without_blame();
-        interval.dropped_permille
-    }));
+    let mut dropped_permilles = Vec::from_iter((0..15).map(overload_link_with_large_segments));
     dropped_permilles.sort_unstable();
     assert!(dropped_permilles[7] < 1000, "the median of {dropped_permilles:?} is too high");
 }
@@ -481,11 +484,5 @@ fn membership_changes_keep_their_turn_in_a_backlog() {
 
 #[test]
 fn retransmissions_do_not_keep_a_link_full_after_an_overload() {
-    let mut parameters = Parameters { seed: 235, ..build_fast_parameters(17) };
-    (parameters.settings.ring_size, parameters.settings.max_datagram_bytes) = (1, 60_000);
-    (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (15, 1 << 20);
-    let mut loaded = LoadedCluster::start_with_groups(parameters, 1);
-    loaded.set_send_rate(400);
-    loaded.run_interval(2 * SECOND);
-    loaded.finish_without_blame();
+    overload_link_with_large_segments(235);
 }

@@ -280,7 +280,7 @@ fn leaf_whose_records_miss_every_upstream_stays_suspended() {
     }
 }
 
-/// The delay makes the path count as queueing, so its probes are short enough to pass.
+/// The delay makes the path count as queueing, so the probe after a timeout is short enough to pass.
 #[test]
 fn short_probes_do_not_hide_a_path_that_loses_full_segments() {
     for is_uplink in [false, true] {
