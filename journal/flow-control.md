@@ -109,6 +109,30 @@ and the resulting backpressure made the next commit as large. The streams of one
 All of these changes together left one machine's figures within their spread. In three alternating runs, the agreed p99 of `torvane.toml` was 13.0, 16.5 and 11.3 ms, against 17.9, 14.1 and 11.1 before.
 Of 330,000 sends/s offered, 240,000, 248,000 and 247,000 were accepted, against 225,000, 249,000 and 256,000. The slower runs had up to half a core of steal time.
 
+### Overload of equal links
+
+A run with links of 1 Gbit/s [never drained its backlog](independent-check.md#30-minutes-of-400-daemons-in-namespaces). **Wrong guess:** that a backlog lowers the throughput, and so sustains itself.
+
+`capped_hosts.py` measured that with 160 daemons and 9,600 clients. Payloads were about four times as large as the check's, so that the links were the limit and not the cores. Each figure is one run, over 10 s.
+A drop is one segmentation-offload batch, counted over the 14 s of load.
+
+| Change | Offered, sends/s | Accepted | Busiest link, Mbit/s | Drops |
+| --- | --- | --- | --- | --- |
+| None | 16,000 | 16,000 | 712 | 0 |
+| | 19,000 | 19,000 | 850 | 1,504 |
+| | 20,500 | 19,800 | 913 | 20,699 |
+| | 26,000 | 20,000, 20,200 | 932, 949 | 24,856, 30,180 |
+| | 40,000 | 20,000 | 936 | 26,653 |
+| A streams' limit of 512 KiB | 26,000 | 20,400, 20,100 | 941, 937 | 21,840, 21,519 |
+| That, and bursts of 640 KiB | 26,000 | 20,500, 20,300 | 937, 924 | 13,060, 11,139 |
+| No growth of the window | 26,000 | 21,300, 20,900 | 950, 930 | 811, 607 |
+
+An overload thus uses 93 to 95% of the link, and carries more than the highest rate without a backlog. The earlier run had been offered about all that its links could carry.
+At 13,500 sends/s, 9 minutes with 47 faults had no violation, and the longest latency between unaffected daemons was 817 ms.
+
+The simulator had predicted a gain of 8% for the lower limit of the streams, with a tenth of the drops. Real daemons did not show it.
+The window's growth costs 5% and nearly all drops here, but gained a quarter on separate hosts. **Nothing was changed,** because no signal is known that tells the two cases apart.
+
 ## Order within a backlog
 
 A member first took 16 KB from each of its daemons in turn, so after a stall the busiest daemon's sends waited longest. Turns are now in proportion to the backlogs, which approximates one FIFO.
