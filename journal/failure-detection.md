@@ -117,3 +117,4 @@ A token is retransmitted after at most 20 ms, and a retransmitted one gives no r
 In a second reading, 648 runs with crashes, pauses, partitions, stops and loss at 40 to 80 ms blamed no healthy daemon. A crash stalls the ring for about 1 s at 40 ms, and 3 to 4 s at 100.
 At 100 ms, 11 of 216 runs demoted a healthy member, because the loss probe ended before its replies came. With a longer wait, none did.
 At 110 and 120 ms, a healthy leaf is still suspended for about 1 s in a third of the runs, so the guarantees limit the round trip to `suspicion_timeout`.
+The schedule of `broken_link_on_a_ring_with_long_round_trips_demotes_only_the_successor` fails in all 128 seeds without the longer wait, and in none with it.

@@ -51,6 +51,10 @@ With that change, `degraded_host_cannot_blame_healthy_ones` failed: a safe messa
 A member with 80% loss first took 0.2 to 0.8 s to leave the ring, and then got a leaf's whole burst allowance. For 1 s after a failure has moved it, a daemon that alone lags and loses datagrams now gets none.
 2 of the 192 runs still take 1,037 ms, and for a member with 80% loss the median fell from 750-810 to 540-660.
 That version also suspended healthy leaves of a crashed member whose data was 430 ms late, so the daemon must now have failed itself.
+Without that condition, the schedule of `leaf_of_a_crashed_member_stays_active_while_its_data_is_late_during_the_replacement` fails in all 128 seeds, and with it in none.
+
+`lossy_leaf_catches_up_after_a_brief_pause` tests the clearing. A message waits 300 ms or more in 189 of 200 seeds without it, and still in 3 with it, so the test limits the median of five seeds.
+That test passes without the condition of a first sample.
 
 ## What remains
 

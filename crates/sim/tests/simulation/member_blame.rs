@@ -214,3 +214,39 @@ fn sole_holder_stays_on_a_ring_that_needs_it() {
     outcome.assert_only_affected(&[blocked_member]);
     outcome.assert_max_wait(&[blocked_member], 600 * MILLISECOND);
 }
+
+/// The round trip is 96 ms, so only the delayed replies to the loss probe take longer than `suspicion_timeout`.
+#[test]
+fn broken_link_on_a_ring_with_long_round_trips_demotes_only_the_successor() {
+    for seed in 0..3 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(6, 5) };
+        parameters.network.delay = 48 * MILLISECOND;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let (member, successor) = (loaded.ring[2], loaded.ring[3]);
+        let delay = Impairment::Delay { probability: 1.0, min: 10 * MILLISECOND, max: 10 * MILLISECOND };
+        let sources = HostSet::Only(loaded.ring[..2].to_vec());
+        let reply_rule = LinkRule { sources, ..LinkRule::impair_all(Filter::Kind("Promised"), delay) };
+        loaded.simulation.cluster.inject_fault(Fault::Noise(vec![reply_rule]));
+        let token_rule = LinkRule::impair_pair(member, successor, Filter::Kind("Token"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![token_rule]), 5 * SECOND);
+        assert_eq!(loaded.finish_run().list_blamed_hosts(), BTreeSet::from([successor]), "seed = {seed}");
+    }
+}
+
+#[test]
+fn member_whose_repair_succeeds_during_the_loss_probe_stays_on_the_ring() {
+    for seed in 0..3 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(12) });
+        let (sole_holders, simulation) = ([loaded.ring[2], loaded.ring[3]], &mut loaded.simulation);
+        // The probe repeats `Prepare`, so this delay leaves time for a repair between a promise and the probe's replies.
+        let delay = Impairment::Delay { probability: 1.0, min: 50 * MILLISECOND, max: 50 * MILLISECOND };
+        simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Prepare"), delay)]));
+        let entry_rule = LinkRule::impair_outbound(&sole_holders, Filter::Kind("Entry"), BLOCKED);
+        let entry_fault = simulation.cluster.inject_fault(Fault::Links(vec![entry_rule]));
+        simulation.run_until_trigger(Trigger::Datagram("Promised"), SECOND).expect("a reformation is under way");
+        simulation.cluster.heal_fault(entry_fault);
+        simulation.run_until_trigger(Trigger::Datagram("Accept"), SECOND).expect("the probe ends");
+        simulation.cluster.heal_all_faults();
+        loaded.finish_run().assert_only_affected(&sole_holders);
+    }
+}

@@ -3,7 +3,8 @@
 use ordercast_core::Settings;
 use ordercast_core::status::{Event, ReformationReason, RemovalReason, State, SuspensionReason};
 use ordercast_sim::{
-    Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, WorkloadParameters, get_host_name,
+    Fault, Filter, Impairment, LinkRule, MULTICAST_ADDRESS, Parameters, Simulation, Trigger, WorkloadParameters,
+    get_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -321,5 +322,43 @@ fn ring_with_long_round_trips_reforms_after_a_crash() {
             assert!(!loaded.simulation.cluster.list_ring_members().contains(&member));
             loaded.finish_run().assert_only_affected(&[member]);
         }
+    }
+}
+
+/// The pause makes the path count as queueing. Nearly every batch then loses a segment, so it gives no round-trip sample.
+#[test]
+fn lossy_leaf_catches_up_after_a_brief_pause() {
+    let measure_max_wait = |seed| {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(4, 3) });
+        let leaf = loaded.leaves[0];
+        let rule = LinkRule::impair_inbound(&[leaf], Filter::All, Impairment::Loss(0.25));
+        loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        let workload = loaded.simulation.get_workload_mut();
+        (workload.min_payload_bytes, workload.max_payload_bytes) = (6000, 6000);
+        loaded.run_fault(Fault::Pause(vec![leaf]), 70 * MILLISECOND);
+        loaded.finish_run().get_max_wait(&[])
+    };
+    let mut max_waits = Vec::from_iter((0..5).map(measure_max_wait));
+    max_waits.sort_unstable();
+    assert!(max_waits[2] < 300 * MILLISECOND, "the median of {max_waits:?} is not below 300 ms");
+}
+
+#[test]
+fn leaf_of_a_crashed_member_stays_active_while_its_data_is_late_during_the_replacement() {
+    for seed in 0..3 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(12, 3) });
+        let (member, simulation) = (loaded.ring[1], &mut loaded.simulation);
+        let mut moved_leaves = loaded.leaves.clone();
+        moved_leaves.retain(|&leaf| simulation.cluster.get_upstream(leaf) == Some(member));
+        simulation.cluster.inject_fault(Fault::Crash(vec![member]));
+        // While the transfer lasts, each leaf has a burst allowance of 400 ms, beyond the lag limit of about 400 ms.
+        let transfer_fault = simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("TransferDown"), 1.0));
+        let [_, learner] =
+            simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+        let leaf = moved_leaves.into_iter().find(|&leaf| leaf != learner).expect("the member had 3 leaves");
+        let rule = LinkRule::impair_inbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), 550 * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(transfer_fault);
+        loaded.finish_run().assert_only_affected(&[member]);
     }
 }
