@@ -113,6 +113,7 @@ These are the runs of `pause_beside_a_full_link_suspends_or_demotes_no_healthy_m
 An independent reading found that a repair which succeeded during the probe could give healthy members the highest `aru`. Only members that the cut omits now count as sole holders.
 It also required that the test keep its first case without the delay, which it now does, with both holders demoted.
 The schedule of `member_whose_repair_succeeds_during_the_loss_probe_stays_on_the_ring` fails in all 128 seeds if any member can count as a sole holder, and now in none.
+That of `promotion_beside_a_queueing_link_demotes_no_sole_holder` has the same counts without and with the rule for queueing links.
 
 ## Limits
 

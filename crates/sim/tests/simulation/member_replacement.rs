@@ -332,3 +332,27 @@ fn assert_lost_decision_is_repeated(mut loaded: LoadedCluster) {
     let faulty_hosts = [&[coordinator], &loaded.ring[3..]].concat();
     loaded.finish_run().assert_only_affected(&faulty_hosts);
 }
+
+/// The faults act like a full transmit queue, which first delays every datagram and then also drops the entries.
+#[test]
+fn promotion_beside_a_queueing_link_demotes_no_sole_holder() {
+    for seed in 0..3 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(15, 5) });
+        let (sole_holder, crashed_member, simulation) = (loaded.ring[2], loaded.ring[4], &mut loaded.simulation);
+        simulation.cluster.inject_fault(Fault::Crash(vec![crashed_member]));
+        simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
+        // The transfer waits until the members have measured the queueing, and requested a missing entry many times.
+        let transfer_fault = simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("TransferUp"), 1.0));
+        let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+        let delay_rule = LinkRule::impair_outbound(&[sole_holder], Filter::All, delay);
+        simulation.cluster.inject_fault(Fault::Noise(vec![delay_rule]));
+        simulation.run_for(200 * MILLISECOND);
+        let entry_rule = LinkRule::impair_outbound(&[sole_holder], Filter::Kind("Entry"), BLOCKED);
+        simulation.cluster.inject_fault(Fault::Noise(vec![entry_rule]));
+        simulation.run_for(120 * MILLISECOND);
+        simulation.cluster.heal_fault(transfer_fault);
+        simulation.run_until_trigger(Trigger::Datagram("Accept"), SECOND).expect("a promotion is under way");
+        simulation.cluster.heal_all_faults();
+        loaded.finish_run().assert_only_affected(&[crashed_member]);
+    }
+}
