@@ -108,9 +108,12 @@ impl Channel {
             ChannelBody::Data if data.is_empty() => {}
             ChannelBody::Data => self.schedule_ack(now),
             ChannelBody::Heartbeat => self.ack_at = now,
-            ChannelBody::MissingRanges => {
+            ChannelBody::MissingRanges | ChannelBody::ReorderedRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
+                if header.body == ChannelBody::ReorderedRanges {
+                    self.sender.reordering_reported_at = Some(now);
+                }
                 for range in self.sender.select_retransmissions(context, ranges, get_segment_bytes(context)) {
                     context.counters.channel_retransmission_count += self.send_range(context, range);
                 }
@@ -176,7 +179,9 @@ impl Channel {
     fn handle_timeout(&mut self, context: &mut Context) {
         let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip);
         if !missing_ranges.is_empty() {
-            self.send_without_data(context, ChannelBody::MissingRanges, missing_ranges.as_bytes());
+            let has_reordering = std::mem::take(&mut self.receiver.has_reordering);
+            let body_kind = if has_reordering { ChannelBody::ReorderedRanges } else { ChannelBody::MissingRanges };
+            self.send_without_data(context, body_kind, missing_ranges.as_bytes());
         }
         match self.sender.take_probe(context, get_segment_bytes(context)) {
             Some(range) if range.is_empty() => self.send_heartbeat(context),

@@ -46,6 +46,8 @@ pub(crate) struct Receiver {
     request_margin: RequestMargin,
     /// Requests that no duplicate has yet shown to be spurious, since the last gap opened.
     request_count: u32,
+    /// Whether a datagram has arrived after a later one since the last request.
+    pub(super) has_reordering: bool,
 }
 
 impl Default for Receiver {
@@ -63,6 +65,7 @@ impl Default for Receiver {
             tail_expires_at: Time(0),
             request_margin: RequestMargin::default(),
             request_count: 0,
+            has_reordering: false,
         }
     }
 }
@@ -126,6 +129,8 @@ impl Receiver {
         if sent_offset > self.sent_offset || range.end > self.get_highest_offset() {
             self.tail_expires_at = now + reorder_delay;
         }
+        // A retransmission has the current `sent_offset` too, so loss cannot cause this.
+        self.has_reordering |= sent_offset < self.sent_offset;
         self.sent_offset = self.sent_offset.max(sent_offset);
         if !range.is_empty() && (range.start == self.received_offset || self.ranges.len() < MAX_RANGE_COUNT) {
             self.queue

@@ -50,6 +50,8 @@ pub(crate) struct Sender {
     timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
+    /// When such a request last reported reordering.
+    pub reordering_reported_at: Option<Time>,
     /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
     retransmitted_offsets: Range<u64>,
     /// When the first gap was last retransmitted.
@@ -78,6 +80,7 @@ impl Sender {
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
+            reordering_reported_at: None,
             retransmitted_offsets: 0..0,
             retransmitted_at: Time(0),
             advanced_at: Time(0),

@@ -94,6 +94,8 @@ pub(crate) enum ChannelBody {
     Heartbeat = 1,
     /// [`MissingRange`]s that the receiver must send again.
     MissingRanges = 2,
+    /// The same, if a datagram has arrived after a later one since the last request.
+    ReorderedRanges = 3,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::context::Context;
-use crate::ring::{Circulation, Ring};
+use crate::ring::{Circulation, Ring, Summary};
 use crate::status::{Event, ReformationReason};
 
 /// A loss above this indicates that multicast does not reach the member.
@@ -54,9 +54,10 @@ impl Health {
         })
     }
 
-    /// Finds a member that loses datagrams, unless a failure of multicast explains the loss.
+    /// Finds a member that loses or reorders datagrams, unless a failure of multicast explains the loss.
     fn find_lossy_index(&mut self, context: &mut Context, ring: &Ring, circulation: &mut Circulation) -> Option<usize> {
-        let loss = circulation.summary.filter(|_| ring.known_hop >= self.loss_valid_hop)?.loss;
+        let Summary { loss, degraded_index, .. } =
+            circulation.summary.filter(|_| ring.known_hop >= self.loss_valid_hop)?;
         if loss.max_permille > MULTICAST_FAILURE_PERMILLE
             && context.config.tuning.multicast_address.is_some()
             && !circulation.is_multicast_disabled
@@ -66,7 +67,7 @@ impl Health {
             (self.loss_valid_hop, self.target) = (get_fresh_summary_hop(ring), None);
             return None;
         }
-        loss.find_lossy_index(ring.get_member_count())
+        loss.find_lossy_index(ring.get_member_count()).or(degraded_index.map(usize::from))
     }
 
     /// Finds a member that has not reached, after two token timeouts and `allowance`, an entry that another one had.

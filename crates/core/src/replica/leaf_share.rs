@@ -48,6 +48,11 @@ impl LeafShare {
         self.reported
     }
 
+    /// Whether this member's streams queue longer than the others' on a busy ring, so that its share is falling.
+    pub fn is_bottleneck(&self) -> bool {
+        !self.excess_time.is_zero()
+    }
+
     /// Runs at a token visit of the member in `slot`, before [`Self::measure_queueing`].
     pub fn poll_change(
         &mut self,

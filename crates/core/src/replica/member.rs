@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Machine;
 use super::leaf_share::LeafShare;
 use super::lease::QuorumLease;
+use super::link_check::LinkCheck;
 use super::monitor::Monitor;
 use super::planner::Planner;
 use crate::channel::Channel;
@@ -38,6 +39,7 @@ pub(crate) struct Member {
     streams: Streams,
     monitor: Monitor,
     leaf_share: LeafShare,
+    link_check: LinkCheck,
     lease: QuorumLease,
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
@@ -55,6 +57,7 @@ impl Member {
             streams: Streams::default(),
             monitor: Monitor::new(context.now),
             leaf_share: LeafShare::default(),
+            link_check: LinkCheck::default(),
             lease: QuorumLease::new(context, real_prepared_at),
             planner: Planner::default(),
             pinned_seq: None,
@@ -69,6 +72,7 @@ impl Member {
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
         self.planner.begin_epoch();
+        self.link_check = LinkCheck::default();
         self.lease.begin_epoch();
         self.machine.sequencer.end_export();
     }
@@ -265,6 +269,8 @@ impl Member {
         );
         let mut load = self.monitor.measure_load(context, sequencer, &self.streams);
         load.queueing = self.leaf_share.measure_queueing(&self.streams);
+        self.circulation.is_link_degraded =
+            self.link_check.check_degradation(context, sequencer, &self.streams, &self.circulation, &self.leaf_share);
         let max_apply_lag = context.get_suspicion_timeout() / 4 + self.circulation.get_rotation_time();
         let is_applying_late = self.get_apply_lag(context.now) > max_apply_lag;
         load.is_backlog_full |=

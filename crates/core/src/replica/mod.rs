@@ -7,6 +7,7 @@ mod garbage;
 mod health;
 mod leaf_share;
 mod lease;
+mod link_check;
 mod member;
 mod monitor;
 mod planner;

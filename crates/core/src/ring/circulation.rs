@@ -10,6 +10,7 @@ use super::{Load, Ring, Summary, Token, get_fragment_bytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
+use crate::round_trip::RoundTrip;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
@@ -21,6 +22,8 @@ const INITIAL_HOP_TIME: Duration = Duration::from_millis(1);
 const THROTTLED_VISIT_INTERVAL: Duration = Duration::from_millis(1);
 /// One token retransmission or repair request can be spurious. This many indicate loss.
 const MIN_LOSSY_ATTEMPT_COUNT: u32 = 2;
+/// A slow hop has this many times the delay of the fastest. Random delays or loss on every link give a smaller ratio.
+const SLOW_HOP_FACTOR: u32 = 6;
 
 struct ReceivedToken {
     token: Box<Token>,
@@ -50,6 +53,8 @@ pub(crate) struct Circulation {
     pacer: Pacer,
     /// Smoothed rotation time divided by the number of members, so that it carries over to a ring of another size.
     hop_time: Duration,
+    /// From passing a token to its acknowledgement. Unlike [`Ring::round_trip`], it includes retransmissions.
+    pass_time: RoundTrip,
     /// One bit for each of the last 8 tokens that this member passed in this epoch, set if the token or a repair
     /// needed [`MIN_LOSSY_ATTEMPT_COUNT`] attempts.
     retry_history: u8,
@@ -64,6 +69,8 @@ pub(crate) struct Circulation {
     /// The load in the latest summary of this epoch or an earlier one.
     load: Load,
     pub is_multicast_disabled: bool,
+    /// Whether this member asks the leader to take it off the ring.
+    pub is_link_degraded: bool,
 }
 
 impl Circulation {
@@ -84,6 +91,7 @@ impl Circulation {
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
                 .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
+            pass_time: RoundTrip::default(),
             retry_history: 0,
             backoff_count: 0,
             request_at: None,
@@ -91,6 +99,7 @@ impl Circulation {
             summary: None,
             load: previous.map_or(Load::default(), |previous| previous.load),
             is_multicast_disabled: false,
+            is_link_degraded: false,
         }
     }
 
@@ -129,6 +138,18 @@ impl Circulation {
         self.retry_history.count_ones() >= 2
     }
 
+    /// How much longer than the path's round trip the successor usually takes to acknowledge the token.
+    fn get_pass_delay(&self) -> Duration {
+        self.pass_time.get_mean() - self.pass_time.get_min()
+    }
+
+    /// Whether the hop to the successor delays the token far more than the fastest hop does.
+    pub fn is_own_hop_slow(&self, context: &Context) -> bool {
+        let Some(summary) = self.summary else { return false };
+        let min_delay = Duration::from_micros(summary.min_pass_delay_us.into());
+        self.get_pass_delay() > SLOW_HOP_FACTOR * min_delay + context.get_suspicion_timeout() / 20
+    }
+
     pub fn handle_token(&mut self, context: &mut Context, ring: &mut Ring, token: Box<Token>, is_stopped: bool) {
         if token.hop > self.received_hop {
             self.received_hop = token.hop;
@@ -163,6 +184,7 @@ impl Circulation {
             if sent.retry_count == 0 {
                 ring.round_trip.record_sample(context.now - sent.sent_at);
             }
+            self.pass_time.record_sample(context.now - sent.sent_at);
             let has_retried =
                 sent.retry_count >= MIN_LOSSY_ATTEMPT_COUNT || ring.has_requested_repair(MIN_LOSSY_ATTEMPT_COUNT);
             self.retry_history = self.retry_history << 1 | u8::from(has_retried);
@@ -357,8 +379,10 @@ impl Circulation {
             min_progress: (progress_seq, self.index as u16),
             max_progress_seq: progress_seq,
             loss: ring.loss_meter.build_report(self.index as u16),
+            degraded_index: self.is_link_degraded.then_some(self.index as u16),
             min_receive_buffer_bytes: context.config.tuning.receive_buffer_bytes,
             path_delay_us: (ring.round_trip.get_min() / 2).as_micros() as u32,
+            min_pass_delay_us: self.get_pass_delay().as_micros() as u32,
             load,
         }
     }

@@ -165,9 +165,13 @@ pub(crate) struct Summary {
     pub min_progress: (u64, u16),
     pub max_progress_seq: u64,
     pub loss: LossReport,
+    /// A member that has found its own link to be the cause of its leaves' lag.
+    pub degraded_index: Option<u16>,
     pub min_receive_buffer_bytes: usize,
     /// The sum of the hops' delays without queueing: the part of a rotation that no reduction of load can remove.
     pub path_delay_us: u32,
+    /// How much longer than its path's round trip the fastest hop takes to acknowledge the token.
+    pub min_pass_delay_us: u32,
     pub load: Load,
 }
 
@@ -177,8 +181,10 @@ impl Summary {
             min_progress: self.min_progress.min(other.min_progress),
             max_progress_seq: self.max_progress_seq.max(other.max_progress_seq),
             loss: self.loss.merge(other.loss),
+            degraded_index: self.degraded_index.or(other.degraded_index),
             min_receive_buffer_bytes: self.min_receive_buffer_bytes.min(other.min_receive_buffer_bytes),
             path_delay_us: self.path_delay_us.saturating_add(other.path_delay_us),
+            min_pass_delay_us: self.min_pass_delay_us.min(other.min_pass_delay_us),
             load: self.load.merge(other.load),
         }
     }

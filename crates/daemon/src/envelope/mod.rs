@@ -29,7 +29,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::config::ClusterKey;
 
 /// The version of the envelope and of the datagrams inside it.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 const TAG_BYTES: usize = 16;
 const AES_BLOCK_BYTES: usize = 16;
 

@@ -14,6 +14,7 @@ mod member_replacement;
 mod membership_failures;
 mod network_failures;
 mod quorum_lease;
+mod random_delays;
 mod seeds;
 mod slow_links;
 mod slow_members;

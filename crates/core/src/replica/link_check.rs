@@ -1,0 +1,64 @@
+//! A member's check of whether random delays on its own link make its leaves lag. See `journal/lossy-members.md`.
+//!
+//! A channel takes reordering for loss, so random delays shrink its window and leave it without round-trip samples.
+//! Neither the ring's loss meter nor the queueing delay behind the leaf shares shows that.
+
+use std::time::Duration;
+
+use super::leaf_share::LeafShare;
+use crate::Time;
+use crate::context::Context;
+use crate::ring::Circulation;
+use crate::sequencer::Sequencer;
+use crate::stream::{DaemonStream, Streams};
+
+/// In suspicion timeouts: the `degraded_time` from which a member reports its link. It precedes a suspension for lag.
+const REPORT_TIMEOUT_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct LinkCheck {
+    /// The time for which both the streams and the token have been delayed, less the time for which they have not.
+    degraded_time: Duration,
+    visited_at: Time,
+}
+
+impl LinkCheck {
+    /// Runs at a token visit. Returns whether this member should leave the ring.
+    pub fn check_degradation(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        streams: &Streams,
+        circulation: &Circulation,
+        leaf_share: &LeafShare,
+    ) -> bool {
+        let suspicion_timeout = context.get_suspicion_timeout();
+        let elapsed = (context.now - std::mem::replace(&mut self.visited_at, context.now)).min(suspicion_timeout / 2);
+        let report_time = REPORT_TIMEOUT_COUNT * suspicion_timeout;
+        // The successor can cause the first, and the leaves the second. Only this member is on both paths.
+        let is_degraded = circulation.is_own_hop_slow(context) && are_streams_degraded(context, sequencer, streams);
+        // Fewer leaves relieve a full link without a reformation.
+        self.degraded_time = if is_degraded && !leaf_share.is_bottleneck() {
+            (self.degraded_time + elapsed).min(2 * report_time)
+        } else {
+            self.degraded_time.saturating_sub(elapsed)
+        };
+        self.degraded_time >= report_time
+    }
+}
+
+/// Whether a quarter of the active leaves have a degraded stream. The others may receive too little for that.
+fn are_streams_degraded(context: &Context, sequencer: &Sequencer, streams: &Streams) -> bool {
+    let leaves = (streams.as_slice().iter())
+        .filter(|stream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot));
+    let degraded_count = leaves.clone().filter(|stream| is_stream_degraded(context, stream)).count();
+    degraded_count >= leaves.count().div_ceil(4).max(1)
+}
+
+/// Whether the leaf reports reordering, and acknowledges later than the path's length and queues explain.
+fn is_stream_degraded(context: &Context, stream: &DaemonStream) -> bool {
+    let (now, sender) = (context.now, &stream.channel.sender);
+    let delay = stream.get_lag(now).max(stream.get_peak_delay(now));
+    delay > context.get_suspicion_timeout() / 2 + 2 * sender.round_trip.get_mean()
+        && sender.reordering_reported_at.is_some_and(|reported_at| now - reported_at < delay)
+}
