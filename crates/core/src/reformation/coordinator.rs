@@ -142,8 +142,11 @@ impl Coordinator {
         let remaining = omit_sole_holders(promises, context.config.settings.commit_copies);
         // A member also seems slow if its predecessor loses what it sends.
         let slow_plan = self.plan.as_ref().filter(|plan| plan.reason == ReformationReason::SlowMember);
+        // The link of a member that leaves for loss explains why its successor is silent.
+        let loss_plan = self.plan.as_ref().filter(|plan| plan.reason == ReformationReason::PacketLoss);
+        let is_lossy = |index: usize| loss_plan.is_some_and(|plan| !plan.members.contains(&ring.config.members[index]));
         let is_link_suspect = |index: usize| {
-            replies[index].is_successor_silent
+            (replies[index].is_successor_silent && !is_lossy(index))
                 || slow_plan
                     .is_some_and(|plan| !plan.members.contains(&ring.config.members[(index + 1) % member_count]))
         };
