@@ -36,7 +36,7 @@ fn assert_member_leaves(mut loaded: LoadedCluster, index: usize, is_two_way: boo
 
 #[test]
 fn member_or_leader_with_random_outbound_delays_becomes_an_active_leaf() {
-    for (ring_size, index, send_rate) in [(5, 2, 4000), (5, 2, 1000), (5, 0, 4000), (3, 2, 4000), (3, 0, 4000)] {
+    for (ring_size, index, send_rate) in [(5, 2, 4000), (5, 2, 1000), (5, 0, 4000), (3, 2, 4000), (3, 0, 1000)] {
         for seed in 0..4 {
             assert_member_leaves(start_cluster(seed, ring_size, send_rate), index, false);
         }
