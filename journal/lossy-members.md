@@ -55,8 +55,67 @@ The remaining demotions are presumably of successors that hold every entry too.
 The acknowledgement of a retransmitted token was a round-trip sample, so loss lengthened the timeout that repairs it. Such a token now gives no sample and lengthens only the next timeout, as in Karn's algorithm.
 With 30% of the tokens lost, the simulated median wait fell from 55.7 to 4.5 ms.
 
+## Random delays
+
+In seed 8455067, a member delayed 80% of its datagrams by up to 1.7 suspicion timeouts. It stayed on the ring, and its healthy leaves were removed.
+All figures here are simulated: 17 hosts, a ring of five, a round trip of 3 ms, 4,000 sends/s, and 8 s of delays up to 165 ms, with 20 seeds for each case. **None of this has run on real hosts.**
+
+| Mechanism | What it did |
+| --- | --- |
+| Channel | A leaf requests a gap after about 10 ms at most, and such requests halve the congestion window. It stayed at 16 to 28 KiB, and each window waited for its latest datagram |
+| Leaf share | A request discards the timed batch, so no round trip was sampled. The queueing delay read 30 us while leaves lagged by 3 s. The ring was also busy in none of 259 visits, because two lagging leaves of 17 cause no backpressure |
+| Replacement | It needs a reduced share |
+| Loss meter | It credits late fragments, and read 0 |
+| Token timeout, slow member | The first of the token's retransmissions to arrive counts, so a rotation took only 20 to 55 ms. The member received every entry in time |
+| Assessment of leaves | It gives leaves longer while their upstream's link is lossy, on the assumption that the upstream is about to leave. Nothing made it leave |
+
+### The rule
+
+A member reports itself in the token, and leaves like a lossy one, once both of these have held for a net 0.3 s. Its successor alone can cause the first, and its leaves alone the second.
+
+- Its token is acknowledged later than the path explains, by 5 ms plus 6 times that delay on the ring's fastest hop.
+- A quarter of its active leaves report reordering, and acknowledge later than 50 ms plus two mean round trips.
+
+The time does not count while the member's share is falling.
+
+| Option | Result |
+| --- | --- |
+| Count a fragment as lost if a later one from its sender came 10 ms earlier. No change of format | **Wrong guess.** The member left after 2.2 s, never at 1,000 sends/s, and the seed still failed: it sends too few entries. Only bursts show reordering, so inbound delays got a busy predecessor demoted in 20 of 20 runs |
+| The rule with any request for missing ranges, and the other hops' delay derived from the rotation. No change of format | 0.6 s. With delays in both directions, 8 runs still blamed a healthy daemon, because two hops are slow. With 30% loss on every link, a ring of three reformed 11 times instead of never. It also demoted a member with a shallow queue that shares relieve, hence the exception for a falling share |
+| With the fastest hop's delay in the token | Neither failure. With all links full, it fired twice in 20 runs in two of five setups |
+| **Chosen:** a request also says whether datagrams were reordered, which a queue never causes | It fired in none of those 100 runs. Detection under load took as long as before |
+| Undo the halving after a spurious request | Not built. It would help with delays on every link too, but would leave the member delaying the token, and changes every channel under overload |
+| Move a lagging leaf to another upstream before suspending it | Not built. A leaf that is itself the cause would delay safe messages for longer |
+
+The times are medians, in seconds. Before, the member stayed in every run.
+
+| Case | Runs that blamed a healthy daemon: before, after | Longest wait: before, after | The member leaves after |
+| --- | --- | --- | --- |
+| As above | 20, 0 | 5.1, 0.45 | 0.6 |
+| 1,000 sends/s | 2, 0 | 0.76, 0.41 | 0.6 |
+| 100 sends/s | 0, 0 | 0.50, 0.34 | 1.2, and stays in 3 runs |
+| 1 MB/s to every daemon, from another member | 20, 0 | 6.7, 0.41 | 0.6 |
+| The leader | 16, 0 | 5.0, 0.47 | 0.6 |
+| A ring of three | 16, 0 | 6.5, 0.49 | 0.6 |
+| Its leader, whose snapshot is slow too | 13, 0 | 5.5, 1.1 | 1.6 |
+| From the member's promotion on | 20, 0 | 4.7, 0.46 | 0.55 |
+| Delays up to 30 ms | 5, 0 | 1.1, 0.24 | 1.7 |
+| Two members | 15, 0 | 6.6, 1.2 | 1.6 |
+| Both directions. The daemon is then suspended | 20, 0 | 6.2, 0.72 | 0.75 |
+| Inbound only | 0, 0 | 0.64, 0.62 | Stays |
+| A constant 80 ms | 0, 0 | 0.52, 0.52 | Stays |
+| A member without leaves | 0, 0 | 0.51, 0.52 | Stays |
+
+The rule fired in none of 360 runs with another cause: random delays or loss on every link, a lossy round trip of 40 ms, 10 ms for each iteration of every event loop, full links everywhere,
+delays at one leaf or at all leaves of a member, and a paused leaf.
+
+The leader of a ring of three demoted a healthy member instead of itself in 3 of 200 runs. Its successor seemed silent, so it probed the others through its own delays.
+A member that leaves for loss now starts no such probe: 0 of 200.
+
 ## Limits
 
 - Detection needs traffic: four samples within 4 s.
-- In a ring of two, a loss cannot be attributed.
+- In a ring of two, a loss cannot be attributed. Nor can random delays: 9 of 20 runs blamed a healthy daemon.
+- Random delays of up to 165 ms on every link still got a leaf suspended in 12 of 20 runs, against 16 before.
+- With inbound delays at the leader, 1 of 200 runs demoted a healthy member, and none before. No member had reported itself in it, and it was not traced.
 - A ring of three without a ready leaf, or with a slow member, still shrinks to two, and then tolerates no failure.

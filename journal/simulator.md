@@ -160,10 +160,12 @@ It now counts such waiting daemons as faulty until the first one leaves, if a cr
 An independent reading found that this also applied to 17 of 400 ordinary seeds, and hid an unexplained disconnect in the next generation in 4 of 6 scripted runs. An earlier generation must now also survive the run.
 Seed 11020054 has the same course, but the lost ring's other member served its leaves for another 0.3 s, so they left too late to be counted. Only the first to leave now has a deadline, since the excuse ends with it.
 
-**Seed 8455067 (P6.4) still fails.** A ring member delayed 80% of its datagrams by up to 1.7 suspicion timeouts, and stayed on the ring. Two of its healthy leaves were suspended as lagging,
+In seed 8455067 (P6.4), a ring member delayed 80% of its datagrams by up to 1.7 suspicion timeouts, and stayed on the ring. Two of its healthy leaves were suspended as lagging,
 and removed at the seed's `retention_bytes` of 41,784. Their clients got a notice, and there was no wrong order, gap or silent loss. The seed passes on f4a8c2a, but the defect is older.
 With that fault scripted for 8 s on a ring of five with 12 leaves, the member stayed in all 64 runs on both commits. At 4,000 sends/s, all 32 runs blamed a healthy daemon, and the longest wait had a median of 4.8 s.
-At 1,000, 6 of 32 did before and 3 after. With the default retention, none of these runs failed the check. Why the member is neither relieved nor replaced was not examined.
+At 1,000, 6 of 32 did before and 3 after. With the default retention, none of these runs failed the check.
+Its streams took reordering for loss, which also hid the delay from the leaf shares. [Such a member now leaves the ring](lossy-members.md#random-delays), after 0.6 s in the scripted runs.
+With that rule, 20,000 seeds from 12,100,000 and 1,000 slow-link seeds from 12,200,022 passed. It fired only once in them, so they show that it does no harm, and `random_delays.rs` shows that it works.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5, and again on 8ead978.
 

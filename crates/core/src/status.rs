@@ -105,7 +105,7 @@ pub enum ReformationReason {
     BrokenLink,
     /// The removed member is stopping gracefully.
     GracefulStop,
-    /// The removed member did not receive many entries. Check its link, its MTU and multicast routing.
+    /// The removed member lost or reordered many datagrams. Check its link, its MTU and multicast routing.
     PacketLoss,
     /// The removed member stopped applying the log.
     SlowMember,
