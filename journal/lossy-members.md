@@ -84,7 +84,6 @@ The time does not count while the member's share is falling.
 | The rule with any request for missing ranges, and the other hops' delay derived from the rotation. No change of format | 0.6 s. With delays in both directions, 8 runs still blamed a healthy daemon, because two hops are slow. With 30% loss on every link, a ring of three reformed 11 times instead of never. It also demoted a member with a shallow queue that shares relieve, hence the exception for a falling share |
 | With the fastest hop's delay in the token | Neither failure. With all links full, it fired twice in 20 runs in two of five setups |
 | **Chosen:** a request also says whether datagrams were reordered, which a queue never causes | It fired in none of those 100 runs. Detection under load took as long as before |
-| Undo the halving after a spurious request | Not built. It would help with delays on every link too, but would leave the member delaying the token, and changes every channel under overload |
 | Move a lagging leaf to another upstream before suspending it | Not built. A leaf that is itself the cause would delay safe messages for longer |
 
 The times are medians, in seconds. Before, the member stayed in every run.
@@ -112,10 +111,26 @@ delays at one leaf or at all leaves of a member, and a paused leaf.
 The leader of a ring of three demoted a healthy member instead of itself in 3 of 200 runs. Its successor seemed silent, so it probed the others through its own delays.
 A member that leaves for loss now starts no such probe: 0 of 200.
 
+### Reordering is not congestion
+
+That rule cannot help if every link reorders, or a leaf's own. A request that reports reordering therefore does not halve the congestion window.
+It reports only a datagram that was overtaken before the previous request and arrived after it, so that reordering by microseconds cannot disable congestion control. Each cell is 16 seeds.
+
+| Delays | Runs with a suspension: before, after | Longest wait, s: before, after |
+| --- | --- | --- |
+| Up to 165 ms on every link | 10, 0 | 7.4, 4.0 |
+| Up to 30 ms on every link | 0, 0 | 1.0, 0.50 |
+| Up to 165 ms from one member of two | 8, 0 | 4.1, 0.87 |
+| Up to 60 ms into three leaves | 14, 0 | 4.2, 0.14 |
+
+Reporting any reordering gave 3.8, 0.50, 0.78 and 0.14 s. On links that were both overloaded and reordering, in seven setups, the dropped bytes rose by 0 to 20%, and no daemon was blamed.
+
+This change alone also fixes seed 8455067, and the first case of the table above. The rule is still needed: at 12,000 sends/s the member would stay, and 44,000 sends were refused instead of 2,800.
+With delays up to 30 ms its leaves now keep up, so it stays, and the longest wait is 0.23 s.
+
 ## Limits
 
 - Detection needs traffic: four samples within 4 s.
-- In a ring of two, a loss cannot be attributed. Nor can random delays: 9 of 20 runs blamed a healthy daemon.
-- Random delays of up to 165 ms on every link still got a leaf suspended in 12 of 20 runs, against 16 before.
+- In a ring of two, a loss cannot be attributed. Nor can random delays.
 - With inbound delays at the leader, 1 of 200 runs demoted a healthy member, and none before. No member had reported itself in it, and it was not traced.
 - A ring of three without a ready leaf, or with a slow member, still shrinks to two, and then tolerates no failure.

@@ -111,10 +111,9 @@ impl Channel {
             ChannelBody::MissingRanges | ChannelBody::ReorderedRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
-                if header.body == ChannelBody::ReorderedRanges {
-                    self.sender.reordering_reported_at = Some(now);
-                }
-                for range in self.sender.select_retransmissions(context, ranges, get_segment_bytes(context)) {
+                let (is_reordered, segment_bytes) =
+                    (header.body == ChannelBody::ReorderedRanges, get_segment_bytes(context));
+                for range in self.sender.select_retransmissions(context, ranges, is_reordered, segment_bytes) {
                     context.counters.channel_retransmission_count += self.send_range(context, range);
                 }
             }

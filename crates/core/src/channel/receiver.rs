@@ -46,7 +46,7 @@ pub(crate) struct Receiver {
     request_margin: RequestMargin,
     /// Requests that no duplicate has yet shown to be spurious, since the last gap opened.
     request_count: u32,
-    /// Whether a datagram has arrived after a later one since the last request.
+    /// Whether, since the last request, a datagram has arrived that was overtaken before that request.
     pub(super) has_reordering: bool,
 }
 
@@ -129,8 +129,8 @@ impl Receiver {
         if sent_offset > self.sent_offset || range.end > self.get_highest_offset() {
             self.tail_expires_at = now + reorder_delay;
         }
-        // A retransmission has the current `sent_offset` too, so loss cannot cause this.
-        self.has_reordering |= sent_offset < self.sent_offset;
+        // A retransmission has the current `sent_offset` too, so neither loss nor a queue can cause this.
+        self.has_reordering |= sent_offset < self.requested_offset;
         self.sent_offset = self.sent_offset.max(sent_offset);
         if !range.is_empty() && (range.start == self.received_offset || self.ranges.len() < MAX_RANGE_COUNT) {
             self.queue

@@ -208,6 +208,7 @@ impl Sender {
         &mut self,
         context: &Context,
         ranges: &[MissingRange],
+        is_reordered: bool,
         segment_bytes: usize,
     ) -> Vec<Range<u64>> {
         // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
@@ -227,9 +228,11 @@ impl Sender {
             .map(|range| range.start.get().max(self.acked_offset)..range.end.get().min(self.sent_offset))
             .filter(|range| !range.is_empty())
             .collect();
-        // Scattered loss is not congestion. A full queue drops a large part of the window.
+        // Neither reordering nor scattered loss is congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
-        if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
+        if is_reordered {
+            self.reordering_reported_at = Some(context.now);
+        } else if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
             self.halve_congestion_window();
         }

@@ -94,7 +94,7 @@ pub(crate) enum ChannelBody {
     Heartbeat = 1,
     /// [`MissingRange`]s that the receiver must send again.
     MissingRanges = 2,
-    /// The same, if a datagram has arrived after a later one since the last request.
+    /// The same, if reordering has caused one of the last request's gaps.
     ReorderedRanges = 3,
 }
 

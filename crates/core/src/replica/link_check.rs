@@ -1,6 +1,6 @@
 //! A member's check of whether random delays on its own link make its leaves lag. See `journal/lossy-members.md`.
 //!
-//! A channel takes reordering for loss, so random delays shrink its window and leave it without round-trip samples.
+//! Each window of a stream then waits for its latest datagram, and the requests for it discard the round-trip samples.
 //! Neither the ring's loss meter nor the queueing delay behind the leaf shares shows that.
 
 use std::time::Duration;

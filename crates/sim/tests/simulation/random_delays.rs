@@ -74,3 +74,15 @@ fn random_delays_at_all_leaves_of_a_member_do_not_demote_it() {
         outcome.assert_only_affected(&leaves);
     }
 }
+
+#[test]
+fn leaves_with_random_inbound_delays_keep_up() {
+    for seed in 0..4 {
+        let mut loaded = start_cluster(seed, 5, 4000);
+        let rule = LinkRule::impair_inbound(&loaded.leaves[..3], Filter::All, build_random_delay(60));
+        loaded.run_fault(Fault::Noise(vec![rule]), 3 * SECOND);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&[]);
+        outcome.assert_max_wait(&[], 300 * MILLISECOND);
+    }
+}
