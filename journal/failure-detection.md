@@ -71,6 +71,24 @@ A second reader found both defects in the simulator.
 | To the leaf, from every member | A new stream's checkpoints are recent, so each new upstream resumed the leaf or reported progress. It was removed after 20.8 s, and not within 90 s under a light load | The leaf must have passed a checkpoint. Removal takes 10.3 s |
 | From the leaf, to one member | Its acknowledgements were progress, so no other member took it over. It stayed suspended for all 35 s | The upstream stops reporting them. A new upstream does not resume it after 5 unanswered requests for records |
 
+## A leaf that catches up slowly
+
+A suspended leaf without an ordered acknowledgement for about 0.25 s gets another upstream, which starts again at the last one. But a stream translates bytes into a position only at checkpoints,
+and a catch-up step of up to 4 MiB has one. A leaf that needed longer than that for a step therefore received the same bytes from one member after another, until `removal_timeout` disconnected its clients.
+The campaigns could not find this, because a fault on a daemon's link explains any disconnect there.
+
+Each cell is the number of 32 simulated runs in which the leaf was removed. It had been cut off for 1 s, and then lost inbound datagrams for 15 s.
+
+| Option | 6% loss, round trip of 40 ms | 15%, 40 ms | 30%, 10 ms | 25%, 40 ms, messages of up to 1 MiB |
+| --- | --- | --- | --- | --- |
+| Before | 12 | 26 | 15 | 32 |
+| A checkpoint after every 32 KiB of a step | 0 | 0 | 0 | 21 |
+| **Chosen:** the upstream repeats the position after every 32 KiB that the leaf has received | 0 | 0 | 0 | 0 |
+| Both | 0 | 0 | 0 | 0 |
+
+In the third case, the median time until the leaf was active fell from 4.8 to 0.75 s. In the second and fourth, it does not catch up while the loss lasts.
+Such a leaf stays suspended and delivers late, until its path recovers or it reaches the retention limit.
+
 ## A member's own stall
 
 On real hosts, a leaf that received nothing was suspended only after 1.3 s, as lagging. Every member had kept 82 MB for it, and copied all of that into its archive in one call.

@@ -251,14 +251,11 @@ impl Monitor {
             self.ack_at = now + ACK_INTERVAL;
             let mut acks = Vec::new();
             // A suspended daemon that is current repeats its position, so that an idle cluster does not count it as stalled.
-            let is_due = |stream: &DaemonStream| {
-                stream.acked_position > stream.reported_position || stream.healthy_since.is_some()
-            };
+            let is_due = |stream: &DaemonStream| stream.has_unreported_progress() || stream.healthy_since.is_some();
             for stream in
                 streams.as_mut_slice().iter_mut().filter(|stream| is_due(stream) && is_reportable(stream, sequencer))
             {
-                stream.reported_position = stream.acked_position;
-                acks.push((stream.attachment.slot, stream.acked_position));
+                acks.push((stream.attachment.slot, stream.report_progress()));
             }
             records.extend(acks.chunks(MAX_DAEMONS_PER_RECORD).map(|acks| ControlRecord::Acknowledge(acks.to_vec())));
         }

@@ -14,6 +14,10 @@ use crate::sequencer::{Sequencer, Slot};
 /// Stored items that one catch-up step examines.
 const MAX_SCANNED_ITEM_COUNT: usize = 4096;
 
+/// A daemon that has received this much has made progress, even if it has passed no checkpoint. Those can be megabytes
+/// apart. See `journal/failure-detection.md`.
+const MIN_PROGRESS_BYTES: u64 = 32 << 10;
+
 const PEAK_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Once the daemon has consumed the channel up to `offset`, it has all of its items up to `position`.
@@ -42,6 +46,8 @@ pub(crate) struct DaemonStream {
     pub acked_position: u64,
     /// The last position that this member has put into the log, or found there.
     pub reported_position: u64,
+    /// The channel's acknowledged offset at this member's last report.
+    reported_offset: u64,
     /// When `acked_position` last passed an item, or the timers restarted.
     pub progress_at: Time,
     pub opened_at: Time,
@@ -72,6 +78,7 @@ impl DaemonStream {
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,
+            reported_offset: 0,
             progress_at: now,
             opened_at: now,
             timers_started_at: now,
@@ -122,6 +129,17 @@ impl DaemonStream {
             self.progress_at = now;
             self.checkpoints.pop_front();
         }
+    }
+
+    pub fn has_unreported_progress(&self) -> bool {
+        self.acked_position > self.reported_position
+            || self.channel.sender.acked_offset - self.reported_offset >= MIN_PROGRESS_BYTES
+    }
+
+    /// Returns the position to put into the log.
+    pub fn report_progress(&mut self) -> u64 {
+        (self.reported_position, self.reported_offset) = (self.acked_position, self.channel.sender.acked_offset);
+        self.acked_position
     }
 
     /// The age of the oldest item that the daemon has not acknowledged.

@@ -16,6 +16,7 @@ mod network_failures;
 mod quorum_lease;
 mod random_delays;
 mod seeds;
+mod slow_catch_up;
 mod slow_links;
 mod slow_members;
 mod support;
