@@ -74,7 +74,7 @@ All figures here are simulated: 17 hosts, a ring of five, a round trip of 3 ms, 
 A member reports itself in the token, and leaves like a lossy one, once both of these have held for a net 0.3 s. Its successor alone can cause the first, and its leaves alone the second.
 
 - Its token is acknowledged later than the path explains, by 5 ms plus 6 times that delay on the ring's fastest hop.
-- A quarter of its active leaves report reordering, and acknowledge later than 50 ms plus two mean round trips.
+- Most of its active leaves, and at least two, have reported reordering within 1 s. A quarter also acknowledge later than 50 ms plus two mean round trips.
 
 The time does not count while the member's share is falling.
 
@@ -107,6 +107,9 @@ The times are medians, in seconds. Before, the member stayed in every run.
 
 The rule fired in none of 360 runs with another cause: random delays or loss on every link, a lossy round trip of 40 ms, 10 ms for each iteration of every event loop, full links everywhere,
 delays at one leaf or at all leaves of a member, and a paused leaf.
+
+**Wrong guess:** that only the member is on both paths. The first version needed reordering at only a quarter of the leaves. An independent reading showed that delays at the successor and one leaf,
+or in one failure domain, then demoted healthy members in 18 to 20 of 20 runs, with up to 13 reformations. Those five setups now demote none. A member with one leaf stays, with waits of 0.7 s.
 
 The leader of a ring of three demoted a healthy member instead of itself in 3 of 200 runs. Its successor seemed silent, so it probed the others through its own delays.
 A member that leaves for loss now starts no such probe: 0 of 200.

@@ -14,6 +14,8 @@ use crate::stream::{DaemonStream, Streams};
 
 /// In suspicion timeouts: the `degraded_time` from which a member reports its link. It precedes a suspension for lag.
 const REPORT_TIMEOUT_COUNT: u32 = 3;
+/// Likewise how long a leaf's report of reordering counts.
+const REORDERING_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct LinkCheck {
@@ -35,7 +37,7 @@ impl LinkCheck {
         let suspicion_timeout = context.get_suspicion_timeout();
         let elapsed = (context.now - std::mem::replace(&mut self.visited_at, context.now)).min(suspicion_timeout / 2);
         let report_time = REPORT_TIMEOUT_COUNT * suspicion_timeout;
-        // The successor can cause the first, and the leaves the second. Only this member is on both paths.
+        // The successor can cause the first, and the leaves the second. This member is the likeliest cause of both.
         let is_degraded = circulation.is_own_hop_slow(context) && are_streams_degraded(context, sequencer, streams);
         // Fewer leaves relieve a full link without a reformation.
         self.degraded_time = if is_degraded && !leaf_share.is_bottleneck() {
@@ -47,12 +49,17 @@ impl LinkCheck {
     }
 }
 
-/// Whether a quarter of the active leaves have a degraded stream. The others may receive too little for that.
+/// Whether most of the active leaves, and at least two, report reordering, and a quarter have a degraded stream.
+/// The others may receive too little for that.
 fn are_streams_degraded(context: &Context, sequencer: &Sequencer, streams: &Streams) -> bool {
     let leaves = (streams.as_slice().iter())
         .filter(|stream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot));
     let degraded_count = leaves.clone().filter(|stream| is_stream_degraded(context, stream)).count();
-    degraded_count >= leaves.count().div_ceil(4).max(1)
+    let reordered_count = (leaves.clone().filter_map(|stream| stream.channel.sender.reordering_reported_at))
+        .filter(|&reported_at| context.now - reported_at < REORDERING_TIMEOUT_COUNT * context.get_suspicion_timeout())
+        .count();
+    let leaf_count = leaves.count();
+    reordered_count > (leaf_count / 2).max(1) && 4 * degraded_count >= leaf_count
 }
 
 /// Whether the leaf reports reordering, and acknowledges later than the path's length and queues explain.

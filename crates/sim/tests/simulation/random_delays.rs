@@ -86,3 +86,17 @@ fn leaves_with_random_inbound_delays_keep_up() {
         outcome.assert_max_wait(&[], 300 * MILLISECOND);
     }
 }
+
+#[test]
+fn random_delays_at_its_successor_and_one_leaf_do_not_demote_a_member() {
+    for ring_size in [5, 9] {
+        for seed in 0..4 {
+            let mut loaded = start_cluster(seed, ring_size, 4000);
+            let is_served = |leaf: &_| loaded.simulation.cluster.get_upstream(*leaf) == Some(loaded.ring[1]);
+            let hosts = [loaded.ring[2], loaded.leaves.iter().copied().find(is_served).expect("the member has a leaf")];
+            let rule = LinkRule::impair_inbound(&hosts, Filter::All, build_random_delay(165));
+            loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
+            loaded.finish_run().assert_only_affected(&hosts);
+        }
+    }
+}
