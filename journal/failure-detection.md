@@ -89,6 +89,18 @@ Each cell is the number of 32 simulated runs in which the leaf was removed. It h
 In the third case, the median time until the leaf was active fell from 4.8 to 0.75 s. In the second and fourth, it does not catch up while the loss lasts.
 Such a leaf stays suspended and delivers late, until its path recovers or it reaches the retention limit.
 
+An independent reading then found three regressions and two older defects, with scripted schedules.
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| A leaf whose path worked for 0.4 s of each second never advanced, and was never removed | The same bytes from each upstream counted as progress | An attachment that begins `removal_timeout` after the position last advanced removes it: 32 of 32 runs |
+| A leaf stayed on an upstream with a lossy path, for 7 s instead of 2.1 | Slow progress prevented the move | With the first upstream, only the position counts: 1.8 s. Moving after every 2 s also helped, but tripled the wait of a leaf whose own link is lossy |
+| A leaf that cannot catch up enlarges the archive, and so the snapshot. At 96 Mbit/s a promotion took 12 s instead of 0.9 | Its removal had limited the archive by accident | Left: P10.2 requires its retention. A transfer expires after 30 s, so a full archive needs about 75 Mbit/s |
+| A leaf with an uplink of 8 Mbit/s was removed after a partition of 1 s, in 29 of 32 runs | A new stream's reorder delay of 0.5 ms was below the spacing of the datagrams, and spurious requests filled the uplink | 3 ms until the first sample: none of 32, and waits of 1.3 s. Limiting repetitions instead stalled a leaf with 40% loss for 20 s |
+| With members' links of 16 Mbit/s, one message of 1 MiB caused waits over 20 s in 25 of 32 runs, and rarely `no_quorum` | Probably ring repair, which repeats requests every 20 ms behind a queue of 750 ms | **Not fixed.** Neither a byte limit nor a backoff helped. At 32 Mbit/s the longest wait is 7.5 s, and at 96 Mbit/s with 100 daemons 2.3 s |
+
+The rule for the first upstream at first also moved a current daemon of an idle cluster, whose position cannot advance. `promotion_backoff_expires_while_a_daemon_is_healthy` detected that.
+
 ## A member's own stall
 
 On real hosts, a leaf that received nothing was suspended only after 1.3 s, as lagging. Every member had kept 82 MB for it, and copied all of that into its archive in one call.

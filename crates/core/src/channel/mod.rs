@@ -26,6 +26,9 @@ const UP_WINDOW_BYTES: usize = 512 << 10;
 const UPSTREAM_ACK_DELAY: Duration = Duration::from_millis(5);
 /// It acknowledges this much at once, which is less than the smallest congestion window.
 const MAX_UNACKED_BYTES: u64 = 15 << 10;
+/// An upstream's reorder delay until it has measured the path. It exceeds the spacing of datagrams on a slow uplink, which
+/// spurious requests would fill just when the leaf submits its backlog. See `journal/failure-detection.md`.
+const INITIAL_UPLINK_REORDER_DELAY: Duration = Duration::from_millis(3);
 
 pub(crate) struct Channel {
     pub peer: SocketAddr,
@@ -102,7 +105,10 @@ impl Channel {
             self.is_delivery_behind = header.is_delivery_behind;
         }
         let data = if header.body == ChannelBody::Data { body } else { &[] };
-        let reorder_delay = self.sender.round_trip.get_reorder_delay();
+        let reorder_delay = match self.kind {
+            Kind::StreamDown if !self.sender.round_trip.has_sample() => INITIAL_UPLINK_REORDER_DELAY,
+            _ => self.sender.round_trip.get_reorder_delay(),
+        };
         self.receiver.handle_data(now, reorder_delay, header.offset.get(), header.sent_bytes.get().into(), data)?;
         match header.body {
             ChannelBody::Data if data.is_empty() => {}

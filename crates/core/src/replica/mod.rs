@@ -11,6 +11,7 @@ mod link_check;
 mod member;
 mod monitor;
 mod planner;
+mod stalls;
 mod transfer;
 
 use std::net::SocketAddr;

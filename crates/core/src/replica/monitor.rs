@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::Machine;
@@ -10,12 +9,13 @@ use super::assessment::{
     Assessment, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
 };
 use super::batcher::Batcher;
+use super::stalls::Stalls;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeRequests, Circulation, Load, Token};
-use crate::sequencer::{Daemon, Sequencer, Slot};
+use crate::sequencer::{Sequencer, Slot};
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
 
@@ -32,19 +32,10 @@ const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
 /// Likewise after the token last listed a learner.
 const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;
 
-/// The `ack_count` and the attachment of a suspended daemon, and since when each has been that.
-struct Progress {
-    incarnation: u64,
-    ack_count: u64,
-    since: Time,
-    attachment_number: u64,
-    attached_at: Time,
-}
-
 pub(super) struct Monitor {
     /// Admissions, reattachments and removals that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
-    suspended_progress: HashMap<Slot, Progress>,
+    stalls: Stalls,
     batcher: Batcher,
     tick_at: Time,
     compaction_at: Time,
@@ -60,7 +51,7 @@ impl Monitor {
     pub fn new(now: Time) -> Self {
         Self {
             requests: Vec::new(),
-            suspended_progress: HashMap::new(),
+            stalls: Stalls::default(),
             batcher: Batcher::default(),
             tick_at: now,
             compaction_at: now,
@@ -98,18 +89,12 @@ impl Monitor {
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_suspicion_timeout() + circulation.get_token_timeout(context);
-        let is_stalled = (self.suspended_progress.get(&slot))
-            .is_some_and(|progress| context.now - progress.since.max(progress.attached_at) > timeout);
-        if is_stalled
+        if self.stalls.get_attachment_stall_time(context.now, slot) > timeout
             && sequencer.get_daemon(slot).upstream != own_incarnation
             && self.requests.len() < MAX_DAEMON_COUNT
         {
             self.requests.push(ControlRecord::Reattach(sequencer.get_attachment(slot), own_incarnation));
         }
-    }
-
-    fn get_stall_time(&self, context: &Context, slot: Slot) -> Duration {
-        self.suspended_progress.get(&slot).map_or(Duration::ZERO, |progress| context.now - progress.since)
     }
 
     pub fn has_records(&self) -> bool {
@@ -140,7 +125,7 @@ impl Monitor {
         let is_needed =
             streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
         if !is_needed {
-            self.suspended_progress.clear();
+            self.stalls.clear_progress();
         }
         if store.archive.is_compacting() {
             store.archive.continue_compaction(sequencer);
@@ -158,19 +143,7 @@ impl Monitor {
                 stream.channel.send_heartbeat(context);
             }
         }
-        self.suspended_progress.retain(|&slot, _| sequencer.suspended_daemons.contains(slot));
-        for slot in sequencer.suspended_daemons.iterate_slots() {
-            let Daemon { identity: Identity { incarnation, .. }, ack_count, attachment_number, .. } =
-                *sequencer.get_daemon(slot);
-            let create_progress =
-                || Progress { incarnation, ack_count, since: now, attachment_number, attached_at: now };
-            let progress = self.suspended_progress.entry(slot).or_insert_with(create_progress);
-            if (progress.incarnation, progress.ack_count) != (incarnation, ack_count) {
-                *progress = create_progress();
-            } else if progress.attachment_number != attachment_number {
-                (progress.attachment_number, progress.attached_at) = (attachment_number, now);
-            }
-        }
+        self.stalls.update_progress(now, sequencer);
         if !store.archive.is_compacting() {
             self.limit_retention(context, sequencer, &mut store.archive, circulation, is_leader);
         }
@@ -212,14 +185,12 @@ impl Monitor {
             return;
         };
         // It may be healthy, and only have been suspended by an upstream with a bad link.
-        let is_progressing = self.get_stall_time(context, slowest) < 4 * circulation.get_token_timeout(context);
+        let is_progressing = self.stalls.get_stall_time(context, slowest) < 4 * circulation.get_token_timeout(context);
         if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
             return;
         }
         // Daemons that failed together retain the same items, so removing only one would free little.
-        let latest_since = self.suspended_progress[&slowest].since + context.get_suspicion_timeout();
-        let failed_together = self.suspended_progress.iter().filter(|(_, progress)| progress.since <= latest_since);
-        let mut slots: Vec<_> = failed_together.map(|(&slot, _)| slot).collect();
+        let mut slots = self.stalls.list_stalled_with(slowest, context.get_suspicion_timeout());
         slots.sort_by_key(|&slot| (slot != slowest, slot));
         slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
         let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
@@ -299,7 +270,13 @@ impl Monitor {
             let slot = stream.attachment.slot;
             stream.are_records_lost = are_records_lost(context, circulation, stream);
             let assessment = if sequencer.suspended_daemons.contains(slot) {
-                assess_suspended_daemon(context, sequencer, circulation, stream, self.get_stall_time(context, slot))
+                assess_suspended_daemon(
+                    context,
+                    sequencer,
+                    circulation,
+                    stream,
+                    self.stalls.get_stall_time(context, slot),
+                )
             } else {
                 stream.healthy_since = None;
                 if stream.is_local {

@@ -1,38 +1,71 @@
-//! A suspended leaf that receives its backlog slowly keeps its upstream and its clients.
+//! A suspended leaf that receives its backlog slowly keeps its clients. One whose position does not advance is removed.
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, WorkloadParameters};
+use std::time::Duration;
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+use ordercast_core::status::Event;
+use ordercast_sim::{Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, WorkloadParameters};
 
-/// After a partition of 1 s, a leaf at a round trip of 40 ms loses a quarter of its datagrams beyond `removal_timeout`.
-fn assert_lossy_leaf_is_not_removed(workload: WorkloadParameters) {
-    for seed in 0..4 {
-        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
-        parameters.network.delay = 20 * MILLISECOND;
-        let loss_duration = parameters.settings.removal_timeout + 5 * SECOND;
-        let mut loaded = LoadedCluster::start_workload(parameters, workload.clone());
-        let leaf = loaded.leaves[0];
-        loaded.simulation.run_for(SECOND);
-        loaded.run_fault(Fault::Partition(vec![leaf]), SECOND);
-        let rule = LinkRule::impair_inbound(&[leaf], Filter::All, Impairment::Loss(0.25));
-        loaded.run_fault(Fault::Links(vec![rule]), loss_duration);
-        let outcome = loaded.finish_run();
-        outcome.assert_only_affected(&[leaf]);
-        outcome.assert_no_disconnect();
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+
+const HOST_COUNT: usize = 5;
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(40);
+
+fn build_small_workload() -> WorkloadParameters {
+    WorkloadParameters::new(2 * HOST_COUNT)
+}
+
+fn build_large_workload() -> WorkloadParameters {
+    WorkloadParameters { mean_interval: SECOND / 10, large_payload_probability: 0.7, ..build_small_workload() }
+}
+
+/// Returns a cluster whose first leaf has just been cut off for 1 s.
+fn start_with_backlog(seed: u64, round_trip: Duration, workload: WorkloadParameters) -> LoadedCluster {
+    println!("seed = {seed}");
+    let mut parameters = Parameters { seed, ..build_ring_parameters(HOST_COUNT, 3) };
+    parameters.network.delay = round_trip / 2;
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    loaded.simulation.run_for(SECOND);
+    loaded.run_fault(Fault::Partition(vec![loaded.leaves[0]]), SECOND);
+    loaded
+}
+
+fn impair_first_leaf(loaded: &LoadedCluster, impairment: Impairment) -> Fault {
+    Fault::Links(vec![LinkRule::impair_inbound(&loaded.leaves[..1], Filter::All, impairment)])
+}
+
+#[test]
+fn leaf_that_receives_its_backlog_slowly_is_not_removed() {
+    for workload in [build_small_workload(), build_large_workload()] {
+        for seed in 0..4 {
+            let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, workload.clone());
+            let leaf = loaded.leaves[0];
+            loaded.run_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)), 15 * SECOND);
+            let outcome = loaded.finish_run();
+            outcome.assert_only_affected(&[leaf]);
+            outcome.assert_no_disconnect();
+        }
     }
 }
 
 #[test]
-fn leaf_that_slowly_receives_many_messages_is_not_removed() {
-    assert_lossy_leaf_is_not_removed(WorkloadParameters::new(10));
+fn leaf_that_receives_the_same_bytes_from_each_upstream_is_removed() {
+    for seed in 0..4 {
+        let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, build_large_workload());
+        loaded.simulation.cluster.inject_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)));
+        for _ in 0..20 {
+            loaded.simulation.run_for(400 * MILLISECOND);
+            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), 600 * MILLISECOND);
+        }
+        assert_ne!(loaded.finish_run().count_events(|event| matches!(event, Event::Removal { .. })), 0);
+    }
 }
 
 #[test]
-fn leaf_that_slowly_receives_large_messages_is_not_removed() {
-    let workload = WorkloadParameters::new(10);
-    assert_lossy_leaf_is_not_removed(WorkloadParameters {
-        mean_interval: SECOND / 10,
-        large_payload_probability: 0.7,
-        ..workload
-    });
+fn leaf_with_a_slow_uplink_resumes() {
+    for seed in 0..8 {
+        let mut loaded = start_with_backlog(seed, 10 * MILLISECOND, build_small_workload());
+        let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 512 << 10 };
+        loaded.run_fault(Fault::SlowLink(vec![loaded.leaves[0]], capacity), 6 * SECOND);
+        loaded.finish_run().assert_max_wait(&[], 3 * SECOND);
+    }
 }

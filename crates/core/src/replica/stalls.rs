@@ -1,0 +1,91 @@
+//! How long each suspended daemon has made no progress. See `journal/failure-detection.md`.
+
+use std::time::Duration;
+
+use hashbrown::HashMap;
+
+use crate::Time;
+use crate::context::Context;
+use crate::sequencer::{Sequencer, Slot};
+
+/// A value of the sequencer, and since when it has been that.
+struct Observation {
+    value: u64,
+    since: Time,
+}
+
+impl Observation {
+    fn update_value(&mut self, now: Time, value: u64) {
+        if value != self.value {
+            *self = Self { value, since: now };
+        }
+    }
+}
+
+struct Progress {
+    incarnation: u64,
+    first_attachment_number: u64,
+    attachment_number: Observation,
+    /// It also grows while the daemon is current, or receives bytes that do not yet advance `position`.
+    ack_count: Observation,
+    position: Observation,
+}
+
+#[derive(Default)]
+pub(super) struct Stalls(HashMap<Slot, Progress>);
+
+impl Stalls {
+    pub fn clear_progress(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn update_progress(&mut self, now: Time, sequencer: &Sequencer) {
+        self.0.retain(|&slot, progress| {
+            sequencer.suspended_daemons.contains(slot)
+                && sequencer.get_daemon(slot).identity.incarnation == progress.incarnation
+        });
+        for slot in sequencer.suspended_daemons.iterate_slots() {
+            let (daemon, position) = (sequencer.get_daemon(slot), sequencer.acked_positions[usize::from(slot)]);
+            let progress = self.0.entry(slot).or_insert_with(|| Progress {
+                incarnation: daemon.identity.incarnation,
+                first_attachment_number: daemon.attachment_number,
+                attachment_number: Observation { value: daemon.attachment_number, since: now },
+                ack_count: Observation { value: daemon.ack_count, since: now },
+                position: Observation { value: position, since: now },
+            });
+            progress.attachment_number.update_value(now, daemon.attachment_number);
+            progress.ack_count.update_value(now, daemon.ack_count);
+            // In an idle cluster, a current daemon can only repeat its position.
+            if position == sequencer.position {
+                progress.position = Observation { value: position, since: progress.ack_count.since };
+            } else {
+                progress.position.update_value(now, position);
+            }
+        }
+    }
+
+    /// The time that counts toward `removal_timeout`.
+    pub fn get_stall_time(&self, context: &Context, slot: Slot) -> Duration {
+        self.0.get(&slot).map_or(Duration::ZERO, |Progress { attachment_number, ack_count, position, .. }| {
+            // Each upstream starts at `position`, so a daemon could otherwise receive the same bytes indefinitely.
+            let is_repeating = attachment_number.since > position.since + context.config.settings.removal_timeout;
+            context.now - if is_repeating { position.since } else { ack_count.since }
+        })
+    }
+
+    /// The time that counts toward a change of upstream.
+    pub fn get_attachment_stall_time(&self, now: Time, slot: Slot) -> Duration {
+        self.0.get(&slot).map_or(Duration::ZERO, |progress| {
+            // The path from the first upstream may have caused the suspension, so slow progress does not count there.
+            let is_first = progress.attachment_number.value == progress.first_attachment_number;
+            let progress_at = if is_first { progress.position.since } else { progress.ack_count.since };
+            now - progress_at.max(progress.attachment_number.since)
+        })
+    }
+
+    /// Lists `slot`, and the daemons whose progress ended at most `margin` later than that one's.
+    pub fn list_stalled_with(&self, slot: Slot, margin: Duration) -> Vec<Slot> {
+        let latest_since = self.0[&slot].ack_count.since + margin;
+        self.0.iter().filter(|(_, progress)| progress.ack_count.since <= latest_since).map(|(&slot, _)| slot).collect()
+    }
+}
