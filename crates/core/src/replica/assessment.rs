@@ -122,7 +122,7 @@ pub(super) fn assess_active_leaf(
     Assessment::Due(StateChange::Suspend(reason))
 }
 
-/// `stall_time` is the time since the daemon's last ordered acknowledgement, or since its suspension.
+/// `stall_time` is the time since the daemon's last progress, or since its suspension.
 pub(super) fn assess_suspended_daemon(
     context: &Context,
     sequencer: &Sequencer,

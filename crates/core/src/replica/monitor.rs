@@ -89,7 +89,7 @@ impl Monitor {
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_suspicion_timeout() + circulation.get_token_timeout(context);
-        if self.stalls.get_attachment_stall_time(context.now, slot) > timeout
+        if self.stalls.needs_other_upstream(context, slot, timeout)
             && sequencer.get_daemon(slot).upstream != own_incarnation
             && self.requests.len() < MAX_DAEMON_COUNT
         {

@@ -8,6 +8,9 @@ use crate::Time;
 use crate::context::Context;
 use crate::sequencer::{Sequencer, Slot};
 
+/// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
+const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
+
 /// A value of the sequencer, and since when it has been that.
 struct Observation {
     value: u64,
@@ -73,19 +76,22 @@ impl Stalls {
         })
     }
 
-    /// The time that counts toward a change of upstream.
-    pub fn get_attachment_stall_time(&self, now: Time, slot: Slot) -> Duration {
-        self.0.get(&slot).map_or(Duration::ZERO, |progress| {
-            // The path from the first upstream may have caused the suspension, so slow progress does not count there.
-            let is_first = progress.attachment_number.value == progress.first_attachment_number;
-            let progress_at = if is_first { progress.position.since } else { progress.ack_count.since };
-            now - progress_at.max(progress.attachment_number.since)
-        })
+    /// Whether the daemon has stalled with its upstream for `timeout`, or has long failed to catch up there.
+    pub fn needs_other_upstream(&self, context: &Context, slot: Slot, timeout: Duration) -> bool {
+        let Some(progress) = self.0.get(&slot) else { return false };
+        let [attachment_age, ack_age, position_age] =
+            [&progress.attachment_number, &progress.ack_count, &progress.position].map(|each| context.now - each.since);
+        // The path from the first upstream may have caused the suspension, so slow progress does not count there.
+        let is_first = progress.attachment_number.value == progress.first_attachment_number;
+        let is_stalled = attachment_age.min(if is_first { position_age } else { ack_age }) > timeout;
+        let is_slow = attachment_age > SLOW_ATTACHMENT_TIMEOUT_COUNT * timeout;
+        // A move just after an advance discards little.
+        is_stalled || (is_slow && position_age < timeout)
     }
 
-    /// Lists `slot`, and the daemons whose progress ended at most `margin` later than that one's.
+    /// Lists `slot`, and the daemons whose position last advanced at most `margin` later than that one's.
     pub fn list_stalled_with(&self, slot: Slot, margin: Duration) -> Vec<Slot> {
-        let latest_since = self.0[&slot].ack_count.since + margin;
-        self.0.iter().filter(|(_, progress)| progress.ack_count.since <= latest_since).map(|(&slot, _)| slot).collect()
+        let latest_since = self.0[&slot].position.since + margin;
+        self.0.iter().filter(|(_, progress)| progress.position.since <= latest_since).map(|(&slot, _)| slot).collect()
     }
 }
