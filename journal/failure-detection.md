@@ -99,6 +99,9 @@ An independent reading then found three regressions and two older defects, with 
 | A leaf with an uplink of 8 Mbit/s was removed after a partition of 1 s, in 29 of 32 runs | A new stream's reorder delay of 0.5 ms was below the spacing of the datagrams, and spurious requests filled the uplink | 3 ms until the first sample: none of 32, and waits of 1.3 s. Limiting repetitions instead stalled a leaf with 40% loss for 20 s |
 | With members' links of 16 Mbit/s, one message of 1 MiB caused waits over 20 s in 25 of 32 runs, and rarely `no_quorum` | Probably ring repair, which repeats requests every 20 ms behind a queue of 750 ms | **Not fixed.** Neither a byte limit nor a backoff helped. At 32 Mbit/s the longest wait is 7.5 s, and at 96 Mbit/s with 100 daemons 2.3 s |
 
+A second reading found the same trap with a later upstream whose path is lossy: 5 of 16 runs reached a retention limit of 32 MiB, against 1 before these changes.
+A daemon that has not caught up after 12 stall timeouts, about 3 to 5 s, therefore moves just after its next advance. None of the 16 runs then removed it. That rule has no test of its own.
+
 The rule for the first upstream at first also moved a current daemon of an idle cluster, whose position cannot advance. `promotion_backoff_expires_while_a_daemon_is_healthy` detected that.
 
 ## A member's own stall

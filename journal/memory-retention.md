@@ -219,6 +219,19 @@ Free blocks under 10 KiB stay resident. A ring member makes neither release, and
 
 `crates/cli/tests/allocator.rs` frees 5 MB in partly used pages. Without the release of free blocks, none of it returned in 100 runs. `crates/daemon/tests/memory_release.rs` fails without the periodic compaction.
 
+### Where the growth ends
+
+`small-hosts.toml` ran for 90 minutes on one machine with e1f78ac: seed 850, 60 daemons, 16,800 sends/s and 428 faults. The sizes are in MiB.
+
+| Minutes | 0-15 | 15-30 | 30-45 | 45-60 | 60-75 | 75-90 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of all daemons | 14.8 | 16.7 | 17.0 | 17.1 | 17.1 | 17.1 |
+| Of the 14 longest-lived processes | 15.5 | 16.5 | 16.6 | 16.8 | 16.9 | 16.8 |
+| Highest RSS | 73 | 71 | 61 | 68 | 73 | 68 |
+
+Memory thus levels off within an hour. The median descriptor count stayed at 423, and the highest was 424.
+The run had 4 to 6 cores, beside other work. Its only reports were 3 of `HealthyIsActive`: at two instants, leaves were suspended as silent for 0.14 and 0.7 s. Their cause was not found.
+
 ### Reports of the local runs
 
 Other work saturated the machine, so these runs say little about liveness. None had a report of order or integrity.

@@ -118,6 +118,9 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 25,000 from 8,200,000, stopped for the next fix, and 3,000 with slow links from 11,200,022 | d069cbb | None |
 | 8,300,000 to 8,314,999 | cde6e4c | None |
 | 8,400,000 to 8,499,999 | 8ead978 | 8455067 |
+| 8,500,000 to 8,599,999 | e1f78ac | None |
+| 8,600,000 to 8,699,999 | 1cb7496 | 8695392 |
+| 8,700,000 to 8,719,999 | 37e32c9 | None |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
@@ -166,6 +169,10 @@ With that fault scripted for 8 s on a ring of five with 12 leaves, the member st
 At 1,000, 6 of 32 did before and 3 after. With the default retention, none of these runs failed the check.
 Its streams took reordering for loss, which also hid the delay from the leaf shares. [Such a member now leaves the ring](lossy-members.md#random-delays), after 0.6 s in the scripted runs.
 With that rule, 20,000 seeds from 12,100,000 and 1,000 slow-link seeds from 12,200,022 passed. It fired only once in them, so they show that it does no harm, and `random_delays.rs` shows that it works.
+
+**Seed 8695392 (P6.4) still fails,** as it does on e1f78ac. A member of a ring of three lost all of its streams' datagrams, and then half of its others. It suspended its two healthy leaves after 6.6 suspicion timeouts,
+and another member reached the first after about 10. The seed's `removal_timeout` is only 9, so their clients got `no_quorum`. With that wait doubled, the seed passes. The default is 100.
+Moving a leaf at once if it reports a silent upstream, and never sending that request to the upstream itself, saved only one of the two. Neither change was kept.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5, and again on 8ead978.
 
