@@ -586,6 +586,54 @@ The links were probably the limit, but no run without the cap confirms that. The
 
 Both pass `FlatResources`, and descriptors are flat. The medians still rose by 0.2 and 0.3 MiB in the last 10 minutes, against 0.5 with 7578d65, so the runs do not show where they end.
 
+## The check of 37e32c9
+
+The check and its limits are unchanged. **The 30-minute run and `namespaces` passed, and both `full` runs failed.** None of the four had a violation of order, gaps, loss, views, safe delivery, disconnect causes or the clocks, and each had one generation.
+
+**Namespaces are not separate hosts.** They share one kernel, one clock and 32 cores, and their links are emulated. The 30-minute run also had a lower rate than the failed one on separate hosts, so it does not replace that run.
+
+`capped_hosts.py` first ran 15 s without faults, once per rate. A rate is held if no send is refused, and the median latency grows by at most a fifth. That criterion was fixed beforehand.
+
+| Sends/s | Refused sends | Median latency at the start and the end, ms | Held |
+| --- | --- | --- | --- |
+| 60,000 | 0 | 35, 34 | Yes |
+| 70,000 | 0 | 45, 46 | Yes |
+| 75,000 | 0 | 47, 44 | Yes |
+| 80,000 | 1,301 | 84, 848 | No, with 21 `Liveness` violations |
+
+So the 30-minute run had 70% of 75,000: `send_rate` 52,500 and `churn_rate` 1,050. The longest latency is that between unaffected daemons.
+
+| Scenario | Seed | Faults | Offered, accepted sends/s | Refused sends | Median latency, ms | Longest latency per fault: median, maximum, ms | Median idle time | Steal time, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hosts`, 30 minutes in 20 namespaces | 860 | 156 | 52,500, 52,275 | 235,259 | 32 | 580, 2,205 | 25% | 181 | None |
+| `full` | 861 | 13 | 150,000, 144,854 | 394,896 | 188 | 748, 2,174 | 14% | 7 | **38 `Liveness`, 4 `HealthyIsActive`** |
+| `full` | 862 | 13 | 150,000, 146,519 | 282,510 | 273 | 896, 1,246 | 16% | 4 | **1 `Liveness`** |
+| `namespaces` | 863 | 12 | 2,000, 1,951 | 3,126 | 24 | 224, 322 | 92% | 5 | None |
+
+In the 30 minutes, the monitors checked 1,068 million deliveries. The seed's faults and the 21 external ones never cut off a ring majority: the smallest ring had 6 members.
+The 2,205 ms were at 230 s, where two one-way partitions overlapped and the 6 remaining members' links were full.
+
+| Violations | Observed | Inferred |
+| --- | --- | --- |
+| 4 `HealthyIsActive`, seed 861 | At 67.45 s, 1.4 s into 15% loss on a ring member, four leaves were suspended as lagging for 0.24 s. The member left the ring 0.09 s after that suspension. By their recorded deliveries, the four were 45,000 to 49,000 positions behind, 27 other daemons over 14,000, and the median daemon 1,400 | Real. They were the lossy member's leaves, and reached the lag limit because its demotion was late. Upstreams are not logged |
+| 38 `Liveness`, seed 861 | 5,653 refusals by over 70 daemons at 76 to 79 s, 3 to 6 s after the restart of 25 daemons. The ring was complete. The median latency fell from 782 ms at 74 s to 157 ms at 79 s. The cores were 10 to 13% idle, with over 100 runnable processes | The machine had too little spare CPU time to drain the backlog and the new connections' joins in 3 s |
+| 1 `Liveness`, seed 862 | 17 refusals on one host in the second before 79 s, 4.5 to 5.5 s after a partition of 4 members. The one recorded refusal came from the daemon whose sends were slowest: up to 595 ms, against 416 for the median daemon. The cores were 11 to 12% idle | The same slow drain, in which one daemon reached the lower send limit |
+
+The `Liveness` violations miss the check's 3 s, and meet the guaranteed 20 s. No earlier commit ran for comparison.
+
+**The logs contradict one guarantee that the check does not test:** that a lossy member leaves the ring in under 1 s under load. Of the nine such members in the runs of 400 daemons, six left after 0.35 to 0.54 s.
+The others took 1.5 s (seed 861, above), 2.6 s and 3.9 s (seed 860, from 869 and 1,252 s). The first loss began during a backlog. Just before the second, and during the third, at least 8 members' links dropped packets.
+That congestion probably hid the difference from the other members, but their loss estimates were not recorded.
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median RSS of the 211 longest-lived processes, MiB | 14.7 | 14.7 | 14.7 | 14.9 | 14.7 | 15.0 |
+| Highest RSS of any daemon, MiB | 267 | 224 | 187 | 248 | 221 | 257 |
+| Median and highest descriptor count | 421, 422 | 421, 421 | 421, 422 | 421, 421 | 421, 422 | 421, 422 |
+
+Two guarantees are new since e1f78ac: a member whose link reorders leaves the ring, and a suspended daemon on a slow path delivers late until it recovers or reaches the retention limit.
+**The check tests neither,** because it has no fault that delays or throttles one daemon's link. Nor does it test the new limits on link rates, delays and `removal_timeout`.
+
 ## Changes to the simulator's checks
 
 Each was read independently of its author, against the rule of 1e2f937.
