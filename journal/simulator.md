@@ -120,7 +120,7 @@ Such a run takes about 0.7 s of one core. In 1,000 of them, a share changed 3,48
 | 8,400,000 to 8,499,999 | 8ead978 | 8455067 |
 | 8,500,000 to 8,599,999 | e1f78ac | None |
 | 8,600,000 to 8,699,999 | 1cb7496 | 8695392 |
-| 8,700,000 to 8,719,999 | 37e32c9 | None |
+| 8,700,000 to 8,799,999 | 37e32c9 | None |
 
 In seed 6324817, two exclusions in a row stopped the token of a flat ring of 400 for 1.0 s. A daemon that started meanwhile was not admitted within its `removal_timeout` of 0.8 s, so its client's notice was right.
 The check now excuses a new process whose whole first `removal_timeout` is covered by exclusions of under 7 suspicion timeouts each. This is a relaxation. It applied to none of 15,000 other seeds.
