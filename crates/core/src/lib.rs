@@ -25,6 +25,7 @@ mod round_trip;
 mod routing;
 mod sequencer;
 pub mod status;
+mod stop;
 mod stream;
 mod time;
 
