@@ -10,6 +10,7 @@ use ordercast_core::Time;
 use ordercast_wire::buffer::ReadOutcome;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
+use super::credit::RequestCredit;
 use super::deferred::DeferredFrames;
 use super::input::{Input, InputError};
 use super::output::Output;
@@ -39,7 +40,7 @@ pub struct Connection {
     pub delivered_count: u64,
     pub delivered_bytes: u64,
     pub is_flush_queued: bool,
-    /// Whether `confirmed_bytes` has changed since the last flush.
+    /// Whether `credit.confirmed_bytes` has changed since the last flush.
     pub has_new_confirmation: bool,
     /// Whether the next flush must wake a shared-memory client, whatever it publishes.
     pub is_wakeup_due: bool,
@@ -59,8 +60,7 @@ pub struct Connection {
     pub is_input_closed: bool,
     /// If set, the session ends with this cause once its remaining requests are submitted.
     pub disconnect_cause: Option<ViewCause>,
-    pub submitted_bytes: u64,
-    pub confirmed_bytes: u64,
+    pub credit: RequestCredit,
     pub sent_count: u64,
     pub input: Input,
     pub phase: Phase,
@@ -94,8 +94,7 @@ impl Connection {
             is_socket_readable: true,
             is_input_closed: false,
             disconnect_cause: None,
-            submitted_bytes: 0,
-            confirmed_bytes: 0,
+            credit: RequestCredit::default(),
             sent_count: 0,
             input: Input::Socket(Default::default()),
             phase: Phase::Handshake,
@@ -105,10 +104,6 @@ impl Connection {
             name: String::new(),
             connection_id: 0,
         }
-    }
-
-    pub fn get_unordered_bytes(&self) -> u64 {
-        self.submitted_bytes - self.confirmed_bytes
     }
 
     /// Returns the bytes of unread events, without those in the kernel's socket buffer.
@@ -179,7 +174,7 @@ impl Connection {
     pub fn send_notice(&mut self, reason: NoticeReason) {
         self.close_input();
         if let Input::Queue(requests) = &mut self.input {
-            requests.confirm(self.confirmed_bytes);
+            requests.confirm(self.credit.confirmed_bytes);
         }
         self.deferred_notice.get_or_insert(reason);
         self.push_notice_if_due();
@@ -187,7 +182,7 @@ impl Connection {
 
     pub fn push_notice_if_due(&mut self) {
         if let Some(reason) = self.deferred_notice.take_if(|_| self.deferred.byte_count == 0) {
-            self.output.push_notice(self.confirmed_bytes, reason);
+            self.output.push_notice(self.credit.confirmed_bytes, reason);
         }
     }
 

@@ -65,8 +65,14 @@ impl Clients {
     /// Implements `Output::confirm_request`.
     #[inline]
     pub fn confirm_request(&mut self, key: ClientKey, cost_bytes: usize) {
+        self.connections[key].credit.confirm_request(cost_bytes);
+        self.report_confirmation(key);
+    }
+
+    /// Passes a connection's `confirmed_bytes` to its client in the next flush.
+    #[inline]
+    pub(super) fn report_confirmation(&mut self, key: ClientKey) {
         let connection = &mut self.connections[key];
-        connection.confirmed_bytes += cost_bytes as u64;
         connection.has_new_confirmation = true;
         if let Input::Queue(requests) = &connection.input {
             requests.queue.prefetch_header();
@@ -111,7 +117,7 @@ impl Clients {
                     Err(error) => return self.handle_queue_error(key, error),
                 };
                 if has_new_confirmation && let Input::Queue(requests) = &mut connection.input {
-                    is_wakeup_due |= requests.confirm(connection.confirmed_bytes);
+                    is_wakeup_due |= requests.confirm(connection.credit.confirmed_bytes);
                 }
                 if is_wakeup_due {
                     events.wakeup.signal();
@@ -132,7 +138,7 @@ impl Clients {
         let mut result = Ok(());
         // The first write can take the previous credit frame, which lets the second have a new one.
         for _ in 0..2 {
-            output.push_credit_if_due(connection.confirmed_bytes, self.options.limits.send_window_bytes);
+            output.push_credit_if_due(connection.credit.confirmed_bytes, self.options.limits.send_window_bytes);
             result = output.write_backlog(&connection.stream);
         }
         if result.is_ok() && output.awaits_socket_space != output.has_backlog() {

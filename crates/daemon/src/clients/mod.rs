@@ -4,6 +4,7 @@
 //! does a bounded amount of work, and none blocks.
 
 mod connection;
+mod credit;
 mod deferred;
 mod delivery;
 mod handshake;

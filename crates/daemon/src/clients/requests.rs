@@ -83,7 +83,7 @@ impl Clients {
             } else if ignores_limits {
             } else if node.is_send_buffer_full() {
                 break TurnEnd::DaemonFull;
-            } else if connection.get_unordered_bytes() >= window_bytes as u64 {
+            } else if connection.credit.get_unconfirmed_bytes() >= window_bytes as u64 {
                 break TurnEnd::WindowFull;
             } else if *cost_bytes >= MAX_TURN_BYTES {
                 break TurnEnd::TurnUsed;
@@ -141,14 +141,14 @@ impl Clients {
             }
         };
         let cost_bytes = request.get_cost_bytes();
-        connection.submitted_bytes += cost_bytes as u64;
         match (request, node.submit_request(key, request)) {
             (Request::Send(_), result) => {
                 result.expect("only a join can fail");
+                connection.credit.add_request(cost_bytes);
                 connection.sent_count += 1;
                 self.counters.sent_count += 1;
             }
-            (_, Ok(())) => {}
+            (_, Ok(())) => connection.credit.add_request(cost_bytes),
             (Request::Join(group) | Request::Leave(group), Err(error)) => {
                 let reason = match error {
                     JoinError::MembershipLimit(_) => JoinRefusal::MembershipLimit,
@@ -157,7 +157,8 @@ impl Clients {
                 let mut frame = Vec::new();
                 write_join_refusal(&mut frame, group, reason);
                 self.deliver_frame(key, &frame);
-                self.confirm_request(key, cost_bytes);
+                self.connections[key].credit.add_refusal(cost_bytes);
+                self.report_confirmation(key);
             }
         }
         Ok(cost_bytes)
@@ -168,8 +169,8 @@ impl Clients {
         let connection = &mut self.connections[key];
         if let (Input::Socket(input), Output::Socket(output)) = (&mut connection.input, &mut connection.output) {
             input.refused_count = refused_count;
-            output.flush_bytes = connection.submitted_bytes;
-            if connection.get_unordered_bytes() == 0 {
+            output.flush_bytes = connection.credit.submitted_bytes;
+            if connection.credit.get_unconfirmed_bytes() == 0 {
                 connection.output.request_credit_frame();
                 self.schedule.add_flush(key, connection);
             }

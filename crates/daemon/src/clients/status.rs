@@ -61,7 +61,7 @@ impl Clients {
                 },
                 queued_bytes: connection.get_queued_bytes() as u64,
                 receive_limit_bytes: connection.receive_limit_bytes as u64,
-                unordered_bytes: connection.get_unordered_bytes(),
+                unordered_bytes: connection.credit.get_unconfirmed_bytes(),
                 sent_count: connection.sent_count,
                 refused_count: connection.get_refused_count(),
                 delivered_count: connection.delivered_count,
