@@ -16,9 +16,19 @@ use crate::{ConnectOptions, Connection, Error, Event, EventRef, Result, Service,
 /// `tokio::time::timeout` for a timeout.
 #[derive(Debug)]
 pub struct AsyncConnection {
-    /// Declared first, so that it is deregistered before `connection` closes the descriptor.
-    descriptor: AsyncFd<RawFd>,
+    /// `None` only during the drop, which deregisters it before `connection` closes the descriptor.
+    descriptor: Option<AsyncFd<RawFd>>,
     connection: Connection,
+}
+
+impl Drop for AsyncConnection {
+    fn drop(&mut self) {
+        let descriptor = self.descriptor.take();
+        if self.connection.require_owner().is_err() {
+            // A child shares the runtime's epoll instance, so a deregistration would end the parent's wake-ups.
+            std::mem::forget(descriptor);
+        }
+    }
 }
 
 impl AsyncConnection {
@@ -33,9 +43,9 @@ let connection = AsyncConnection::connect(socket_path, ConnectOptions::new().nam
         let mut connection = handshake.await.map_err(io::Error::other)??;
         let poller = connection.open_poller()?.as_fd().as_raw_fd();
         #[allow(unsafe_code)]
-        // SAFETY: A connection keeps its poller open until it is dropped, and the field order drops it last.
+        // SAFETY: A connection keeps its poller open until it is dropped, and `drop` deregisters the poller first.
         let descriptor = unsafe { AsyncFd::register_with_interest(poller, Interest::READABLE) };
-        let descriptor = descriptor.map_err(io::Error::from)?;
+        let descriptor = Some(descriptor.map_err(io::Error::from)?);
         Ok(Self { descriptor, connection })
     }
 
@@ -136,7 +146,7 @@ assert!(matches!(connection.receive_ref().await?, EventRef::View(view) if view.g
         // A connection that is always ready must still let the thread's other tasks run.
         tokio::task::coop::consume_budget().await;
         while !condition(&mut self.connection)? {
-            self.descriptor.readable().await?.clear_ready();
+            self.descriptor.as_ref().expect("only drop takes the descriptor").readable().await?.clear_ready();
             self.connection.consume_edges(Some(Duration::ZERO))?;
         }
         Ok(())

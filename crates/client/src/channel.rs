@@ -3,7 +3,6 @@
 use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use ordercast_shm::queue::QueueError;
@@ -13,6 +12,7 @@ use ordercast_wire::session::{Credit, EventRef};
 use rustix::event::PollFlags;
 
 use crate::error::Ending;
+use crate::fork::ProcessSocket;
 use crate::liveness::Liveness;
 use crate::socket::{SocketChannel, poll_socket};
 use crate::views::Views;
@@ -28,7 +28,7 @@ enum Carrier {
 #[derive(Debug)]
 pub struct Channel {
     carrier: Carrier,
-    stream: UnixStream,
+    stream: ProcessSocket,
     liveness: Liveness,
     /// An ending that the library detected. The events that arrived before it remain readable.
     ending: Option<Ending>,
@@ -40,7 +40,12 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(stream: UnixStream, transport: Transport, descriptors: Vec<OwnedFd>, welcome: &Welcome) -> Result<Self> {
+    pub fn new(
+        stream: ProcessSocket,
+        transport: Transport,
+        descriptors: Vec<OwnedFd>,
+        welcome: &Welcome,
+    ) -> Result<Self> {
         stream.set_nonblocking(true)?;
         let carrier = match transport {
             Transport::Socket => Carrier::Socket(Box::new(SocketChannel::new(welcome)?)),
@@ -65,6 +70,12 @@ impl Channel {
             has_recent_event: false,
             refused_count: 0,
         })
+    }
+
+    /// Precedes every access to the socket, the queues or the poller, all of which a child shares with its parent.
+    #[inline]
+    pub fn require_owner(&self) -> Result<()> {
+        if self.stream.is_inherited() { Err(Error::InheritedConnection) } else { Ok(()) }
     }
 
     pub fn get_wakeup(&self) -> &Wakeup {
@@ -99,6 +110,7 @@ impl Channel {
     /// Whether an event is available. Fails after the last event of a connection that has ended.
     #[inline]
     pub fn poll_event(&mut self) -> Result<bool> {
+        self.require_owner()?;
         if let Some(ending) = self.final_ending {
             return Err(ending.into());
         }
@@ -158,6 +170,7 @@ impl Channel {
     /// Does the periodic work that a request needs. Fails if the connection has ended.
     #[inline]
     pub fn prepare_request(&mut self) -> Result<()> {
+        self.require_owner()?;
         let now = Instant::now();
         if let Carrier::Socket(socket) = &mut self.carrier {
             socket.read_credit_if_due(&self.stream, now);

@@ -48,6 +48,9 @@ pub enum Error {
     /// The library has ended the connection.
     #[error("the daemon sent an invalid frame: {0}")]
     Protocol(DecodeError),
+    /// The call had no effect, and the process that opened the connection can continue to use it.
+    #[error("this process inherited the connection through fork: connect again")]
+    InheritedConnection,
     #[error("cannot connect to the daemon at {path:?}: {cause}")]
     Connect { path: PathBuf, cause: io::Error },
     #[error("the daemon rejected the connection: {message}")]

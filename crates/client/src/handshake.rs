@@ -14,12 +14,10 @@ use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
 };
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags,
-    SocketType,
-};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix};
 
 use crate::channel::Channel;
+use crate::fork::ProcessSocket;
 use crate::{ConnectOptions, Connection, Error, Result, example};
 
 /// Sends one admin query to the daemon at `socket_path` and returns its reply. Both are JSON. It registers no client.
@@ -56,7 +54,7 @@ pub fn register_client(socket_path: &Path, options: &ConnectOptions) -> Result<C
 }
 
 struct Exchange {
-    stream: UnixStream,
+    stream: ProcessSocket,
     answer_frame: Vec<u8>,
     descriptors: Vec<OwnedFd>,
 }
@@ -86,15 +84,14 @@ fn exchange_frames(socket_path: &Path, opening: Opening, timeout: Duration) -> R
     })
 }
 
-fn open_socket(socket_path: &Path, timeout: Duration) -> io::Result<UnixStream> {
-    let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-    let stream = UnixStream::from(socket);
+fn open_socket(socket_path: &Path, timeout: Duration) -> io::Result<ProcessSocket> {
+    let stream = ProcessSocket::new()?;
     // The write timeout also bounds `connect`, which blocks while the listener's backlog is full.
     let timeout = Some(timeout.max(Duration::from_millis(1)));
     stream.set_write_timeout(timeout)?;
     stream.set_read_timeout(timeout)?;
     let address = SocketAddrUnix::new(socket_path)?;
-    retry_on_intr(|| rustix::net::connect(&stream, &address))?;
+    retry_on_intr(|| rustix::net::connect(&*stream, &address))?;
     Ok(stream)
 }
 
@@ -110,12 +107,13 @@ fn write_opening(stream: &UnixStream, mut frame: &[u8]) -> io::Result<()> {
 }
 
 /// Reads exactly one frame, and the descriptors that accompany its first byte.
-fn read_answer(mut stream: UnixStream) -> io::Result<Exchange> {
+fn read_answer(socket: ProcessSocket) -> io::Result<Exchange> {
+    let mut stream: &UnixStream = &socket;
     let mut answer_frame = vec![0; LENGTH_BYTES];
     let mut control_bytes = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT))];
     let mut control = RecvAncillaryBuffer::new(&mut control_bytes);
     let received = retry_on_intr(|| {
-        rustix::net::recvmsg(&stream, &mut [IoSliceMut::new(&mut answer_frame)], &mut control, RecvFlags::CMSG_CLOEXEC)
+        rustix::net::recvmsg(stream, &mut [IoSliceMut::new(&mut answer_frame)], &mut control, RecvFlags::CMSG_CLOEXEC)
     })?;
     let mut descriptors = Vec::new();
     for message in control.drain() {
@@ -125,7 +123,7 @@ fn read_answer(mut stream: UnixStream) -> io::Result<Exchange> {
     }
     stream.read_exact(&mut answer_frame[received.bytes..])?;
     let frame_bytes = peek_frame_size(&answer_frame).expect("the prefix is complete");
-    (&stream).take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;
+    stream.take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;
     peek_frame(&answer_frame).ok_or(ErrorKind::UnexpectedEof)?;
-    Ok(Exchange { stream, answer_frame, descriptors })
+    Ok(Exchange { stream: socket, answer_frame, descriptors })
 }

@@ -22,6 +22,7 @@ mod connection;
 mod error;
 mod event;
 mod example;
+mod fork;
 mod handshake;
 mod liveness;
 mod options;

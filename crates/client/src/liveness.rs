@@ -73,6 +73,7 @@ mod tests {
     use crate::Transport;
     use crate::channel::Channel;
     use crate::error::Ending;
+    use crate::fork::ProcessSocket;
 
     const WELCOME: Welcome = Welcome {
         connection_id: 1,
@@ -82,12 +83,17 @@ mod tests {
         name: "client@mock",
     };
 
+    fn register_socket(stream: UnixStream) -> ProcessSocket {
+        ProcessSocket::register_socket(|| Ok(stream)).unwrap()
+    }
+
     /// Returns the time of the call that finds the daemon silent, on shared memory and in virtual time.
     fn find_silence(heartbeat_times_ms: &[u64], call_times_ms: impl IntoIterator<Item = u64>) -> Option<u64> {
         let (stream, _daemon_stream) = UnixStream::pair().unwrap();
         let (daemon_channel, status_page) = (DaemonChannel::new(4096, 4096).unwrap(), StatusPage::new().unwrap());
         let descriptors = daemon_channel.list_descriptors(&status_page).map(|file| file.try_clone_to_owned().unwrap());
-        let mut channel = Channel::new(stream, Transport::SharedMemory, descriptors.into(), &WELCOME).unwrap();
+        let mut channel =
+            Channel::new(register_socket(stream), Transport::SharedMemory, descriptors.into(), &WELCOME).unwrap();
         let start = Instant::now();
         let mut heartbeat_times_ms = heartbeat_times_ms.iter().peekable();
         call_times_ms.into_iter().find(|&time_ms| {
@@ -128,7 +134,7 @@ mod tests {
     #[test]
     fn unread_bytes_in_the_socket_are_not_silence() {
         let (stream, mut daemon_stream) = UnixStream::pair().unwrap();
-        let mut channel = Channel::new(stream, Transport::Socket, Vec::new(), &WELCOME).unwrap();
+        let mut channel = Channel::new(register_socket(stream), Transport::Socket, Vec::new(), &WELCOME).unwrap();
         daemon_stream.write_all(&[0]).unwrap();
         let start = Instant::now();
         for seconds in 0..60 {

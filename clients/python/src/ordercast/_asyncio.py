@@ -45,18 +45,21 @@ class AsyncConnection(Channel):
 
     async def receive(self, timeout: float | None = None) -> Event:
         """See `Connection.receive`."""
+        self._socket.require_owner()
         if not self._session.events:
             await self._fill_event_queue(timeout)
         return self._session.take_event()
 
     async def receive_batch(self, timeout: float | None = None) -> list[Event]:
         """See `Connection.receive_batch`."""
+        self._socket.require_owner()
         if not self._session.events:
             await self._fill_event_queue(timeout)
         return self._session.take_events()
 
     def get_members(self, group: str) -> list[Member] | None:
         """See `Connection.get_members`."""
+        self._socket.require_owner()
         return self._session.get_members(group)
 
     def close(self) -> None:
@@ -81,6 +84,7 @@ class AsyncConnection(Channel):
         await self._run_operation(self._wait_for_event(timeout))
 
     async def _run_operation(self, operation: Operation) -> None:
+        self._socket.require_owner()
         for wait in operation:
             waiter = self._loop.create_future()
             self._waiters.append(waiter)
@@ -95,10 +99,12 @@ class AsyncConnection(Channel):
                 timer.cancel()
                 if waiter in self._waiters:
                     self._wake_waiters()
+            self._socket.require_owner()
 
     def _wake_waiters(self) -> None:
         """The socket is registered with the event loop only while `_waiters` is not empty."""
-        if self._waiters:
+        # A child shares the epoll instance of the event loop, so it must not remove the registration.
+        if self._waiters and not self._socket.is_inherited():
             self._loop.remove_reader(self._socket)
             self._loop.remove_writer(self._socket)
             waiters, self._waiters = self._waiters, []

@@ -53,6 +53,7 @@ class Connection(Channel):
 
     def receive(self, timeout: float | None = None) -> Event:
         """Returns the next event. Raises `TimeoutError`, or a `ConnectionEndedError` after the last event."""
+        self._socket.require_owner()
         with self._lock:
             if not self._session.events:
                 self._run_locked_operation(self._wait_for_event(timeout))
@@ -60,17 +61,23 @@ class Connection(Channel):
 
     def receive_batch(self, timeout: float | None = None) -> list[Event]:
         """Like `receive`, but returns all decoded events: at least one."""
+        self._socket.require_owner()
         with self._lock:
             self._run_locked_operation(self._wait_for_event(timeout))
             return self._session.take_events()
 
     def get_members(self, group: str) -> list[Member] | None:
         """Returns the members of `group` as of the last received event, or `None` if this connection is not one."""
+        self._socket.require_owner()
         with self._lock:
             return self._session.get_members(group)
 
     def close(self) -> None:
         """Disconnects and discards unreceived events. Accepted requests still take effect."""
+        if self._socket.is_inherited():
+            # A thread of the parent may have held the lock, and its wake-up descriptor is shared.
+            self._socket.close()
+            return
         with self._lock:
             self._close_connection()
 
@@ -85,12 +92,14 @@ class Connection(Channel):
         self.close()
 
     def _run_operation(self, operation: Operation) -> None:
+        self._socket.require_owner()
         with self._lock:
             self._run_locked_operation(operation)
 
     def _run_locked_operation(self, operation: Operation) -> None:
         for wait in operation:
             self._wait_unlocked(wait)
+            self._socket.require_owner()
 
     def _wait_unlocked(self, wait: Wait) -> None:
         signal = (

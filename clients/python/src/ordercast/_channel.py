@@ -23,6 +23,7 @@ from ._errors import (
     RefusedError,
 )
 from ._events import Member, Refusal, Service
+from ._fork import ProcessSocket
 from ._session import Session
 
 _READ_BYTES: Final = 1 << 16
@@ -71,7 +72,7 @@ class Channel:
 
     def __init__(self) -> None:
         self._session = Session()
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        self._socket = ProcessSocket()
         self._last_read_attempt_time = 0.0
         self._last_progress_time = monotonic()
         # A partly written frame, and its unwritten bytes.

@@ -69,5 +69,9 @@ class ProtocolError(ConnectionEndedError):
     """The daemon sent an invalid frame."""
 
 
+class InheritedConnectionError(ConnectionEndedError):
+    """This process inherited the connection through `fork`. The call had no effect, and the parent can continue."""
+
+
 class ClosedError(ConnectionEndedError):
     """This process closed the connection."""

@@ -17,6 +17,8 @@ use crate::{ConnectOptions, Error, Member, Result, example};
 /// A client's connection to its local daemon.
 ///
 /// Dropping it disconnects the client. Its accepted requests are still ordered, before it leaves its groups.
+///
+/// In a child of `fork`, its methods return [`Error::InheritedConnection`], and dropping it does not affect the parent.
 #[derive(Debug)]
 pub struct Connection {
     channel: Channel,
@@ -122,6 +124,7 @@ while connection.get_members("depot/7").is_none() {
 }
 "#)]
     pub fn get_descriptor(&mut self) -> Result<BorrowedFd<'_>> {
+        self.require_owner()?;
         if !self.is_poller_exported {
             self.open_poller()?;
             self.is_poller_exported = true;
@@ -158,9 +161,13 @@ assert!(connection.try_receive_ref()?.is_none());
 "#)]
     pub fn check_daemon(&mut self) {
         // The socket transport finds a hang-up when it reads.
-        if self.channel.is_shared_memory() {
+        if self.channel.is_shared_memory() && self.require_owner().is_ok() {
             self.channel.check_socket();
         }
+    }
+
+    pub(crate) fn require_owner(&self) -> Result<()> {
+        self.channel.require_owner()
     }
 
     pub(crate) fn open_poller(&mut self) -> Result<&Poller> {
@@ -174,6 +181,7 @@ assert!(connection.try_receive_ref()?.is_none());
 
     /// Waits for the poller's next edges, and consumes them.
     pub(crate) fn consume_edges(&mut self, timeout: Option<Duration>) -> Result<()> {
+        self.require_owner()?;
         let readiness = self.open_poller()?.wait_for_edges(timeout)?;
         if readiness.is_socket_ready {
             self.check_daemon();

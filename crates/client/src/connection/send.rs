@@ -121,6 +121,7 @@ connection.flush(None)?;
 assert!(connection.is_flushed()?);
 "#)]
     pub fn is_flushed(&mut self) -> Result<bool> {
+        self.require_owner()?;
         if self.get_unordered_bytes() == 0 {
             return Ok(true);
         }

@@ -1,0 +1,138 @@
+"""A Python connection in a child of `fork`. crates/client/tests/fork.rs covers the Rust library."""
+
+import asyncio
+import ctypes
+import os
+import signal
+import traceback
+from contextlib import contextmanager
+
+import ordercast
+import pytest
+
+from support import TIMEOUT
+
+# The C function runs none of Python's fork handlers.
+FORK_FUNCTIONS = pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork], ids=["python", "c"])
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+
+
+def run_in_child(fork, function):
+    if (process_id := fork()) == 0:
+        try:
+            signal.alarm(TIMEOUT)
+            function()
+            os._exit(0)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
+
+
+def start_idle_child(fork, exit_pipe):
+    """Starts a child that lives until every other process has closed the write end of `exit_pipe`."""
+    if fork() == 0:
+        os.close(exit_pipe[1])
+        os.read(exit_pipe[0], 1)
+        os._exit(0)
+
+
+@contextmanager
+def open_pipe():
+    descriptors = os.pipe()
+    try:
+        yield descriptors
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+
+def connect_member(socket_path):
+    connection = ordercast.connect(socket_path)
+    connection.join("g")
+    connection.receive(TIMEOUT)
+    return connection
+
+
+@FORK_FUNCTIONS
+def test_child_cannot_use_inherited_connection(start_cluster, fork):
+    (socket_path,) = start_cluster().socket_paths
+
+    def require_errors():
+        for call in (
+            lambda: connection.send("g", b"child"),
+            lambda: connection.leave("g"),
+            lambda: connection.get_members("g"),
+            connection.flush,
+            connection.receive,
+            connection.receive_batch,
+        ):
+            with pytest.raises(ordercast.InheritedConnectionError):
+                call()
+
+    def use_connection():
+        require_errors()
+        with ordercast.connect(socket_path) as own_connection:
+            require_errors()
+            connection.close()
+            own_connection.send("g", bytes([100]))
+            own_connection.flush(TIMEOUT)
+
+    with connect_member(socket_path) as connection, ordercast.connect(socket_path) as sender:
+        # Half of the events are decoded, and half are in the socket.
+        for index in range(100):
+            source = connection if index < 50 else sender
+            source.send("g", bytes([index]))
+            source.flush(TIMEOUT)
+        # Another thread can hold the lock during a fork.
+        with connection._lock:
+            run_in_child(fork, use_connection)
+        connection.send("g", bytes([101]))
+        assert [connection.receive(TIMEOUT).payload[0] for _ in range(102)] == list(range(102))
+
+
+@FORK_FUNCTIONS
+def test_child_does_not_affect_waiting_task(start_cluster, fork):
+    (socket_path,) = start_cluster().socket_paths
+
+    async def run_client():
+        def use_connection():
+            with pytest.raises(ordercast.InheritedConnectionError):
+                connection.send("g", b"child").send(None)
+            connection.close()
+
+        async with await ordercast.connect_async(socket_path) as connection:
+            task = asyncio.create_task(connection.receive())
+            await asyncio.wait([task], timeout=0.01)
+            # Without the timer, only the socket's registration can resume the task.
+            for timer in asyncio.get_running_loop()._scheduled:
+                timer.cancel()
+            run_in_child(fork, use_connection)
+            with ordercast.connect(socket_path) as sender:
+                sender.send(connection.member.direct_address, b"parent")
+            assert (await asyncio.wait_for(task, TIMEOUT)).payload == b"parent"
+
+    asyncio.run(run_client())
+
+
+@FORK_FUNCTIONS
+def test_close_disconnects_while_child_lives(start_cluster, fork):
+    (socket_path,) = start_cluster().socket_paths
+    with connect_member(socket_path) as observer, open_pipe() as exit_pipe:
+        with connect_member(socket_path):
+            start_idle_child(fork, exit_pipe)
+        assert [observer.receive(TIMEOUT).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]
+
+
+def test_exit_disconnects_while_child_lives(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+
+    def exit_without_close():
+        with connect_member(socket_path):
+            start_idle_child(os.fork, exit_pipe)
+            os._exit(0)
+
+    with connect_member(socket_path) as observer, open_pipe() as exit_pipe:
+        run_in_child(os.fork, exit_without_close)
+        assert [observer.receive(TIMEOUT).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]

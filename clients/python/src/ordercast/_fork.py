@@ -1,0 +1,67 @@
+"""Restricts a connection to the process that opened it.
+
+A child of `fork` shares the parent's socket, so any use would consume or corrupt the parent's stream. Its copy of the
+socket would also hide the parent's exit from the daemon.
+"""
+
+import contextlib
+import mmap
+import os
+import socket
+import threading
+import weakref
+from typing import Final
+
+from ._errors import InheritedConnectionError
+
+_MADV_WIPEONFORK: Final = 18
+
+# The first byte is zero in a child until it connects. The kernel clears it even if C code forks without running
+# Python's fork handlers, as uWSGI does. Some sandboxes reject the advice, so `_detach_child` clears it too.
+_marker_page: Final = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_PRIVATE)
+with contextlib.suppress(OSError):
+    _marker_page.madvise(_MADV_WIPEONFORK)
+_sockets: Final[weakref.WeakSet["ProcessSocket"]] = weakref.WeakSet()
+# Held during a fork, so that no fork separates the creation of a socket from its registration.
+_lock: Final = threading.RLock()
+
+
+class ProcessSocket(socket.socket):
+    """A non-blocking Unix stream socket that only the process that created it can use or keep open."""
+
+    def __init__(self) -> None:
+        self._is_detached = False
+        with _lock:
+            if not _marker_page[0]:
+                for inherited_socket in _sockets:
+                    inherited_socket._is_detached = True
+                _marker_page[0] = 1
+            super().__init__(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+            _sockets.add(self)
+
+    def is_inherited(self) -> bool:
+        """Whether an ancestor of this process created the socket. It makes no system call."""
+        return self._is_detached or not _marker_page[0]
+
+    def require_owner(self) -> None:
+        if self._is_detached or not _marker_page[0]:
+            raise InheritedConnectionError(
+                f"process {os.getpid()} inherited the connection through fork; connect again"
+            )
+
+    def close(self) -> None:
+        if not self.is_inherited():
+            # A child that ran no fork handler still has a copy, so `close` alone would not disconnect.
+            with contextlib.suppress(OSError):
+                self.shutdown(socket.SHUT_RDWR)
+        super().close()
+
+
+def _detach_child() -> None:
+    _marker_page[0] = 0
+    _lock.release()
+    for inherited_socket in _sockets:
+        inherited_socket.close()
+
+
+os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_detach_child)
