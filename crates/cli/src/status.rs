@@ -1,6 +1,6 @@
 //! `ordercast status`.
 
-use ordercast_daemon::admin::{Event, RecentEvent, Role, StatusReport};
+use ordercast_daemon::admin::{Event, RecentEvent, Role, Status, StatusReport};
 
 use crate::escape::{escape_message, escape_text, join_names};
 use crate::output::{VariantName, format_age, write_json, write_table};
@@ -49,13 +49,23 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     if status.generation.is_some() && !report.absent_hosts.is_empty() {
         fields.push(("absent", join_names(&report.absent_hosts)));
     }
-    if status.generation.is_some() && !status.is_host_list_current {
-        fields.push(("host list", "this daemon's hosts differs from the list that the cluster uses".to_owned()));
-    }
+    fields.extend(describe_host_change(status).map(|description| ("host list", description)));
     if let Some(error) = &report.reload_error {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }
     fields
+}
+
+/// Returns `None` if the cluster and all of its active daemons use this daemon's host list.
+pub fn describe_host_change(status: &Status) -> Option<String> {
+    let adoption = (!status.is_host_list_current)
+        .then(|| "this daemon's hosts differs from the list that the cluster uses".to_owned());
+    let mismatch = status.host_list_mismatch.as_ref().map(|mismatch| {
+        let omitted_count = mismatch.daemon_count.saturating_sub(mismatch.daemons.len());
+        let suffix = if omitted_count > 0 { format!(" and {omitted_count} more") } else { String::new() };
+        format!("hosts has other names on {}{suffix}", join_names(&mismatch.daemons))
+    });
+    adoption.into_iter().chain(mismatch).reduce(|first, second| format!("{first}; {second}"))
 }
 
 /// Returns the event's age, `separator`, and a description that names the daemon and the cause.

@@ -3,11 +3,12 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ordercast_daemon::admin::State;
 
 use crate::output::VariantName;
 use crate::socket::SocketArgs;
+use crate::status::describe_host_change;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -24,22 +25,34 @@ pub struct WaitArgs {
 }
 
 pub fn run_wait(args: WaitArgs) -> anyhow::Result<()> {
+    retry_until_timeout(args.timeout, || check_readiness(&args))
+}
+
+/// Returns the first success of `attempt`, or its last error.
+pub fn retry_until_timeout<T>(timeout: Duration, attempt: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let start_time = Instant::now();
     loop {
-        let result = check_readiness(&args);
-        if result.is_ok() || start_time.elapsed() >= args.timeout {
-            return result.with_context(|| format!("timeout after {}", humantime::format_duration(args.timeout)));
+        let result = attempt();
+        if result.is_ok() || start_time.elapsed() >= timeout {
+            return result.with_context(|| format!("timeout after {}", humantime::format_duration(timeout)));
         }
         thread::sleep(POLL_INTERVAL);
     }
 }
 
 fn check_readiness(args: &WaitArgs) -> anyhow::Result<()> {
-    let status = args.daemon.query_status()?.status;
+    let report = args.daemon.query_status()?;
+    ensure!(!report.is_reloading, "the daemon is reloading its configuration");
+    if let Some(error) = report.reload_error {
+        bail!("the daemon refused its last reload: {error}");
+    }
+    let status = report.status;
     let (active_count, expected_count) = (status.active_daemon_count, args.daemons);
     ensure!(status.state == State::Active, "the daemon's state is {}, expected active", VariantName(status.state));
     ensure!(active_count >= expected_count, "{active_count} daemons are active, expected {expected_count}");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
-    ensure!(status.is_host_list_current, "the daemon's hosts differs from the list that the cluster uses");
+    if let Some(description) = describe_host_change(&status) {
+        bail!(description);
+    }
     Ok(())
 }

@@ -29,6 +29,17 @@ pub(crate) struct QuorumState {
     pub has_quorum: bool,
     pub host_count: usize,
     pub hosts_digest: u64,
+    /// The active daemons by host list. Empty if they all have the cluster's list.
+    pub host_list_users: Vec<HostListUsers>,
+}
+
+/// The active daemons that have one host list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HostListUsers {
+    pub hosts_digest: u64,
+    pub daemon_count: usize,
+    /// The names of the first few.
+    pub names: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod context;
 mod datagram;
 mod delivery;
 mod discovery;
+mod host_change;
 mod host_list;
 mod item;
 mod lifecycle;

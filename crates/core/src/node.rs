@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::datagram::Reassembly;
 use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError};
 use crate::discovery::Discovery;
+use crate::host_change::find_mismatch;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::status::{Counters, DaemonStatus, GroupStatus, Role, State, Status};
@@ -220,6 +221,7 @@ impl Node {
             active_daemon_count,
             configured_daemon_count: quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count),
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
+            host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
             daemons,
         }
     }

@@ -55,7 +55,16 @@ pub struct Status {
     pub configured_daemon_count: usize,
     /// Whether that list equals this daemon's `hosts`.
     pub is_host_list_current: bool,
+    /// Set while the `hosts` of other active daemons differs from this daemon's.
+    pub host_list_mismatch: Option<HostListMismatch>,
     pub daemons: Vec<DaemonStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostListMismatch {
+    pub daemon_count: usize,
+    /// The names of the first few.
+    pub daemons: Vec<String>,
 }
 
 /// A group with a member on this daemon.

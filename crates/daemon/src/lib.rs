@@ -10,6 +10,7 @@ mod logging;
 mod monitoring;
 mod network;
 mod process;
+mod reload_signal;
 
 pub use config::{Config, ConfigFile, ConfigSource, create_key_file, generate_key};
 pub use process::{DaemonHandle, run_daemon, start_daemon};

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use crate::config::{Config, ConfigSource};
 use crate::event_loop::{Controller, EventLoop};
 use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
+use crate::reload_signal::ReloadSignal;
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,7 +34,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     stop_signals.thread_block()?;
     let _log_guard = start_logging(config.file.log_level)?;
     raise_descriptor_limit();
-    let (event_loop, _http_server, remote) = bind_daemon(source, config)?;
+    let (mut event_loop, _http_server, remote) = bind_daemon(source, config)?;
 
     let controller = event_loop.get_controller();
     spawn_thread("stop", move || {
@@ -43,20 +44,9 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
         }
     })?;
     // A reload can block on DNS, so it has its own thread.
-    spawn_thread("reload", move || {
-        while SigSet::from(Signal::SIGHUP).wait().is_ok() {
-            if let Ok(time) = NotifyState::monotonic_usec_now() {
-                notify_systemd(&[NotifyState::Reloading, time]);
-            }
-            if let Err(error) = remote.reload_config() {
-                tracing::error!(
-                    error = format!("{error:#}"),
-                    "reload refused; the previous configuration stays in use"
-                );
-            }
-            notify_systemd(&[NotifyState::Ready]);
-        }
-    })?;
+    let reload_signal = Arc::new(ReloadSignal::new()?);
+    event_loop.set_reload_signal(Arc::clone(&reload_signal));
+    spawn_thread("reload", move || while reload_signal.handle_next_signal(|| run_reload(&remote)).is_ok() {})?;
     if let Some(timeout) = sd_notify::watchdog_enabled() {
         let controller = event_loop.get_controller();
         spawn_thread("watchdog", move || {
@@ -83,6 +73,16 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     notify_systemd(&[NotifyState::Ready]);
     unshare_descriptor_table();
     event_loop.run_until_stopped()
+}
+
+fn run_reload(remote: &RemoteDaemon) {
+    if let Ok(time) = NotifyState::monotonic_usec_now() {
+        notify_systemd(&[NotifyState::Reloading, time]);
+    }
+    if let Err(error) = remote.reload_config() {
+        tracing::error!(error = format!("{error:#}"), "reload refused; the previous configuration stays in use");
+    }
+    notify_systemd(&[NotifyState::Ready]);
 }
 
 /// Starts a daemon in a new thread, without signal handlers or log output. Returns once its sockets are bound.

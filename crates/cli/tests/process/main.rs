@@ -6,6 +6,7 @@ mod clocks;
 mod commands;
 mod configuration;
 mod field_failures;
+mod host_changes;
 mod maintenance;
 mod messaging;
 mod monitoring;

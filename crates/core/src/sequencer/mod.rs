@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::datagram::{Malformed, append_encoded};
 use crate::host_list::HostList;
-use crate::item::{CLUSTER_ITEM, ClusterItem, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
+use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, split_origin_record};
 use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
 use crate::status::ReformationReason;
@@ -71,6 +71,7 @@ pub(crate) struct Sequencer {
     /// The position of the last item.
     pub position: u64,
     pub hosts: HostList,
+    host_list_users: Vec<HostListUsers>,
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
@@ -111,6 +112,7 @@ impl Sequencer {
             generation,
             position,
             hosts,
+            host_list_users: Vec::new(),
             has_quorum: false,
             voter_count: 0,
             guest_members: GuestMembers::default(),

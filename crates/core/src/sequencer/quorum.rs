@@ -4,7 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Daemon, Sequencer, Slot};
 use crate::host_list::HostList;
-use crate::item::{ClusterItem, QuorumState};
+use crate::item::{ClusterItem, HostListUsers, QuorumState};
+
+/// Bounds of [`QuorumState::host_list_users`], which every daemon receives at each reload of any daemon.
+const MAX_REPORTED_LIST_COUNT: usize = 4;
+const MAX_REPORTED_NAME_COUNT: usize = 5;
 
 /// The ring members that `hosts` does not list.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,6 +52,26 @@ impl Sequencer {
         (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
     }
 
+    fn list_host_list_users(&self) -> Vec<HostListUsers> {
+        let mut lists: Vec<HostListUsers> = Vec::new();
+        if self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == self.hosts.digest) {
+            return lists;
+        }
+        for identity in self.iterate_voting_daemons().map(|daemon| &daemon.identity) {
+            let hosts_digest = identity.hosts_digest;
+            if lists.len() < MAX_REPORTED_LIST_COUNT && lists.iter().all(|users| users.hosts_digest != hosts_digest) {
+                lists.push(HostListUsers { hosts_digest, daemon_count: 0, names: Vec::new() });
+            }
+            if let Some(users) = lists.iter_mut().find(|users| users.hosts_digest == hosts_digest) {
+                users.daemon_count += 1;
+                if users.names.len() < MAX_REPORTED_NAME_COUNT {
+                    users.names.push(identity.name.clone());
+                }
+            }
+        }
+        lists
+    }
+
     fn count_voters(&self) -> usize {
         self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot)).count()
     }
@@ -73,6 +97,7 @@ impl Sequencer {
             self.hosts = hosts;
             self.voter_count = self.count_voters();
         }
+        self.host_list_users = self.list_host_list_users();
         self.guest_members = self.count_guest_members();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
@@ -80,6 +105,11 @@ impl Sequencer {
     }
 
     pub(super) fn get_quorum_state(&self) -> QuorumState {
-        QuorumState { has_quorum: self.has_quorum, host_count: self.hosts.len(), hosts_digest: self.hosts.digest }
+        QuorumState {
+            has_quorum: self.has_quorum,
+            host_count: self.hosts.len(),
+            hosts_digest: self.hosts.digest,
+            host_list_users: self.host_list_users.clone(),
+        }
     }
 }

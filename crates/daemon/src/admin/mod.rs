@@ -88,6 +88,8 @@ pub struct StatusReport {
     pub client_count: usize,
     /// The names in this daemon's `hosts` that `status.daemons` lacks.
     pub absent_hosts: Vec<String>,
+    /// Whether a SIGHUP has been sent whose reload has not ended.
+    pub is_reloading: bool,
     /// Why the last reload was refused, unless a later one succeeded.
     pub reload_error: Option<String>,
     /// The latest reformations, suspensions and other events, oldest first.

@@ -11,6 +11,7 @@ mod scheduling;
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -30,6 +31,7 @@ use crate::clock::read_clock;
 use crate::config::Config;
 use crate::monitoring::History;
 use crate::network::{Network, Readable};
+use crate::reload_signal::ReloadSignal;
 
 /// One iteration stops reading after this many reads, or once it has handled this many bytes.
 const MAX_READ_COUNT: usize = 8;
@@ -65,6 +67,7 @@ pub struct EventLoop {
     /// The last list of which the cluster is known to have adopted the names.
     adopted_hosts: Vec<Host>,
     reload_error: Option<String>,
+    reload_signal: Option<Arc<ReloadSignal>>,
 }
 
 impl EventLoop {
@@ -110,6 +113,7 @@ impl EventLoop {
             hosts: node_config.hosts.clone(),
             adopted_hosts: node_config.hosts.clone(),
             reload_error: None,
+            reload_signal: None,
             node: Node::new(node_config, getrandom::u64()?, now),
         })
     }

@@ -1,6 +1,7 @@
 //! What operators ask of a running daemon: queries, reloads and stops.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use anyhow::Context;
 use ordercast_core::Time;
@@ -10,6 +11,7 @@ use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport};
 use crate::clock::read_clock;
 use crate::config::{Config, check_host_change};
+use crate::reload_signal::ReloadSignal;
 
 impl EventLoop {
     pub(super) fn answer_queries(&mut self) {
@@ -66,6 +68,7 @@ impl EventLoop {
             address: self.network.get_address(),
             metrics_address: self.metrics_address,
             client_count: self.clients.get_counters().client_count as usize,
+            is_reloading: self.reload_signal.as_ref().is_some_and(|signal| signal.is_reloading()),
             reload_error: self.reload_error.clone(),
             recent_events: self.history.list_recent_events(read_clock()),
         }
@@ -87,6 +90,10 @@ impl EventLoop {
             token_rotation: self.history.token_rotation.get_histogram(),
             token_hold: self.history.token_hold.get_histogram(),
         }
+    }
+
+    pub fn set_reload_signal(&mut self, signal: Arc<ReloadSignal>) {
+        self.reload_signal = Some(signal);
     }
 
     /// Adopts both the hosts and the keys of a reloaded configuration, or neither. Records any error for `status`.
