@@ -214,6 +214,42 @@ fn only_a_crash_may_lose_the_last_sends() {
 }
 
 #[test]
+fn a_stop_in_a_partition_must_report_its_lost_sends() {
+    let mut builder = Builder::new();
+    builder.add_fault(Action::Partition, 4, 20_000).add_send(4, 0).add_fault(Action::Stop, 4, 20_000);
+    builder.advance_time(10_000);
+    let stopped = Ending::Notice(NoticeReason::DaemonStopped);
+    builder.clone().add_end(4, stopped, 0).assert_violations(&[Promise::NoLoss]);
+    let failed_exit = || Record::Exit { daemon: 4, was_requested: true, is_success: false };
+    builder.add_end(4, Ending::Notice(NoticeReason::NoQuorum), 0).add_record(failed_exit()).assert_violations(&[]);
+    let mut connected = Builder::new();
+    connected.add_fault(Action::Stop, 4, 100).add_end(4, stopped, 0).add_record(failed_exit());
+    connected.assert_violations(&[Promise::DaemonExit]);
+}
+
+#[test]
+fn a_stop_of_every_daemon_loses_nothing() {
+    for (recipients, reason, expected) in [
+        (ALL, NoticeReason::DaemonStopped, &[][..]),
+        (&[1, 2], NoticeReason::DaemonStopped, &[Promise::NoLoss]),
+        (&[], NoticeReason::DaemonStopped, &[Promise::NoLoss]),
+        (ALL, NoticeReason::NoQuorum, &[Promise::DisconnectCause]),
+    ] {
+        let mut builder = Builder::new();
+        let stop_ms = builder.add_send(4, 0).advance_time(1000).time_ms;
+        for daemon in 0..5 {
+            builder.time_ms = stop_ms;
+            builder.add_fault(Action::Stop, daemon, 1000);
+        }
+        builder.add_deliveries(4, 0, 4, recipients);
+        for connection in 1..=4 {
+            builder.add_end(connection, Ending::Notice(reason), 3 + u64::from(recipients.contains(&connection)));
+        }
+        builder.assert_violations(expected);
+    }
+}
+
+#[test]
 fn a_view_has_the_same_members_everywhere() {
     let mut builder = Builder::new();
     builder.add_view(4, ViewCause::Suspended, 3, &[1, 2], &[1]).add_view(4, ViewCause::Suspended, 3, ALL, &[2, 3]);

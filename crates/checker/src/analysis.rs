@@ -9,8 +9,8 @@ use crate::history::{ConnectionInfo, History};
 use crate::memberships::Memberships;
 use crate::violation::Findings;
 use crate::{
-    Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, submissions,
-    timeline,
+    Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, stops,
+    submissions, timeline,
 };
 
 /// Totals over the whole history.
@@ -73,6 +73,7 @@ pub fn check_history(logs: Vec<Log>, scenario: &Scenario) -> io::Result<Analysis
         cycles::explain_invalid_positions(&history, &summary, &mut findings)?;
     } else {
         submissions::check_submissions(&history, &memberships, &faults, &mut findings);
+        stops::check_cluster_stops(&history, &memberships, &faults, &mut findings);
         missed_deliveries = gaps::check_gaps(&history, &events, &faults, &mut summary, &mut findings)?;
     }
     (summary.violation_count, summary.violations) = (findings.count, findings.violations);

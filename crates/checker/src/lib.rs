@@ -28,6 +28,7 @@ mod recorder;
 mod replay;
 mod samples;
 mod scenario;
+mod stops;
 mod submissions;
 mod timeline;
 mod violation;

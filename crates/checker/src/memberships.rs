@@ -12,6 +12,8 @@ pub(crate) struct Interval {
     /// `NEVER` for a survivor that did not leave.
     pub end_position: u64,
     pub end_ns: u64,
+    /// Whether a leave ended it, and not the end of the connection.
+    pub has_leave: bool,
 }
 
 /// The intervals of each destination.
@@ -30,6 +32,7 @@ impl Memberships {
                 start_ns,
                 end_position,
                 end_ns,
+                has_leave: false,
             };
             intervals[index].push(create_interval(connection.first_position, connection.first_event_ns));
             open_indices.clear();
@@ -40,7 +43,7 @@ impl Memberships {
                     intervals[group].push(create_interval(view.position, view.time_ns));
                 } else if let Some(interval_index) = open_indices.remove(&group) {
                     let interval = &mut intervals[group][interval_index];
-                    (interval.end_position, interval.end_ns) = (view.position, view.time_ns);
+                    (interval.end_position, interval.end_ns, interval.has_leave) = (view.position, view.time_ns, true);
                 }
             }
         }

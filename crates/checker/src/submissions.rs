@@ -155,16 +155,17 @@ impl<'a> Submissions<'a> {
         }
         let (faults, sends) = (self.faults, &self.history.sends[self.sender]);
         let (daemon_key, scenario) = (self.connection.daemon_key, faults.scenario);
-        let has_disconnect_view =
-            self.info.end == End::Closed && removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
+        // Either one states that every request has a position, whichever faults occurred.
+        let is_confirmed = self.info.end == End::Notice(NoticeReason::DaemonStopped)
+            || removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
         let deadline_ns = self.info.end_ns.saturating_add(scenario.removal_timeout_ns);
         self.undelivered.retain(|&(send_index, _)| {
             let send_ns = sends[send_index].send_ns;
             let may_be_lost = faults.list_faults(daemon_key, send_ns..deadline_ns).any(|fault| match fault.kind {
                 FaultKind::Stop => (fault.impact.start..=fault.end_ns).contains(&send_ns),
-                _ => !has_disconnect_view,
+                _ => !is_confirmed,
             });
-            !may_be_lost && (has_disconnect_view || !faults.has_overrun(send_ns..deadline_ns))
+            !may_be_lost && (is_confirmed || !faults.has_overrun(send_ns..deadline_ns))
         });
         self.check_undelivered("P4.6", removal.map_or(NEVER, |view| view.position));
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::routing::GroupName;
-use crate::sequencer::DaemonSet;
+use crate::sequencer::{DaemonSet, StopState};
 use crate::status::{Event, ReformationReason};
 
 /// A group's name and its members. It precedes the first join on a daemon.
@@ -61,6 +61,8 @@ pub(crate) enum ClusterItem {
         name: GroupName,
         local_count: usize,
     },
+    /// Only to the daemons that have reported their stop.
+    Stop(StopState),
 }
 
 /// An item as ring members retain it. The frame is `head` followed by `body`, which usually is part of a log entry.

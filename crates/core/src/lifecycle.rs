@@ -29,7 +29,7 @@ pub(crate) struct Lifecycle {
     /// Whether the daemon is in contact with a working ring that has a quorum.
     pub is_available: bool,
     /// When it last was, or when its clients last got a notice.
-    available_at: Time,
+    pub available_at: Time,
     /// The digests of this daemon's host list and of the cluster's when it last proposed its own.
     proposed_digests: Option<(u64, u64)>,
 }
@@ -149,7 +149,9 @@ impl Lifecycle {
             }
             let has_failed = !participant.delivery.has_seen_quorum
                 && context.check_deadline(participant.get_trial_deadline(context));
-            if (participant.is_removed || has_failed) && self.stop.is_none() {
+            // A stopping daemon can submit its requests to another generation only if this one has seen none.
+            let can_search = self.stop.is_none() || !participant.delivery.has_seen_quorum;
+            if (participant.is_removed || has_failed) && can_search {
                 self.abandon_generation(context, NoticeReason::DaemonRemoved);
             }
         }

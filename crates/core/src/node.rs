@@ -14,6 +14,7 @@ use crate::host_change::find_mismatch;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::status::{Counters, DaemonStatus, GroupStatus, Role, State, Status};
+use crate::stop::Stop;
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
@@ -152,10 +153,16 @@ impl Node {
         self.lifecycle.clients.is_send_buffer_full(self.config.tuning.send_buffer_bytes)
     }
 
-    /// Starts a graceful stop. The caller has submitted every accepted request. It ends, within a timeout, in
-    /// `end_client` for every connection and `State::Stopped`.
+    /// Starts a graceful stop. The caller has submitted every accepted request. It continues while it makes progress,
+    /// and ends in `end_client` for every connection and `State::Stopped`.
     pub fn begin_stop(&mut self) {
-        self.lifecycle.stop.get_or_insert_default();
+        self.lifecycle.stop.get_or_insert_with(|| Stop::new(&self.lifecycle.clients));
+    }
+
+    /// Returns the accepted requests that the stop has given up without a confirmation. If there are any, the notice
+    /// was not `DaemonStopped`.
+    pub fn count_discarded_requests(&self) -> usize {
+        self.lifecycle.stop.as_ref().map_or(0, |stop| stop.count_discarded_requests(&self.lifecycle.clients))
     }
 
     /// Replaces `Config::hosts`. The cluster adopts the list once every active daemon has it.

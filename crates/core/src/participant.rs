@@ -149,6 +149,7 @@ impl Participant {
             }
             (Control::Decided(config), _) => self.replica.handle_decision(context, config),
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
+            (Control::Stopping(report), Some(member)) => member.handle_stop_report(report),
             (Control::Probe { .. }, _) => {
                 if let Some(referral) = self.build_referral(context) {
                     context.send_control(source, &referral);

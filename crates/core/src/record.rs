@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{IntoBytes, TryFromBytes};
 
 use crate::datagram::{Identity, Malformed, append_encoded};
-use crate::sequencer::Slot;
+use crate::sequencer::{Slot, StopReport};
 use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
 
 /// A longer body is split into fragments, so that every record fits one entry.
@@ -109,6 +109,7 @@ pub(crate) enum ControlRecord {
     RingChange(RingChange),
     /// Sets a ring member's `leaf_share`, and moves leaves accordingly.
     SetLeafShare(Attachment, u8),
+    ReportStop(StopReport),
 }
 
 impl ControlRecord {

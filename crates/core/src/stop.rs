@@ -1,43 +1,137 @@
-//! The graceful stop of a daemon.
+//! The graceful stop of a daemon. See `journal/graceful-stop.md`.
+//!
+//! The daemon reports its stop to the sequencer, and keeps ordering and delivering until every stopping daemon has
+//! drained its requests. Only then does it ask for its removal.
+
+use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
 use crate::context::Context;
+use crate::datagram::Control;
+use crate::delivery::Clients;
 use crate::lifecycle::{Lifecycle, Phase};
+use crate::participant::Participant;
+use crate::sequencer::{StopReport, StopStage, StopState};
 
-#[derive(Default)]
+/// In suspicion timeouts: the limit of each wait on which no accepted request of a stopping daemon depends.
+const SHORT_TIMEOUT_COUNT: u32 = 20;
+/// Reports per suspicion timeout. Several must be lost before another daemon can leave without knowing of this stop.
+const REPORT_RATE: u32 = 5;
+
 pub(crate) struct Stop {
-    started_at: Option<Time>,
-    /// When the request for removal was queued, which is after every accepted request has a position.
+    /// `Clients::discarded_request_count` when the stop began.
+    initial_discarded_count: usize,
+    last_report: Option<StopReport>,
+    report_at: Time,
+    /// The position of the last item, and when it arrived.
+    progress: Option<(u64, Time)>,
+    /// The lowest `StopState::running_count`, and when it was reached.
+    last_stop: Option<(usize, Time)>,
+    /// When the request for removal was queued.
     requested_at: Option<Time>,
+}
+
+fn get_short_timeout(context: &Context) -> Duration {
+    (SHORT_TIMEOUT_COUNT * context.get_suspicion_timeout()).min(context.config.settings.removal_timeout)
+}
+
+impl Stop {
+    pub fn new(clients: &Clients) -> Self {
+        Self {
+            initial_discarded_count: clients.discarded_request_count,
+            last_report: None,
+            report_at: Time(0),
+            progress: None,
+            last_stop: None,
+            requested_at: None,
+        }
+    }
+
+    pub fn count_discarded_requests(&self, clients: &Clients) -> usize {
+        clients.discarded_request_count - self.initial_discarded_count
+    }
+
+    fn send_report(&mut self, context: &mut Context, participant: &mut Participant, is_drained: bool) {
+        let report = StopReport { incarnation: participant.identity.incarnation, is_drained };
+        if self.last_report.replace(report) != Some(report) {
+            self.report_at = context.now;
+        }
+        if !context.check_interval(&mut self.report_at, context.get_suspicion_timeout() / REPORT_RATE) {
+            return;
+        }
+        if let Some(upstream) = participant.get_upstream_address() {
+            context.send_control(upstream, &Control::Stopping(report));
+        } else if let Some(member) = participant.replica.get_member_mut() {
+            member.handle_stop_report(report);
+            context.wake_now();
+        }
+    }
+
+    /// Returns whether no item has arrived for `removal_timeout`.
+    fn check_stall(&mut self, context: &mut Context, position: u64) -> bool {
+        self.progress.take_if(|(previous_position, _)| *previous_position != position);
+        let (_, progress_at) = *self.progress.get_or_insert((position, context.now));
+        context.check_deadline(progress_at + context.config.settings.removal_timeout)
+    }
+
+    /// The signals that stop a cluster do not arrive at once, so a daemon leaves only once no further one has begun to
+    /// stop for some time. That time is longer if the remaining daemons could not order their requests alone.
+    fn check_departure(&mut self, context: &mut Context, state: StopState) -> bool {
+        self.last_stop.take_if(|(running_count, _)| *running_count > state.running_count);
+        let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
+        let delay = if state.ends_quorum { get_short_timeout(context) } else { context.get_suspicion_timeout() };
+        state.stage == StopStage::Complete && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
+    }
 }
 
 impl Lifecycle {
     pub fn poll_stop(&mut self, context: &mut Context) {
-        let (Some(stop), false) = (&mut self.stop, matches!(self.phase, Phase::Stopped)) else { return };
-        let started_at = *stop.started_at.get_or_insert(context.now);
-        let mut has_ended = context.check_deadline(started_at + context.config.settings.removal_timeout);
-        let participant = match &self.phase {
-            Phase::Participating(participant) => Some(participant),
-            _ => None,
+        if matches!(self.phase, Phase::Stopped) || !self.advance_stop(context) {
+            return;
+        }
+        let reason = match self.get_participant() {
+            _ if self.clients.pending_request_count == 0 => NoticeReason::DaemonStopped,
+            Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,
+            _ => NoticeReason::NoQuorum,
         };
-        has_ended |= participant.is_some_and(|participant| participant.is_removed);
-        if self.clients.pending_request_count == 0 {
-            let requested_at = *stop.requested_at.get_or_insert_with(|| {
-                self.clients.submit_stop();
-                context.wake_now();
-                context.now
-            });
-            let has_peers =
-                participant.is_some_and(|participant| participant.delivery.groups.iterate_daemons().nth(1).is_some());
-            has_ended |= !self.is_available
-                || !has_peers
-                || context.check_deadline(requested_at + 20 * context.get_suspicion_timeout());
+        self.clients.end_clients(context.output, reason);
+        self.phase = Phase::Stopped;
+    }
+
+    /// Returns whether the stop has ended.
+    fn advance_stop(&mut self, context: &mut Context) -> bool {
+        let Some(stop) = &mut self.stop else { return false };
+        let is_drained = self.clients.pending_request_count == 0;
+        // A daemon that is not stopping would discard its requests at the same time.
+        let has_lost_quorum = context.check_deadline(self.available_at + context.config.settings.removal_timeout);
+        let participant = match &mut self.phase {
+            Phase::Participating(participant) if participant.delivery.has_seen_quorum => participant,
+            _ => return is_drained || has_lost_quorum,
+        };
+        let has_peers = participant.delivery.groups.iterate_daemons().nth(1).is_some();
+        if participant.is_removed || has_lost_quorum || (is_drained && !has_peers) {
+            return true;
         }
-        if has_ended {
-            self.clients.end_clients(context.output, NoticeReason::DaemonStopped);
-            self.phase = Phase::Stopped;
+        let state = participant.delivery.stop_state;
+        if let Some(requested_at) = stop.requested_at {
+            // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
+            let is_last = state.is_some_and(|state| state.running_count == 0);
+            let timeout = if is_last { context.get_suspicion_timeout() } else { get_short_timeout(context) };
+            return !self.is_available || context.check_deadline(requested_at + timeout);
         }
+        stop.send_report(context, participant, is_drained);
+        let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
+        if is_drained && can_depart {
+            self.clients.submit_stop();
+            stop.requested_at = Some(context.now);
+            context.wake_now();
+            return false;
+        }
+        // The daemons that are still draining detect their own stalls.
+        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, participant.delivery.position);
+        let is_needed = !is_drained || state.is_some_and(|state| state.stage == StopStage::Draining);
+        has_stalled || (!is_needed && context.check_deadline(self.available_at + get_short_timeout(context)))
     }
 }

@@ -20,6 +20,7 @@ use crate::monitoring::{HttpServer, bind_metrics_listener};
 use crate::reload_signal::ReloadSignal;
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs a daemon on the calling thread until SIGTERM or SIGINT, with logs on standard error. SIGHUP reloads.
@@ -40,7 +41,11 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     spawn_thread("stop", move || {
         if stop_signals.wait().is_ok() {
             notify_stopping();
-            _ = controller.call_function(Duration::MAX, EventLoop::begin_stop);
+            // The event loop ends a stop that makes no progress, so systemd must wait for as long as the loop responds.
+            while controller.call_function(Duration::MAX, EventLoop::begin_stop).is_ok() {
+                notify_systemd(&[NotifyState::ExtendTimeoutUsec(STOP_TIMEOUT_EXTENSION.as_micros() as u32)]);
+                thread::sleep(STOP_TIMEOUT_EXTENSION / 6);
+            }
         }
     })?;
     // A reload can block on DNS, so it has its own thread.

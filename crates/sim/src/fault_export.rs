@@ -32,6 +32,10 @@ impl Cluster {
         if ring.is_empty() {
             return Some(Stall { returning_members: vec![(None, vec![self.faults.len() - 1])], required_count: 1 });
         }
+        // The ring keeps working until every daemon has drained.
+        if matches!(&self.faults.last()?.fault, Fault::Stop(hosts) if hosts.len() == self.hosts.len()) {
+            return None;
+        }
         // A promotion that no learner has heard of is lost with the power of a ring's only member.
         if matches!(self.faults.last()?.fault, Fault::PowerLoss(_))
             && self.iterate_nodes().all(|node| node.get_role() == Role::Leaf)

@@ -6,6 +6,7 @@ use ordercast::NoticeReason;
 
 use super::Run;
 use super::run::{Connection, REMOVAL_TIMEOUT_MS};
+use super::stops::find_cluster_stop;
 use crate::history::{Ending, Fault};
 use crate::promise::{Violation, build_violation};
 use crate::scenario::Action;
@@ -14,6 +15,15 @@ use crate::scenario::Action;
 pub const LIVENESS_TIMEOUT_MS: u32 = 3000;
 /// The documented 13 s for a silent daemon, and 2 s for the agent's polling.
 const REPORT_TIMEOUT_MS: u32 = 15_000;
+
+/// Whether `daemon` can have been without a quorum for `removal_timeout` at `time_ms`.
+pub fn may_lack_quorum(run: &Run, daemon: u32, time_ms: u32) -> bool {
+    let faults = run.list_daemon_faults(daemon, time_ms.saturating_sub(REPORT_TIMEOUT_MS), time_ms);
+    let isolating = faults.filter(|fault| !matches!(fault.action, Action::Kill | Action::Stop | Action::Loss));
+    let isolated_ms: u32 = isolating.map(|fault| fault.end_ms.saturating_sub(fault.scheduled_ms)).sum();
+    isolated_ms + 1000 >= REMOVAL_TIMEOUT_MS
+        || (run.has_outage(time_ms, time_ms) && find_cluster_stop(run, time_ms).is_none())
+}
 
 fn is_ending_explained(run: &Run, connection: &Connection, ending: Ending) -> bool {
     let faults = || {
@@ -29,10 +39,7 @@ fn is_ending_explained(run: &Run, connection: &Connection, ending: Ending) -> bo
         Ending::Notice(NoticeReason::DaemonStopped) => faults().any(|fault| fault.action == Action::Stop),
         Ending::DaemonLost => faults().any(|fault| fault.action == Action::Kill),
         Ending::Notice(NoticeReason::DaemonRemoved | NoticeReason::NoQuorum) | Ending::DaemonSilent => {
-            let isolating =
-                faults().filter(|fault| !matches!(fault.action, Action::Kill | Action::Stop | Action::Loss));
-            let isolated_ms: u32 = isolating.map(|fault| fault.end_ms.saturating_sub(fault.scheduled_ms)).sum();
-            isolated_ms + 1000 >= REMOVAL_TIMEOUT_MS || run.has_outage(connection.end_ms, connection.end_ms)
+            may_lack_quorum(run, connection.daemon, connection.end_ms)
         }
         Ending::Notice(NoticeReason::ProtocolViolation) | Ending::LibraryError => false,
     }

@@ -47,11 +47,9 @@ fn is_suffix_promised(run: &Run, connection: &Connection) -> bool {
         (connection.end_ms.saturating_sub(REMOVAL_TIMEOUT_MS), connection.end_ms + REMOVAL_TIMEOUT_MS);
     let mut faults = run.list_daemon_faults(connection.daemon, start_ms, end_ms);
     match connection.ending {
-        Some(Ending::Survived) => true,
+        Some(Ending::Survived | Ending::Notice(NoticeReason::DaemonStopped)) => true,
         _ if connection.is_flushed => true,
-        Some(Ending::Closed | Ending::Notice(NoticeReason::DaemonStopped)) => {
-            !run.has_outage(start_ms, end_ms) && faults.all(|fault| fault.action == Action::Stop)
-        }
+        Some(Ending::Closed) => !run.has_outage(start_ms, end_ms) && faults.all(|fault| fault.action == Action::Stop),
         _ => false,
     }
 }

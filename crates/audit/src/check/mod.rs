@@ -5,6 +5,7 @@ mod gaps;
 mod order;
 pub mod resources;
 pub mod run;
+mod stops;
 mod suspensions;
 mod views;
 
@@ -28,6 +29,7 @@ pub fn find_violations(run: &Run) -> Vec<Violation> {
         failures::check_isolated_daemons,
         failures::check_liveness,
         failures::check_pauses,
+        stops::check_stops,
         resources::check_growth,
     ] {
         check(run, &mut violations);

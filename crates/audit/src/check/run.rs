@@ -99,6 +99,8 @@ pub struct Run {
     pub external_faults: Vec<Fault>,
     /// The intervals in which the loss of a majority may replace the generation.
     pub outages: Vec<(u32, u32)>,
+    /// The daemons that exited with a failure status after SIGTERM, each with the time.
+    pub failed_stops: Vec<(u32, u32)>,
     pub samples: Vec<(u32, Sample)>,
     pub totals: Vec<(u32, Totals)>,
     pub has_truncated_history: bool,
@@ -199,6 +201,7 @@ impl Run {
                 self.violations.push(build_violation!(NoDiskState, "daemon {daemon} can write to {path:?}"));
             }
             Record::Exit { was_requested: true, is_success: true, .. } => {}
+            Record::Exit { daemon, was_requested: true, .. } => self.failed_stops.push((daemon, time_ms)),
             Record::Exit { .. } => self.violations.push(build_violation!(DaemonExit, "{record:?} at {time_ms} ms")),
             Record::Totals(totals) => self.totals.push((time_ms, totals)),
             Record::Violation(Violation { promise, evidence }) => {

@@ -6,7 +6,7 @@ use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service::{Agreed, Safe};
 
 use crate::history::{Item, SentMessage};
-use crate::model::{Model, SECOND_NS};
+use crate::model::{DAEMON_COUNT, Model, SECOND_NS};
 
 /// Runs `build` without and with its defect. Connections 0, 1 and 2, on those daemons, are members of group `a`.
 #[track_caller]
@@ -24,6 +24,12 @@ fn assert_detected(predicate: &str, build: impl Fn(&mut Model, bool)) {
             assert_eq!(violations, []);
         }
     }
+}
+
+fn stop_cluster(model: &mut Model, reason: NoticeReason) {
+    let daemons = Vec::from_iter(0..DAEMON_COUNT);
+    model.start_fault(FaultKind::Stop, &daemons);
+    model.end_daemon_connections(&daemons, End::Notice(reason));
 }
 
 /// Defines one test for each entry. The expression after `=>` runs only in the defective history.
@@ -242,6 +248,26 @@ define_tests! {
         model.end_daemon_connections(&[0], End::Notice(NoticeReason::DaemonStopped));
         model.order_daemon_views(0, ViewCause::DaemonStopped);
     } => remove_event_everywhere(model, position));
+    rejects_stop_notice_after_loss_in_partition("P4.6", |model, has_defect| {
+        model.start_fault(FaultKind::Partition, &[0]);
+        model.submit_message(0, Agreed, &["a"], false);
+        model.start_fault(FaultKind::Stop, &[0]);
+        model.time_ns += 10 * SECOND_NS;
+        let reason = if has_defect { NoticeReason::DaemonStopped } else { NoticeReason::NoQuorum };
+        model.end_daemon_connections(&[0], End::Notice(reason));
+        model.order_daemon_views(0, ViewCause::DaemonFailed);
+    });
+    rejects_message_lost_at_cluster_stop("P4.6", |model, _| {
+        let position = model.send_message(0, Agreed, &["a"]);
+        stop_cluster(model, NoticeReason::DaemonStopped);
+    } => remove_event_everywhere(model, position));
+    rejects_notice_before_message_at_cluster_stop("P4.6", |model, _| {
+        let position = model.send_message(0, Agreed, &["a"]);
+        stop_cluster(model, NoticeReason::DaemonStopped);
+    } => model.clients[1].remove_event(position));
+    rejects_lost_quorum_at_cluster_stop("P4.6", |model, has_defect| {
+        stop_cluster(model, if has_defect { NoticeReason::NoQuorum } else { NoticeReason::DaemonStopped });
+    });
 
     rejects_refusal_without_overload("P5.1", |model, _| { model.submit_message(0, Agreed, &["a"], true); }
         => model.scenario.liveness_timeout_ns = Some(SECOND_NS));

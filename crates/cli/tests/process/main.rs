@@ -10,4 +10,5 @@ mod host_changes;
 mod maintenance;
 mod messaging;
 mod monitoring;
+mod stops;
 mod support;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Settings;
 use crate::reformation::ReformationMessage;
 use crate::ring::{FragmentSet, RingConfig, Token};
+use crate::sequencer::StopReport;
 
 /// What a daemon states about itself when it asks for admission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub(crate) enum Control {
     },
     /// The result of a reformation. It also answers any message of an earlier epoch.
     Decided(RingConfig),
+    /// From a stopping leaf to its upstream.
+    Stopping(StopReport),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -98,6 +98,8 @@ pub(crate) struct Clients {
     pub pending_bytes: usize,
     /// Unordered sends, joins and leaves.
     pub pending_request_count: usize,
+    /// The requests that were unordered when a notice ended their connections, since the daemon started.
+    pub discarded_request_count: usize,
     pending_join_count: usize,
 }
 
@@ -116,6 +118,7 @@ impl Clients {
             submitted_disconnect_count: 0,
             pending_bytes: 0,
             pending_request_count: 0,
+            discarded_request_count: 0,
             pending_join_count: 0,
         }
     }
@@ -341,6 +344,8 @@ impl Clients {
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
         let clients = self.ids_by_client.iter().enumerate().filter(|(_, id)| id.is_some());
         clients.for_each(|(client, _)| output.end_client(client, reason));
-        *self = Self { id_count: self.id_count, ..Self::new(self.first_id, self.origin.next_seq) };
+        let discarded_request_count = self.discarded_request_count + self.pending_request_count;
+        *self =
+            Self { id_count: self.id_count, discarded_request_count, ..Self::new(self.first_id, self.origin.next_seq) };
     }
 }

@@ -20,7 +20,7 @@ use crate::item::{
     SAFE_RELEASE_ITEM,
 };
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::DenseGroups;
+use crate::sequencer::{DenseGroups, StopState};
 use crate::status::Event;
 use crate::{CopyBacklog, Time};
 pub(crate) use clients::Clients;
@@ -50,6 +50,7 @@ pub(crate) struct Delivery {
     pub has_seen_quorum: bool,
     pub is_suspended: bool,
     pub ring: Option<RingState>,
+    pub stop_state: Option<StopState>,
     dense_groups: DenseGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
@@ -175,6 +176,7 @@ impl Delivery {
                 self.ring = Some(ring);
             }
             ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
+            ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event
                     && *daemon == context.config.name

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Malformed, RingMessage};
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Ring, RingConfig, Token, get_max_entry_bytes};
-use crate::sequencer::Change;
+use crate::sequencer::{Change, StopReport};
 use crate::stream::{DaemonStream, Streams};
 use crate::{InputDeferral, Time};
 
@@ -127,6 +127,12 @@ impl Member {
         }
         self.monitor.request_admission(identity);
         true
+    }
+
+    pub fn handle_stop_report(&mut self, report: StopReport) {
+        if self.machine.sequencer.is_new_stop_report(report) {
+            self.monitor.queue_stop_report(report);
+        }
     }
 
     pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeRequests, Circulation, Load, Token};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::{Sequencer, Slot, StopReport};
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
 
@@ -33,7 +33,7 @@ const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
 const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;
 
 pub(super) struct Monitor {
-    /// Admissions, reattachments and removals that wait for the token. Whoever caused one repeats it if it is lost.
+    /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
     stalls: Stalls,
     batcher: Batcher,
@@ -75,6 +75,14 @@ impl Monitor {
         let is_queued = |record: &ControlRecord| matches!(record, ControlRecord::Admit(queued) if queued.incarnation == identity.incarnation);
         if self.requests.len() < MAX_DAEMON_COUNT && !self.requests.iter().any(is_queued) {
             self.requests.push(ControlRecord::Admit(identity));
+        }
+    }
+
+    pub fn queue_stop_report(&mut self, report: StopReport) {
+        let is_queued =
+            |record: &ControlRecord| matches!(record, ControlRecord::ReportStop(queued) if *queued == report);
+        if self.requests.len() < MAX_DAEMON_COUNT && !self.requests.iter().any(is_queued) {
+            self.requests.push(ControlRecord::ReportStop(report));
         }
     }
 

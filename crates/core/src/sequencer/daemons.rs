@@ -248,6 +248,7 @@ impl Sequencer {
         self.slots_by_name.remove(&name);
         self.acked_positions[usize::from(slot)] = u64::MAX;
         self.safe.discard_origin(slot);
+        self.stops.remove_slot(slot);
         self.removals.push_back((name, self.position));
         if self.removals.len() > MAX_DAEMON_COUNT {
             self.forgotten_removal_position = self.removals.pop_front().map_or(0, |(_, position)| position);

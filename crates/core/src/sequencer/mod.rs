@@ -11,6 +11,7 @@ mod fan_out;
 mod groups;
 mod quorum;
 mod safe;
+mod stops;
 mod topology;
 
 use std::collections::VecDeque;
@@ -37,6 +38,8 @@ pub(crate) use fan_out::JoinRun;
 use groups::Group;
 pub(crate) use quorum::GuestMembers;
 use safe::SafeMessages;
+use stops::Stops;
+pub(crate) use stops::{StopReport, StopStage, StopState};
 pub(crate) use topology::FULL_LEAF_SHARE;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -102,6 +105,7 @@ pub(crate) struct Sequencer {
     export: Export,
     dense_groups: DenseGroups,
     pub safe: SafeMessages,
+    stops: Stops,
     #[serde(skip)]
     pub effects: Effects,
 }
@@ -133,6 +137,7 @@ impl Sequencer {
             export: Export::default(),
             dense_groups: DenseGroups::default(),
             safe: SafeMessages::default(),
+            stops: Stops::default(),
             effects: Effects::default(),
         }
     }
@@ -211,9 +216,11 @@ impl Sequencer {
             ControlRecord::SetLeafShare(attachment, share) if self.is_current(attachment) => {
                 self.set_leaf_share(attachment.slot, share)
             }
+            ControlRecord::ReportStop(report) => self.record_stop_report(report),
             _ => {}
         }
         self.release_safe_messages();
+        self.update_stop_state();
     }
 
     /// Orders a connection's record now, unless it is safe or must wait behind a safe message of that connection.
@@ -267,9 +274,12 @@ impl Sequencer {
 
     /// Emits to the daemon in `slot`, or else to every daemon.
     fn emit_cluster_item(&mut self, item: ClusterItem, slot: Option<Slot>) {
+        self.emit_cluster_item_to(item, slot.map_or_else(|| self.all_daemons.clone(), DaemonSet::from_slot));
+    }
+
+    fn emit_cluster_item_to(&mut self, item: ClusterItem, destinations: DaemonSet) {
         let mut body = Vec::new();
         append_encoded(&mut body, &item);
-        let destinations = slot.map_or_else(|| self.all_daemons.clone(), DaemonSet::from_slot);
         self.emit_item(CLUSTER_ITEM, &[], body.into(), destinations);
     }
 }

@@ -48,6 +48,8 @@ pub struct Connection {
 
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
+    /// After the notice: [`Self::get_unsent_bytes`] when `deadline` was set.
+    pub last_unsent_bytes: usize,
     pub is_copy_queued: bool,
     pub is_removal_queued: bool,
     pub is_turn_queued: bool,
@@ -86,6 +88,7 @@ impl Connection {
             is_wakeup_due: false,
             deferred: DeferredFrames::default(),
             deferred_notice: None,
+            last_unsent_bytes: 0,
             is_copy_queued: false,
             is_removal_queued: false,
             is_turn_queued: false,
@@ -109,6 +112,11 @@ impl Connection {
     /// Returns the bytes of unread events, without those in the kernel's socket buffer.
     pub fn get_queued_bytes(&mut self) -> usize {
         self.output.get_queued_bytes() + self.deferred.byte_count
+    }
+
+    /// Returns the bytes of the events that the client could not read after the daemon's exit.
+    pub fn get_unsent_bytes(&mut self) -> usize {
+        if matches!(self.output, Output::Socket(_)) { self.get_queued_bytes() } else { self.deferred.byte_count }
     }
 
     pub fn has_unsent_notice(&self) -> bool {

@@ -13,7 +13,7 @@ use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
 use super::output::Output;
 
-/// How long a socket client has to read the events before a notice that it has not caused.
+/// The events before a notice that the client has not caused are discarded once none has left the daemon for this long.
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far below the receive budget its enforcement goes. A smaller margin would scan the connections for every frame,
 /// and a larger one would free too many pages in one iteration.
@@ -94,7 +94,21 @@ impl Clients {
         let connection = &mut self.connections[key];
         self.sessions.remove(&connection.name);
         self.counters.refused_count = self.counters.refused_count.saturating_add(connection.get_refused_count());
+        connection.last_unsent_bytes = connection.get_unsent_bytes();
         self.end_connection(key, NOTICE_TIMEOUT);
+    }
+
+    /// Handles the deadline of a connection of which only the last output remains.
+    pub(super) fn expire_output(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        let unsent_bytes = connection.get_unsent_bytes();
+        if (1..std::mem::replace(&mut connection.last_unsent_bytes, unsent_bytes)).contains(&unsent_bytes)
+            && connection.has_unsent_notice()
+        {
+            self.end_connection(key, NOTICE_TIMEOUT);
+        } else {
+            connection.close_output();
+        }
     }
 
     /// Removes a connection once its output is written, or after `timeout`.

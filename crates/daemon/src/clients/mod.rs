@@ -194,8 +194,9 @@ impl Clients {
         let connection = &mut self.connections[key];
         if matches!(connection.phase, Phase::Query { .. } | Phase::Ended) {
             if self.now >= connection.deadline {
-                connection.close_output();
+                self.expire_output(key);
             }
+            let connection = &mut self.connections[key];
             if connection.output.is_closed() {
                 self.schedule.add_removal(key, connection);
             }

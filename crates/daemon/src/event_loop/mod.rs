@@ -122,11 +122,16 @@ impl EventLoop {
         self.calls.get_controller()
     }
 
-    /// Runs until a graceful stop has ended, or until [`Self::abort_loop`].
+    /// Runs until a graceful stop has ended, or until [`Self::abort_loop`]. Fails if the stop has discarded requests.
     pub fn run_until_stopped(mut self) -> anyhow::Result<()> {
         scheduling::lower_timer_slack();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
+        }
+        let request_count = self.node.count_discarded_requests();
+        if request_count > 0 {
+            tracing::error!(request_count, "daemon stopped with accepted requests that it could not order");
+            anyhow::bail!("the stop discarded {request_count} accepted requests, which may not have been delivered");
         }
         tracing::info!("daemon stopped");
         Ok(())

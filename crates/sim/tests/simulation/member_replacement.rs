@@ -129,13 +129,15 @@ fn promoted_member_fetches_its_old_gaps_from_the_leader() {
         loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
         loaded.simulation.cluster.inject_fault(Fault::Crash(members[1..].to_vec()));
         loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), SECOND).expect("a transfer starts");
-        loaded.simulation.run_for(150 * MILLISECOND);
+        loaded.simulation.run_for(85 * MILLISECOND);
+        // The member asks for its removal one `suspicion_timeout` later, which is 35 ms after the gaps begin.
+        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
+        loaded.simulation.run_for(65 * MILLISECOND);
         let gaps = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![
             LinkRule::impair_inbound(&[learner], Filter::Kind("Entry"), Impairment::Loss(0.02)),
             LinkRule::impair_outbound(&[learner], Filter::Kind("RepairRequest"), BLOCKED),
         ]));
         loaded.simulation.run_for(35 * MILLISECOND);
-        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
         loaded.simulation.run_until_trigger(Trigger::Datagram("Accepted"), SECOND / 10).expect("a reformation starts");
         loaded.simulation.cluster.heal_fault(gaps);
         loaded.simulation.get_workload_mut().mean_interval = MILLISECOND;

@@ -1,0 +1,99 @@
+//! Graceful stops that have sends left to order or deliver.
+
+use std::os::unix::net::UnixDatagram;
+use std::thread;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
+
+use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command};
+
+fn connect_member(cluster: &TestCluster, index: usize, transport: Transport) -> Connection {
+    let options = ConnectOptions::new().transport(transport).receive_limit_bytes(32 << 20);
+    let mut connection = options.connect(cluster.get_socket_path(index)).unwrap();
+    connection.join("g").unwrap();
+    connection.flush(Some(TIMEOUT)).unwrap();
+    connection
+}
+
+/// Returns the number of messages before the notice, and its reason. Sleeps for `delay` after each message.
+fn receive_until_notice(connection: &mut Connection, delay: Duration) -> (usize, NoticeReason) {
+    let mut message_count = 0;
+    loop {
+        match connection.receive(Some(TIMEOUT)) {
+            Ok(Event::Message(_)) => message_count += 1,
+            Ok(_) => {}
+            Err(Error::Disconnected(reason)) => return (message_count, reason),
+            Err(error) => panic!("expected a notice after {message_count} messages: {error}"),
+        }
+        thread::sleep(delay);
+    }
+}
+
+#[test]
+fn stop_of_every_daemon_delivers_the_accepted_sends() {
+    const DAEMON_COUNT: usize = 5;
+    const MESSAGE_COUNT: usize = 1000;
+    let mut cluster = TestCluster::start(DAEMON_COUNT, &["ring_size=3", "suspicion_timeout_ms=500"]);
+    let mut members =
+        Vec::from_iter((0..DAEMON_COUNT).map(|index| connect_member(&cluster, index, Transport::SharedMemory)));
+    // The sends stay in the client's queue until their daemon resumes, with the signal pending.
+    cluster.pause_daemons(&[0]).unwrap();
+    (0..MESSAGE_COUNT).for_each(|_| members[0].send(Service::Safe, &["g"], &[0; 1000]).unwrap());
+    (0..DAEMON_COUNT).for_each(|index| cluster.send_signal(index, Signal::SIGTERM).unwrap());
+    cluster.send_signal(0, Signal::SIGCONT).unwrap();
+    for (index, member) in members.iter_mut().enumerate() {
+        assert_eq!(receive_until_notice(member, Duration::ZERO), (MESSAGE_COUNT, NoticeReason::DaemonStopped));
+        assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success());
+    }
+}
+
+#[test]
+fn stop_without_a_quorum_reports_its_discarded_sends() {
+    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=5000"]);
+    let mut sender = connect_member(&cluster, 0, Transport::SharedMemory);
+    cluster.pause_daemons(&[1, 2]).unwrap();
+    (0..7).for_each(|_| sender.send(Service::Agreed, &["g"], b"text").unwrap());
+    cluster.send_signal(0, Signal::SIGTERM).unwrap();
+    assert_eq!(receive_until_notice(&mut sender, Duration::ZERO), (0, NoticeReason::NoQuorum));
+    assert_eq!(cluster.wait_for_exit(0, TIMEOUT).unwrap().code(), Some(1));
+    assert_contains(&cluster.read_log(0), &["request_count=7"]);
+}
+
+#[test]
+fn stop_waits_for_a_socket_client_that_keeps_reading() {
+    const MESSAGE_COUNT: usize = 250;
+    let mut cluster = TestCluster::start(1, &[]);
+    let mut reader = connect_member(&cluster, 0, Transport::Socket);
+    let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    for _ in 0..MESSAGE_COUNT {
+        sender.send_blocking(Service::Agreed, &["g"], &[0; 64 << 10], Some(TIMEOUT)).unwrap();
+    }
+    cluster.send_signal(0, Signal::SIGTERM).unwrap();
+    let outcome = receive_until_notice(&mut reader, Duration::from_millis(10));
+    assert_eq!(outcome, (MESSAGE_COUNT, NoticeReason::DaemonStopped));
+    assert!(cluster.wait_for_exit(0, TIMEOUT).unwrap().success());
+}
+
+#[test]
+fn stop_extends_the_timeout_of_systemd() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(0);
+    let notify_path = cluster.directory.path().join("notify.sock");
+    let notify_socket = UnixDatagram::bind(&notify_path).unwrap();
+    notify_socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = build_command(&["daemon", "--config"]);
+    let daemon = Process::start(command.arg(cluster.get_config_path(0)).env("NOTIFY_SOCKET", &notify_path));
+    let receive_notification = || {
+        let mut buffer = [0; 1024];
+        let size = notify_socket.recv(&mut buffer).unwrap();
+        String::from_utf8_lossy(&buffer[..size]).trim_end().to_owned()
+    };
+    assert_eq!(receive_notification(), "READY=1");
+    let mut sender = connect_member(&cluster, 0, Transport::SharedMemory);
+    cluster.pause_daemons(&[1, 2]).unwrap();
+    sender.send(Service::Agreed, &["g"], b"text").unwrap();
+    daemon.send_signal(Signal::SIGTERM);
+    assert_eq!([receive_notification(), receive_notification()], ["STOPPING=1", "EXTEND_TIMEOUT_USEC=30000000"]);
+}

@@ -1,0 +1,106 @@
+//! Coordinates concurrent graceful stops, so that no daemon leaves while another needs it to order or deliver its
+//! accepted requests. See `journal/graceful-stop.md`.
+
+use serde::{Deserialize, Serialize};
+
+use super::{DaemonSet, Sequencer, Slot};
+use crate::item::ClusterItem;
+
+/// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StopReport {
+    pub incarnation: u64,
+    /// Whether each request that the daemon has accepted has a position.
+    pub is_drained: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StopStage {
+    /// A stopping daemon has unordered requests.
+    Draining,
+    /// The last of those requests precedes this item, but some daemon has not acknowledged that.
+    Delivering,
+    /// The stopping daemons may leave.
+    Complete,
+}
+
+/// What the sequencer tells the stopping daemons at each change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StopState {
+    pub stage: StopStage,
+    /// The daemons that are not stopping.
+    pub running_count: usize,
+    /// Whether those are no quorum.
+    pub ends_quorum: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Stops {
+    stopping: DaemonSet,
+    /// The subset of `stopping` that has no unordered request.
+    drained: DaemonSet,
+    /// The last state that was emitted, and the position of its item.
+    state: Option<(StopState, u64)>,
+}
+
+impl Stops {
+    pub(super) fn remove_slot(&mut self, slot: Slot) {
+        self.stopping.remove(slot);
+        self.drained.remove(slot);
+    }
+}
+
+impl Sequencer {
+    /// Whether `report` would have an effect.
+    pub fn is_new_stop_report(&self, report: StopReport) -> bool {
+        let reported = if report.is_drained { &self.stops.drained } else { &self.stops.stopping };
+        self.find_slot(report.incarnation).is_some_and(|slot| !reported.contains(slot))
+    }
+
+    pub(super) fn record_stop_report(&mut self, report: StopReport) {
+        let Some(slot) = self.find_slot(report.incarnation).filter(|_| self.is_new_stop_report(report)) else { return };
+        self.stops.stopping.insert(slot);
+        if report.is_drained {
+            self.stops.drained.insert(slot);
+        }
+        // The next item must follow this daemon's requests, even if it states nothing new.
+        self.stops.state.take_if(|(state, _)| state.stage != StopStage::Draining);
+    }
+
+    pub(super) fn update_stop_state(&mut self) {
+        if self.stops.stopping.is_empty() {
+            self.stops.state = None;
+            return;
+        }
+        let iterate_running = || self.all_daemons.iterate_slots().filter(|&slot| !self.stops.stopping.contains(slot));
+        let ends_quorum = !self.hosts.is_majority(iterate_running().filter(|&slot| self.is_voter(slot)).count());
+        let stage = self.compute_stop_stage(ends_quorum);
+        let state = StopState { stage, running_count: iterate_running().count(), ends_quorum };
+        if self.stops.state.is_none_or(|(previous, _)| previous != state) {
+            self.emit_cluster_item_to(ClusterItem::Stop(state), self.stops.stopping.clone());
+            self.stops.state = Some((state, self.position));
+        }
+    }
+
+    /// While a quorum remains, a suspended daemon can finish later, and the ring keeps serving every stream.
+    fn compute_stop_stage(&self, ends_quorum: bool) -> StopStage {
+        let Stops { stopping, drained, state } = &self.stops;
+        let mut awaited =
+            stopping.iterate_slots().filter(|&slot| ends_quorum || !self.suspended_daemons.contains(slot));
+        if awaited.any(|slot| !drained.contains(slot)) {
+            return StopStage::Draining;
+        }
+        let is_acked = |position| {
+            self.acked_floor >= position
+                && stopping.iterate_slots().all(|slot| self.acked_positions[usize::from(slot)] >= position)
+        };
+        match *state {
+            _ if !ends_quorum => StopStage::Complete,
+            Some((StopState { stage: StopStage::Complete, ends_quorum: true, .. }, _)) => StopStage::Complete,
+            Some((StopState { stage: StopStage::Delivering, .. }, position)) if is_acked(position) => {
+                StopStage::Complete
+            }
+            _ => StopStage::Delivering,
+        }
+    }
+}

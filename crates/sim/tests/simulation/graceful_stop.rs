@@ -1,0 +1,213 @@
+//! Graceful stops with a backlog, without a quorum, and of several daemons at once.
+
+use std::time::Duration;
+
+use ordercast_checker::End;
+use ordercast_core::status::State;
+use ordercast_sim::{ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, Parameters, Simulation, parse_host_name};
+use ordercast_wire::event::NoticeReason;
+use ordercast_wire::request::Service;
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss};
+
+/// A cluster in which `clients[host]` is a member of `g0`.
+struct Members {
+    simulation: Simulation,
+    clients: Vec<ConnectionIndex>,
+    ring: Vec<HostIndex>,
+    leaves: Vec<HostIndex>,
+    send_count: u64,
+}
+
+impl Members {
+    fn connect_clients(mut parameters: Parameters) -> Self {
+        parameters.tuning.send_buffer_bytes = 8 << 20;
+        let hosts = 0..parameters.host_count;
+        let mut simulation = Simulation::form_cluster(parameters);
+        let cluster = &mut simulation.cluster;
+        let clients = Vec::from_iter(hosts.clone().map(|host| cluster.connect_client(host, "member").unwrap()));
+        clients.iter().for_each(|&client| cluster.join_group(client, "g0"));
+        simulation.run_for(2 * SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        let leaves = hosts.filter(|host| !ring.contains(host)).collect();
+        Self { simulation, clients, ring, leaves, send_count: 0 }
+    }
+
+    fn send_messages(&mut self, host: HostIndex, count: usize, bytes: usize) {
+        for service in [Service::Agreed, Service::Safe].into_iter().cycle().take(count) {
+            assert!(self.simulation.cluster.send_message(self.clients[host], service, &["g0"], bytes));
+            self.send_count += 1;
+        }
+    }
+
+    fn stop_daemons(&mut self, hosts: &[HostIndex]) {
+        self.simulation.run_for(Duration::from_micros(1));
+        self.simulation.cluster.inject_fault(Fault::Stop(hosts.to_vec()));
+    }
+
+    fn wait_for_exits(&mut self, hosts: &[HostIndex], timeout: Duration) -> Duration {
+        self.simulation.wait_until("the daemons exit", timeout, |cluster| {
+            hosts.iter().all(|&host| cluster.get_node(host).is_none())
+        })
+    }
+
+    /// Returns how the clients of `hosts` ended, and the deliveries of the test's messages to them.
+    fn finish_run(self, hosts: &[HostIndex]) -> (Vec<End>, u64) {
+        let analysis = self.simulation.finish_run().analysis;
+        let connections = analysis.get_connections();
+        let is_selected = |index: usize| {
+            index < self.clients.len() && hosts.contains(&parse_host_name(&connections[index].daemon_name))
+        };
+        let delivery_counts = analysis.visit_samples(
+            || 0,
+            |count, sample| {
+                let is_counted = sample.sender_index < self.clients.len() && is_selected(sample.recipient_index);
+                *count += u64::from(is_counted && sample.delivery_ns.is_some());
+            },
+        );
+        let ends = (0..connections.len()).filter(|&index| is_selected(index)).map(|index| connections[index].end);
+        (ends.collect(), delivery_counts.unwrap().into_iter().sum())
+    }
+
+    /// Asserts that the client of each of `hosts` received every message, and then `daemon_stopped`.
+    #[track_caller]
+    fn assert_lossless_stop(self, hosts: &[HostIndex]) {
+        let expected_count = self.send_count * hosts.len() as u64;
+        assert_eq!(
+            self.finish_run(hosts),
+            (vec![End::Notice(NoticeReason::DaemonStopped); hosts.len()], expected_count)
+        );
+    }
+}
+
+/// Queues 6 MB on a host whose link sends 1 MB per second.
+fn start_backlog(members: &mut Members, sender: HostIndex) {
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 32 << 10 };
+    members.simulation.cluster.inject_fault(Fault::SlowLink(vec![sender], capacity));
+    members.send_messages(sender, 300, 20_000);
+}
+
+fn build_backlog_parameters() -> Parameters {
+    let mut parameters = build_ring_parameters(5, 3);
+    parameters.settings.removal_timeout = 2 * SECOND;
+    parameters
+}
+
+#[test]
+fn stop_outlasts_removal_timeout_while_its_backlog_drains() {
+    for stops_all in [false, true] {
+        let mut members = Members::connect_clients(build_backlog_parameters());
+        let sender = members.leaves[0];
+        let hosts = if stops_all { Vec::from_iter(0..5) } else { vec![sender, members.ring[0]] };
+        start_backlog(&mut members, sender);
+        members.stop_daemons(&hosts);
+        let duration = members.wait_for_exits(&hosts, 60 * SECOND);
+        assert!(duration > 4 * SECOND, "the backlog took {duration:?}, which is below twice removal_timeout");
+        members.assert_lossless_stop(&hosts);
+    }
+}
+
+#[test]
+fn stop_of_every_daemon_delivers_every_send_before_the_notices() {
+    for (host_count, ring_size) in [(1, 1), (2, 2), (3, 3), (5, 1), (12, 9), (30, 3)] {
+        for loss_probability in [0.0, 0.02] {
+            let mut members = Members::connect_clients(build_ring_parameters(host_count, ring_size));
+            members.simulation.cluster.inject_fault(build_uniform_loss(Filter::All, loss_probability));
+            let hosts = Vec::from_iter(0..host_count);
+            for sender in [members.ring[0], members.leaves.last().copied().unwrap_or(host_count - 1)] {
+                members.send_messages(sender, 100, 10_000);
+            }
+            members.stop_daemons(&hosts);
+            members.wait_for_exits(&hosts, 5 * SECOND);
+            members.assert_lossless_stop(&hosts);
+        }
+    }
+}
+
+#[test]
+fn stop_of_every_daemon_under_load_passes_the_checker() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(14));
+    loaded.run_fault(Fault::Stop((0..14).collect()), 3 * SECOND);
+    assert_eq!(loaded.finish_run().report.analysis.summary.disconnect_count, 28);
+}
+
+#[test]
+fn last_daemons_of_a_quorum_wait_for_later_signals() {
+    let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+    let hosts = [members.ring.clone(), members.leaves.clone()].concat();
+    for &host in &hosts {
+        members.send_messages(host, 20, 1000);
+        members.stop_daemons(&[host]);
+        members.simulation.run_for(SECOND);
+    }
+    members.wait_for_exits(&hosts, SECOND);
+    let (ends, delivery_count) = members.finish_run(&hosts[3..]);
+    assert_eq!((ends, delivery_count), (vec![End::Notice(NoticeReason::DaemonStopped); 4], 4 * 7 * 20));
+}
+
+#[test]
+fn stop_of_every_daemon_waits_for_one_that_is_suspended() {
+    for is_sender in [false, true] {
+        let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+        let (hosts, paused) = (Vec::from_iter(0..5), members.leaves[0]);
+        let sender = if is_sender { paused } else { members.leaves[1] };
+        start_backlog(&mut members, sender);
+        members.stop_daemons(&hosts);
+        members.simulation.run_for(500 * MILLISECOND);
+        let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![paused]));
+        members.simulation.run_for(7 * SECOND);
+        members.simulation.cluster.heal_fault(pause);
+        members.wait_for_exits(&hosts, 30 * SECOND);
+        members.assert_lossless_stop(&hosts);
+    }
+}
+
+#[test]
+fn stop_during_a_partition_reports_whether_its_sends_were_ordered() {
+    for (duration, send_count, expected_reason) in [
+        (5 * SECOND, 10, NoticeReason::DaemonStopped),
+        (15 * SECOND, 10, NoticeReason::NoQuorum),
+        (15 * SECOND, 0, NoticeReason::DaemonStopped),
+    ] {
+        let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+        let (host, recipient) = (members.leaves[0], members.leaves[1]);
+        let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![host]));
+        members.send_messages(host, send_count, 100);
+        members.stop_daemons(&[host]);
+        members.simulation.run_for(duration);
+        members.simulation.cluster.heal_fault(partition);
+        members.wait_for_exits(&[host], 3 * SECOND);
+        let expected_count = if expected_reason == NoticeReason::NoQuorum { 0 } else { 2 * send_count as u64 };
+        let (ends, delivery_count) = members.finish_run(&[host, recipient]);
+        assert!(ends.contains(&End::Notice(expected_reason)), "{ends:?} lacks {expected_reason:?}");
+        assert_eq!(delivery_count, expected_count);
+    }
+}
+
+#[test]
+fn daemon_that_is_removed_during_its_stop_reports_the_removal() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let host = members.leaves[0];
+    members.send_messages(host, 100, 20_000);
+    members.stop_daemons(&[host]);
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![host]));
+    members.simulation.run_for(12 * SECOND);
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&[host], SECOND);
+    assert_eq!(members.finish_run(&[host]).0, [End::Notice(NoticeReason::DaemonRemoved)]);
+}
+
+#[test]
+fn stop_before_the_first_quorum_orders_the_accepted_sends() {
+    let mut simulation = Simulation::new(build_parameters(3));
+    simulation.cluster.start_daemon(0);
+    let sender = simulation.cluster.connect_client(0, "sender").unwrap();
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
+    simulation.cluster.inject_fault(Fault::Stop(vec![0]));
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_status(0).state, State::Stopping);
+    (1..3).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until("the daemon exits", 8 * SECOND, |cluster| cluster.get_node(0).is_none());
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0);
+    simulation.finish_run();
+}
