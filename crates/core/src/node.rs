@@ -211,6 +211,8 @@ impl Node {
             })
             .collect();
         let active_daemon_count = daemons.iter().filter(|daemon| !daemon.is_suspended).count();
+        let active_host_count =
+            daemons.iter().filter(|daemon| !daemon.is_suspended && self.lifecycle.hosts.contains(&daemon.name)).count();
         let upstream_address = participant.and_then(|participant| participant.get_upstream_address());
         Status {
             name: self.config.name.clone(),
@@ -224,7 +226,7 @@ impl Node {
                 .find(|(_, address)| Some(*address) == upstream_address)
                 .map(|(name, _)| name.clone()),
             ring: members.iter().map(|(name, _)| name.clone()).collect(),
-            is_ring_complete: members.len() >= self.config.settings.ring_size.min(active_daemon_count).max(1),
+            is_ring_complete: members.len() >= self.config.settings.ring_size.min(active_host_count).max(1),
             active_daemon_count,
             configured_daemon_count: quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count),
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),

@@ -48,7 +48,7 @@ pub struct Status {
     pub upstream: Option<String>,
     /// Names of the ring members, in token order.
     pub ring: Vec<String>,
-    /// Whether the ring has `ring_size` members, or else every active daemon.
+    /// Whether the ring has `ring_size` members, or else every active daemon that is not a guest.
     pub is_ring_complete: bool,
     pub active_daemon_count: usize,
     /// Length of the host list that the cluster uses for quorum.
@@ -106,7 +106,7 @@ pub struct Counters {
 pub enum ReformationReason {
     /// The generation's first ring.
     Founding,
-    /// Daemons were promoted to reach `ring_size`, or to spread the ring over failure domains.
+    /// Daemons were promoted to reach `ring_size`, or to spread the ring over failure domains, or a guest left it.
     Promotion,
     /// The token stopped, and the removed members did not answer.
     TokenTimeout,

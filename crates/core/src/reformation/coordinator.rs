@@ -6,7 +6,7 @@ use super::probe::{self, LossProbe};
 use super::proposal::{
     can_majority_reach_cut, choose_proposal, excuse_late_successors, is_majority, is_recovery_quorum, omit_sole_holders,
 };
-use super::{Ballot, Broadcast, Promise, ReformationMessage};
+use super::{Ballot, Broadcast, Promise, ReformationMessage, get_min_member_count};
 use crate::Time;
 use crate::context::Context;
 use crate::ring::{Peer, Ring, RingConfig};
@@ -21,6 +21,8 @@ const FINAL_PREPARE_COUNT: usize = 32;
 pub(crate) struct Plan {
     pub members: Vec<Peer>,
     pub reason: ReformationReason,
+    /// Members that answer stay on the ring as far as it would otherwise have fewer than this.
+    pub min_member_count: usize,
 }
 
 enum Phase {
@@ -182,12 +184,18 @@ impl Coordinator {
             || is_promotion_queueing
             || omitted_count > probe::MAX_SUSPECT_COUNT
             || !can_majority_reach_cut(cut_promises);
-        let mut plan = self.plan.take();
+        let settings = &context.config.settings;
+        let mut plan = self.plan.take().unwrap_or_else(|| Plan {
+            members: ring.config.members.clone(),
+            reason: ReformationReason::TokenTimeout,
+            min_member_count: get_min_member_count(settings, ring.get_member_count(), false),
+        });
         if remaining.is_some() || lossy_index.is_some() {
             // Loss explains why another member seemed slow or lossy. It is no reason to drop a promotion or a stop.
-            plan.take_if(|plan| matches!(plan.reason, ReformationReason::SlowMember | ReformationReason::PacketLoss));
-            let reason = ReformationReason::PacketLoss;
-            let plan = plan.get_or_insert_with(|| Plan { members: ring.config.members.clone(), reason });
+            if matches!(plan.reason, ReformationReason::SlowMember | ReformationReason::PacketLoss) {
+                let learners = plan.members.iter().filter(|peer| !ring.config.members.contains(peer));
+                plan.members = ring.config.members.iter().chain(learners).copied().collect();
+            }
             plan.members.retain(|peer| Some(peer) != lossy_index.map(|index| &ring.config.members[index]));
             if !is_explained {
                 // The member that cannot send lacks none of its own entries. Another may have fetched them all, so they
@@ -199,11 +207,14 @@ impl Coordinator {
                     |peer: &Peer| ring.config.find_member(peer.incarnation).and_then(get_aru) == max_aru;
                 plan.members.retain(|peer| !is_sole_holder(peer));
             }
-            if lossy_index.is_some() || !is_explained {
-                plan.reason = reason;
+            plan.members.truncate(settings.ring_size);
+            let is_change_planned =
+                matches!(plan.reason, ReformationReason::Promotion | ReformationReason::GracefulStop);
+            if lossy_index.is_some() || !is_explained || !is_change_planned {
+                plan.reason = ReformationReason::PacketLoss;
             }
         }
-        let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, promises, plan.as_ref());
+        let (proposal, holder_index) = choose_proposal(&ring.config, cut_promises, promises, plan);
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
     }
 

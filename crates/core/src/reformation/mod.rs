@@ -4,6 +4,7 @@ mod broadcast;
 mod coordinator;
 mod probe;
 mod proposal;
+mod redundancy;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ use crate::ring::{Circulation, Ring, RingConfig};
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
+pub(crate) use redundancy::{get_min_member_count, restore_members};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
 const MAX_BACKOFF_STEP_COUNT: u32 = 8;

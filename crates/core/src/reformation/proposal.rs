@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Plan, Promise};
+use super::{Plan, Promise, restore_members};
 use crate::ring::{Peer, RingConfig};
 use crate::status::ReformationReason;
 
@@ -60,7 +60,7 @@ pub(super) fn choose_proposal(
     current: &RingConfig,
     promises: &[Option<Promise>],
     member_promises: &[Option<Promise>],
-    plan: Option<&Plan>,
+    plan: Plan,
 ) -> (RingConfig, u16) {
     let replies = || (0u16..).zip(promises).filter_map(|(index, promise)| Some((index, promise.as_ref()?)));
     let accepted = replies().filter_map(|(index, promise)| Some((index, promise.accepted.as_ref()?)));
@@ -71,10 +71,7 @@ pub(super) fn choose_proposal(
         replies().map(|(index, promise)| (promise.aru, index)).max().expect("a quorum has replied");
     let is_silent =
         |peer: &Peer| current.find_member(peer.incarnation).is_some_and(|index| member_promises[index].is_none());
-    let (mut members, mut reason) = match plan {
-        Some(plan) => (plan.members.clone(), plan.reason),
-        None => (current.members.clone(), ReformationReason::TokenTimeout),
-    };
+    let Plan { mut members, mut reason, min_member_count } = plan;
     members.retain(|peer| !is_silent(peer));
     let broken_link = replies()
         .filter(|(_, promise)| promise.is_successor_silent)
@@ -88,9 +85,8 @@ pub(super) fn choose_proposal(
         members.retain(|member| *member != if is_repeated { reporter } else { successor });
         reason = ReformationReason::BrokenLink;
     }
-    if members.is_empty() {
-        members = current.members.iter().filter(|peer| !is_silent(peer)).copied().collect();
-    }
+    let answering_members = current.members.iter().copied().enumerate().filter(|(_, peer)| !is_silent(peer));
+    restore_members(&mut members, answering_members, min_member_count);
     let retired = current
         .members
         .iter()

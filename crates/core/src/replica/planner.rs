@@ -12,7 +12,7 @@ use super::transfer::{Snapshot, Transfer, get_first_transfer_number};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Malformed};
-use crate::reformation::Plan;
+use crate::reformation::{Plan, get_min_member_count, restore_members};
 use crate::ring::{Circulation, Peer, Ring};
 use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer, Slot};
 use crate::status::ReformationReason;
@@ -31,8 +31,6 @@ const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
 const MAX_SLOW_SHARE: u8 = FULL_LEAF_SHARE / 2;
 /// In suspicion timeouts: how long both must last, because the token is also slow until the moves have taken effect.
 const SLOW_TIMEOUT_COUNT: u32 = 20;
-/// In suspicion timeouts: how long a lossy member of a ring of three waits for its replacement.
-const DEMOTION_WAIT_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Planner {
@@ -45,8 +43,8 @@ pub(super) struct Planner {
     ready_at: Option<Time>,
     /// Since when a member's share has been small and the token slow.
     slow_since: Option<Time>,
-    /// When a lossy member began to wait for its replacement.
-    demotion_due_at: Option<Time>,
+    /// The `seq` of an entry that some member has, and the deadline for its commit.
+    commit_target: Option<(u64, Time)>,
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
@@ -131,23 +129,25 @@ impl Planner {
         {
             return None;
         }
-        let is_staying = |peer: &Peer| {
-            sequencer.find_slot(peer.incarnation).is_some_and(|slot| !sequencer.get_daemon(slot).is_stopping)
-        };
-        let mut members: Vec<_> = ring.config.members.iter().copied().filter(is_staying).collect();
-        let mut reason = (members.len() < ring.get_member_count()).then_some(ReformationReason::GracefulStop);
+        // A guest on the ring is a member that `hosts` has ceased to list.
+        let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
+        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter())
+            .partition(|peer| find_daemon(peer).is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping));
+        let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
+        let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
         let fault = self.health.find_fault(context, ring, circulation, !self.transfers.is_empty());
-        if let Some((index, fault_reason)) = fault.filter(|_| members.len() > 1) {
-            members.retain(|peer| Some(peer) != ring.config.members.get(index));
-            reason = Some(fault_reason);
-        }
+        let fault = fault.and_then(|(index, reason)| Some((*ring.config.members.get(index)?, reason)));
+        let faulty = fault.map(|(peer, _)| peer).filter(|peer| members.contains(peer));
+        members.retain(|&peer| Some(peer) != faulty);
+        let is_committing = self.check_commit_progress(context, ring, circulation);
+        let min_member_count = get_min_member_count(&context.config.settings, ring.get_member_count(), is_committing);
         self.drop_failed_transfers(context, ring, sequencer);
         // After a failure, a snapshot would compete with the backlog that the stall has left.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
         // Fewer leaves do not help a member that delays the token. It stays until its replacement is ready.
-        let slow_index = find_slow_index(sequencer, &members)
-            .filter(|_| reason.is_none() && members.len() == context.config.settings.ring_size);
+        let slow_index =
+            find_slow_index(sequencer, &members).filter(|_| members.len() == context.config.settings.ring_size);
         let is_replacement_due = self.check_slow_time(context, circulation, slow_index.is_some());
         // Any promotion would replace that member, also one that only spreads the ring over failure domains.
         if slow_index.is_some() && !self.demotions.can_replace_member(context) {
@@ -161,19 +161,24 @@ impl Planner {
         }
         let sequencer = &machine.sequencer;
         let max_lag = circulation.get_token_timeout(context) / 2;
-        let ready = self.take_ready_learners(context, max_lag, reason.is_some());
-        if !ready.is_empty() {
-            members.extend(ready);
-            reason.get_or_insert(ReformationReason::Promotion);
+        let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
+        let ready = self.take_ready_learners(context, max_lag, is_reforming);
+        members.extend(&ready);
+        // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
+        let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
+        restore_members(&mut members, faulty.and_then(add_index), min_member_count);
+        if !self.transfers.is_empty() || is_recovering || sequencer.is_exporting() || members.is_empty() {
+            if ready.is_empty() && members.len() < min_member_count {
+                return None;
+            }
+            restore_members(&mut members, leaving.into_iter().filter_map(add_index), min_member_count);
         }
-        // A ring of two tolerates no failure, and a lossy member still votes.
-        if reason == Some(ReformationReason::PacketLoss)
-            && (ring.get_member_count(), members.len()) == (3, 2)
-            && self.is_learner_expected(context)
-        {
-            return None;
-        }
-        let reason = reason.filter(|_| !members.is_empty())?;
+        let reason = match fault {
+            Some((peer, reason)) if !members.contains(&peer) => reason,
+            _ if stopping.iter().any(|peer| !members.contains(peer)) => ReformationReason::GracefulStop,
+            _ if ready.is_empty() && members.len() == ring.get_member_count() => return None,
+            _ => ReformationReason::Promotion,
+        };
         if let Some(index) = slow_index {
             self.demotions.record_replacement(context.now, sequencer.find_slot(members.remove(index).incarnation)?);
         }
@@ -184,7 +189,7 @@ impl Planner {
             members.remove((0..members.len()).max_by_key(|&index| rank_member(members[index]))?);
         }
         interleave_domains(sequencer, &mut members);
-        Some(Plan { members, reason })
+        Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason })
     }
 
     fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, machine: &mut Machine) {
@@ -212,10 +217,12 @@ impl Planner {
         self.slow_since.is_some_and(|since| context.now - since > SLOW_TIMEOUT_COUNT * suspicion_timeout)
     }
 
-    /// Whether a transfer is under way that a demotion may still wait for.
-    fn is_learner_expected(&mut self, context: &Context) -> bool {
-        let waiting_time = context.now - *self.demotion_due_at.get_or_insert(context.now);
-        !self.transfers.is_empty() && waiting_time < DEMOTION_WAIT_TIMEOUT_COUNT * context.get_suspicion_timeout()
+    /// Returns whether each entry is committed within two token timeouts.
+    fn check_commit_progress(&mut self, context: &Context, ring: &Ring, circulation: &Circulation) -> bool {
+        self.commit_target.take_if(|&mut (seq, _)| ring.commit_seq >= seq);
+        let max_seq = circulation.summary.map_or(0, |summary| summary.max_progress_seq);
+        let due_at = context.now + 2 * circulation.get_token_timeout(context);
+        context.now < self.commit_target.get_or_insert((max_seq, due_at)).1
     }
 
     /// Returns the learners to promote now. `is_reforming` is whether a reformation is due anyway.
@@ -268,7 +275,7 @@ impl Planner {
         context.wake_now();
     }
 
-    /// Returns the leaves that fill the ring, or that spread it better over failure domains.
+    /// Returns the listed hosts among the leaves that fill the ring, or that spread it better over failure domains.
     fn select_learners(
         &self,
         context: &Context,
@@ -284,6 +291,8 @@ impl Planner {
             .filter(|(_, daemon)| {
                 daemon.is_confirmed && !daemon.is_stopping && daemon.upstream != daemon.identity.incarnation
             })
+            // The failure of guests must not affect the hosts.
+            .filter(|(_, daemon)| daemon.is_configured)
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })
@@ -297,7 +306,7 @@ impl Planner {
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
                 let domain = daemon.identity.failure_domain.as_str();
                 let domain_rank = (affected_domains.contains(domain), Reverse(sequencer.get_domain_share(domain)));
-                (count_domain(daemon), domain_rank, daemon.failure_count, !daemon.is_configured, demoted_at)
+                (count_domain(daemon), domain_rank, daemon.failure_count, demoted_at)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

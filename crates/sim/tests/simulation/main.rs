@@ -16,6 +16,7 @@ mod membership_failures;
 mod network_failures;
 mod quorum_lease;
 mod random_delays;
+mod ring_redundancy;
 mod seeds;
 mod slow_catch_up;
 mod slow_links;

@@ -68,21 +68,18 @@ fn restart_leaves_of_slow_ring(offset: Duration) {
 
 #[test]
 fn generation_with_every_host_waits_for_a_ring_of_unlisted_daemons() {
-    let unlisted_host = 5;
-    let parameters = Parameters { configured_host_count: unlisted_host, ..build_ring_parameters(6, 1) };
-    let mut loaded = LoadedCluster::start_default(parameters);
-    // A stopping member's successor is the daemon with the fewest suspensions.
-    for host in loaded.leaves.clone().into_iter().filter(|&host| host != unlisted_host) {
-        loaded.run_fault(Fault::Pause(vec![host]), 300 * MILLISECOND);
-        loaded.simulation.wait_until_formed();
-    }
-    loaded.run_fault(Fault::Stop(loaded.ring.clone()), SECOND);
-    loaded.simulation.wait_until_formed();
-    loaded.ring = loaded.simulation.cluster.list_ring_members();
-    assert_eq!(loaded.ring, [unlisted_host]);
-    loaded.simulation.run_for(SECOND);
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(6, 1));
+    let unlisted_host = loaded.ring[0];
+    // A member that `hosts` ceases to list stays on the ring until its replacement has a snapshot.
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    let transfer_fault = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    (0..6).for_each(|host| loaded.simulation.cluster.set_host_list(host, &loaded.leaves));
+    loaded.simulation.run_for(2 * SECOND);
+    let status = loaded.simulation.cluster.get_status(unlisted_host);
+    assert_eq!((status.ring, status.configured_daemon_count), (vec![get_host_name(unlisted_host)], 5));
     loaded.simulation.cluster.inject_fault(Fault::Partition(vec![unlisted_host]));
-    loaded.run_fault(Fault::Crash((0..unlisted_host).collect()), Duration::ZERO);
+    loaded.simulation.cluster.heal_fault(transfer_fault);
+    loaded.run_fault(Fault::Crash(loaded.leaves.clone()), Duration::ZERO);
     loaded.run_fault(Fault::Pause(vec![unlisted_host]), 800 * MILLISECOND);
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }

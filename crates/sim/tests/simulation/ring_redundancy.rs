@@ -1,0 +1,157 @@
+//! Only failures take the ring below `commit_copies` members, and guests are not promoted.
+
+use std::collections::BTreeMap;
+
+use ordercast_core::status::Event;
+use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, WorkloadParameters};
+
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+
+/// Starts enough traffic for the members to measure loss.
+fn start_busy_cluster(parameters: Parameters) -> LoadedCluster {
+    let workload =
+        WorkloadParameters { mean_interval: MILLISECOND / 5, ..WorkloadParameters::new(2 * parameters.host_count) };
+    LoadedCluster::start_workload(parameters, workload)
+}
+
+fn inject_entry_loss(loaded: &mut LoadedCluster, member: HostIndex) {
+    let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), Impairment::Loss(0.15));
+    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+}
+
+fn block_transfers(loaded: &mut LoadedCluster) {
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+}
+
+fn list_sorted_members(loaded: &LoadedCluster) -> Vec<HostIndex> {
+    let mut members = loaded.simulation.cluster.list_ring_members();
+    members.sort_unstable();
+    members
+}
+
+/// Returns the size of the smallest ring that any daemon has reported. The run started with `initial_count` members.
+fn get_min_ring_size(outcome: &Outcome, initial_count: usize) -> usize {
+    let mut changes = BTreeMap::new();
+    for reported in outcome.list_events() {
+        if let Event::Reformation { ring_epoch, added, removed, .. } = &reported.event {
+            changes.entry(ring_epoch).or_insert((added.len(), removed.len()));
+        }
+    }
+    let sizes = changes.into_values().scan(initial_count, |size, (added_count, removed_count)| {
+        *size = *size + added_count - removed_count;
+        Some(*size)
+    });
+    sizes.fold(initial_count, usize::min)
+}
+
+#[test]
+fn crash_of_all_guests_causes_no_reformation() {
+    for (configured_host_count, guest_count) in [(1, 2), (3, 3), (3, 12), (5, 4)] {
+        let host_count = configured_host_count + guest_count;
+        let mut loaded =
+            LoadedCluster::start_default(Parameters { configured_host_count, ..build_parameters(host_count) });
+        let guests = Vec::from_iter(configured_host_count..host_count);
+        loaded.simulation.cluster.inject_fault(Fault::Crash(guests.clone()));
+        loaded.simulation.run_for(12 * SECOND);
+        let outcome = loaded.finish_without_healing();
+        outcome.assert_only_affected(&guests);
+        outcome.assert_max_reformations(0);
+        outcome.assert_max_wait(&guests, 300 * MILLISECOND);
+    }
+}
+
+#[test]
+fn members_that_become_guests_leave_the_ring() {
+    for ring_size in [1, 3, 9] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, ring_size));
+        for first_host in 1..=4 {
+            let hosts = Vec::from_iter(first_host..7);
+            (0..7).for_each(|host| loaded.simulation.cluster.set_host_list(host, &hosts));
+            loaded.simulation.run_for(SECOND);
+            let members = list_sorted_members(&loaded);
+            assert!(members[0] >= first_host && members.len() == ring_size.min(hosts.len()), "{members:?}");
+        }
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![0, 1, 2, 3]));
+        loaded.simulation.run_for(12 * SECOND);
+        loaded.finish_without_healing().assert_only_affected(&[0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn lossy_members_without_replacements_leave_commit_copies_members() {
+    let mut loaded = start_busy_cluster(build_parameters(7));
+    block_transfers(&mut loaded);
+    for _ in 0..4 {
+        let member = loaded.simulation.cluster.list_ring_members()[1];
+        inject_entry_loss(&mut loaded, member);
+        loaded.simulation.run_for(2 * SECOND);
+    }
+    let outcome = loaded.finish_run();
+    assert_eq!(get_min_ring_size(&outcome, 7), 5);
+    outcome.assert_no_disconnect();
+}
+
+#[test]
+fn three_hosts_with_a_lossy_member_still_tolerate_a_crash() {
+    for crashed_index in 0..3 {
+        let mut loaded = start_busy_cluster(build_parameters(3));
+        let (lossy_member, crashed_member) = (loaded.ring[2], loaded.ring[crashed_index]);
+        block_transfers(&mut loaded);
+        inject_entry_loss(&mut loaded, lossy_member);
+        loaded.simulation.run_for(3 * SECOND);
+        assert_eq!(list_sorted_members(&loaded), [0, 1, 2]);
+        loaded.run_fault(Fault::Crash(vec![crashed_member]), 12 * SECOND);
+        assert_eq!(loaded.finish_run().list_disconnected_hosts(), [crashed_member].into());
+    }
+}
+
+#[test]
+fn lossy_member_waits_for_a_late_replacement() {
+    let mut loaded = start_busy_cluster(build_ring_parameters(9, 5));
+    let lossy_member = loaded.ring[2];
+    inject_entry_loss(&mut loaded, lossy_member);
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    loaded.run_fault(Fault::Noise(vec![rule]), 3 * SECOND);
+    loaded.simulation.wait_until("the lossy member has left", 2 * SECOND, |cluster| {
+        !cluster.list_ring_members().contains(&lossy_member)
+    });
+    assert_eq!(get_min_ring_size(&loaded.finish_run(), 5), 5);
+}
+
+#[test]
+fn stopping_members_wait_for_their_replacements() {
+    for (ring_size, stopped_count, expected_min_size) in [(3, 1, 3), (9, 8, 5), (9, 9, 5)] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(21, ring_size));
+        let stopped = loaded.ring[..stopped_count].to_vec();
+        loaded.simulation.cluster.inject_fault(Fault::Stop(stopped.clone()));
+        loaded.simulation.run_for(SECOND);
+        assert_eq!(loaded.simulation.cluster.list_running_hosts().len(), 21 - stopped_count);
+        let outcome = loaded.finish_without_healing();
+        assert!(get_min_ring_size(&outcome, ring_size) >= expected_min_size, "{stopped_count} of {ring_size} stopped");
+        outcome.assert_only_affected(&stopped);
+    }
+}
+
+#[test]
+fn member_that_prevents_commits_leaves_without_a_replacement() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(3));
+    let member = loaded.ring[1];
+    let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), BLOCKED);
+    loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
+    let outcome = loaded.finish_run();
+    assert_eq!(get_min_ring_size(&outcome, 3), 2);
+    outcome.assert_max_wait(&[member], SECOND);
+}
+
+#[test]
+fn broken_links_never_leave_a_ring_of_one() {
+    for filter in [Filter::Kind("Token"), Filter::Kind("Entry")] {
+        let mut loaded = LoadedCluster::start_default(build_parameters(5));
+        loaded.run_fault(Fault::Links(vec![LinkRule::impair_all(filter, BLOCKED)]), 4 * SECOND);
+        loaded.simulation.wait_until_formed();
+        let outcome = loaded.finish_run();
+        assert_eq!(get_min_ring_size(&outcome, 5), 2);
+        outcome.assert_no_disconnect();
+    }
+}
