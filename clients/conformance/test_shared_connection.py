@@ -2,9 +2,9 @@
 
 import asyncio
 
+import ordercast
 import pytest
 
-import ordercast
 from support import TIMEOUT
 
 

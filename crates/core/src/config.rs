@@ -46,6 +46,8 @@ pub struct Tuning {
     pub retention_bytes: usize,
     /// Most group memberships of all local clients together.
     pub max_membership_count: usize,
+    /// Size of the cluster's group table beyond which the joins of local clients are refused.
+    pub max_group_table_bytes: u64,
     /// Payload bytes that the UDP socket can queue. The ring's window adapts to the smallest value among its members.
     pub receive_buffer_bytes: usize,
     /// Least average time between two batches that a ring member sends to any of its leaves. It grows under load.
@@ -62,6 +64,7 @@ impl Default for Tuning {
             send_buffer_bytes: 4 << 20,
             retention_bytes: 256 << 20,
             max_membership_count: 1_000_000,
+            max_group_table_bytes: crate::sequencer::DEFAULT_GROUP_TABLE_BYTES,
             receive_buffer_bytes: 4 << 20,
             stream_batch_spacing: Duration::from_micros(20),
             is_accelerated: true,

@@ -23,6 +23,8 @@ pub(crate) const SAFE_PAYLOAD_ITEM: u8 = 0x82;
 pub(crate) const SAFE_RELEASE_ITEM: u8 = 0x83;
 /// A [`ClusterItem`].
 pub(crate) const CLUSTER_ITEM: u8 = 0x84;
+/// A connection id and a group name. The join exceeded `max_group_table_bytes`. Its [`ORDERED_ITEM`] follows.
+pub(crate) const JOIN_REFUSED_ITEM: u8 = 0x85;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QuorumState {

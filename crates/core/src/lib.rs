@@ -35,4 +35,5 @@ pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use delivery::{ConnectError, GroupCursor, JoinError};
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
+pub use sequencer::MAX_MEMBERSHIP_COST_BYTES;
 pub use time::Time;

@@ -239,6 +239,7 @@ impl Node {
         let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
+            group_table_bytes: member.map_or(0, |member| member.machine.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
             retained_bytes: member.map_or(0, |member| {
                 (member.machine.store.archive.byte_count + member.machine.store.recent_bytes) as u64

@@ -43,7 +43,7 @@ pub trait Output {
     /// A hint that [`Output::deliver_frame`] is about to be called for these clients.
     fn prefetch_clients(&mut self, _clients: &[ClientKey]) {}
 
-    /// Appends one complete message or view frame to a client's event stream.
+    /// Appends one complete message, view or join refusal frame to a client's event stream.
     ///
     /// If the client is over its limit, discard this frame and all later ones, and call `Node::disconnect_client`.
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]);

@@ -27,7 +27,7 @@ pub(crate) enum RecordType {
     Fragment,
     /// The sender as a `Member`, then the `Content`.
     Message,
-    /// The `Member`, then the group name.
+    /// The `Member`, the group name, and the origin's `max_group_table_bytes` unless that is the default.
     Join,
     /// The `Member`, then the group name.
     Leave,

@@ -93,6 +93,10 @@ pub struct Counters {
     pub reformation_count: u64,
     /// Suspensions in the cluster that this daemon has seen.
     pub suspension_count: u64,
+    /// Joins of local clients that `max_group_table_bytes` has refused.
+    pub group_table_refusal_count: u64,
+    /// Current size of the cluster's group table, if this daemon holds it.
+    pub group_table_bytes: u64,
     /// Current cost of unordered client requests.
     pub send_buffer_bytes: u64,
     /// Current size of the ring log.

@@ -10,6 +10,7 @@ use ordercast_wire::event::{MESSAGE_FRAME, Member, Members, Message, NoticeReaso
 use ordercast_wire::frame::{peek_frame_size, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
+use ordercast_wire::session::JOIN_REFUSED_FRAME;
 
 use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
@@ -243,6 +244,10 @@ impl Clients {
         match split_frame(frame).expect("a frame has a type") {
             (MESSAGE_FRAME, body) => self.receive_message(now, index, &Message::decode(body).expect("a valid message")),
             (VIEW_FRAME, body) => self.receive_view(now, index, &View::decode(body).expect("a valid view")),
+            (JOIN_REFUSED_FRAME, [_reason, group @ ..]) => {
+                let group = std::str::from_utf8(group).expect("a valid group name");
+                self.recorder.record_join_refusal(self.connections[index].handle, now.0, group)
+            }
             (frame_type, _) => panic!("d{host} delivered a frame of unknown type {frame_type}"),
         }
     }

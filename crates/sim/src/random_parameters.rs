@@ -74,6 +74,7 @@ pub(crate) fn draw_tuning(rng: &mut Rng) -> Tuning {
         send_buffer_bytes: draw_limit(default.send_buffer_bytes, 2 << 10),
         retention_bytes: draw_limit(default.retention_bytes, 32 << 10),
         max_membership_count: draw_limit(default.max_membership_count, 64),
+        max_group_table_bytes: default.max_group_table_bytes,
         receive_buffer_bytes: draw_limit(default.receive_buffer_bytes, 100 << 10),
         stream_batch_spacing: default.stream_batch_spacing * draw_element(rng, &[0, 1, 1, 8]),
         is_accelerated: draw_chance(rng, 0.8),

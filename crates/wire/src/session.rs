@@ -74,7 +74,8 @@ impl<'a> ClientFrame<'a> {
 define_byte_enum! {
     /// Why a daemon refused a join.
     JoinRefusal {
-        /// The daemon's clients have `max_membership_count` group memberships.
+        /// The daemon's clients have `max_membership_count` memberships, or the cluster's group table has
+        /// `max_group_table_bytes`.
         MembershipLimit = 0,
         /// The group name starts with `@`.
         InvalidGroupName = 1,

@@ -6,6 +6,7 @@ use hashbrown::HashMap;
 use ordercast_wire::event::{Member, NoticeReason, ViewCause};
 use ordercast_wire::limits::{DIRECT_ADDRESS_PREFIX, MAX_GROUP_NAME_BYTES};
 use ordercast_wire::request::Request;
+use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
 use super::Delivery;
@@ -14,6 +15,7 @@ use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use crate::context::Context;
 use crate::record::{RecordType, encode_disconnects};
+use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
 use crate::{ClientKey, Config, Output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,8 +72,9 @@ pub(super) struct Connection {
 
 impl Connection {
     #[inline]
-    fn submit_record(&mut self, origin: &mut Origin, header: RequestHeader, [first, second]: [&[u8]; 2]) {
-        self.submitted.push_back((origin.push_record(header.record_type, &[&self.member, first, second]), header));
+    fn submit_record(&mut self, origin: &mut Origin, header: RequestHeader, [first, second, third]: [&[u8]; 3]) {
+        let origin_seq = origin.push_record(header.record_type, &[&self.member, first, second, third]);
+        self.submitted.push_back((origin_seq, header));
     }
 
     fn has_unordered_requests(&self) -> bool {
@@ -205,14 +208,18 @@ impl Clients {
             }
         };
         let name_length = group.map(|group| group.len() as u8);
+        let limit = config.tuning.max_group_table_bytes.to_le_bytes();
+        let has_limit =
+            record_type == RecordType::Join && config.tuning.max_group_table_bytes != DEFAULT_GROUP_TABLE_BYTES;
+        let parts = [name_length.as_slice(), content, if has_limit { &limit } else { &[] }];
         let dense_groups = delivery.map(|delivery| &delivery.dense_groups);
         let charge = self.group_windows.compute_charge(request, connection.change_count, dense_groups);
         connection.change_count += u32::from(record_type != RecordType::Message);
         let header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
         if connection.held.is_empty() && self.group_windows.admit_request(header.charge, connection_id) {
-            connection.submit_record(&mut self.origin, header, [name_length.as_slice(), content]);
+            connection.submit_record(&mut self.origin, header, parts);
         } else {
-            connection.held.push_back((header, [name_length.as_slice(), content].concat().into()));
+            connection.held.push_back((header, parts.concat().into()));
         }
         connection.has_submitted = true;
         self.pending_bytes += request.get_cost_bytes();
@@ -228,7 +235,7 @@ impl Clients {
             && self.group_windows.admit_request(header.charge, connection_id)
             && let Some((header, body)) = connection.held.pop_front()
         {
-            connection.submit_record(&mut self.origin, header, [&body, &[]]);
+            connection.submit_record(&mut self.origin, header, [&body, &[], &[]]);
         }
         if connection.held.is_empty() {
             connection.held.shrink_to_fit();
@@ -317,6 +324,19 @@ impl Clients {
         }
         if let Some(charge) = request.charge.and_then(|charge| self.group_windows.confirm_charge(charge)) {
             self.release_charge(charge);
+        }
+    }
+
+    /// Reports that the sequencer has refused a join. [`Self::confirm_request`] follows.
+    #[cold]
+    pub(super) fn refuse_join(&mut self, context: &mut Context, connection_id: u64, group: &str) {
+        let Some(connection) = self.connections.get_mut(&connection_id) else { return };
+        connection.membership_count = connection.membership_count.saturating_sub(1);
+        context.counters.group_table_refusal_count += 1;
+        if let Some(client) = connection.client {
+            let mut frame = Vec::new();
+            write_join_refusal(&mut frame, group, JoinRefusal::MembershipLimit);
+            context.output.deliver_frame(client, &frame);
         }
     }
 

@@ -16,8 +16,8 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::Malformed;
 use crate::item::{
-    CLUSTER_ITEM, ClusterItem, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState, SAFE_PAYLOAD_ITEM,
-    SAFE_RELEASE_ITEM,
+    CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
+    SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::routing::{Route, iterate_frames};
 use crate::sequencer::{DenseGroups, StopState};
@@ -141,6 +141,7 @@ impl Delivery {
             }
             SAFE_PAYLOAD_ITEM => self.safe_payloads.store_payload(reader.read_u64()?, reader.read_u64()?, reader.0),
             ORDERED_ITEM => clients.confirm_request(context.output, reader.read_u64()?),
+            JOIN_REFUSED_ITEM => clients.refuse_join(context, reader.read_u64()?, reader.read_text("group name")?),
             MEMBER_LIST_ITEM => self.groups.insert_group(reader.read_name("group name")?, reader.0),
             CLUSTER_ITEM => self.handle_cluster_item(context, clients, postcard::from_bytes(reader.0)?),
             _ => return Err(Malformed),

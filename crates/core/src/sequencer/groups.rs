@@ -6,15 +6,29 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hashbrown::HashSet;
 use ordercast_wire::event::{Member, Members, View, ViewCause};
-use ordercast_wire::reader::write_name;
+use ordercast_wire::limits::{MAX_CLIENT_NAME_BYTES, MAX_DAEMON_NAME_BYTES, MAX_GROUP_NAME_BYTES};
+use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 
 use super::{DaemonSet, Sequencer, Slot};
 use crate::datagram::Malformed;
-use crate::item::{Item, MEMBER_LIST_ITEM, ORDERED_ITEM};
+use crate::item::{Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM};
 use crate::member_list::{MemberList, locate_members};
 use crate::record::decode_disconnects;
 use crate::routing::{GroupName, Route, parse_direct_name};
+
+/// The memory of a group with one member besides its names, just after the hash table has grown.
+const MEMBERSHIP_OVERHEAD_BYTES: usize = 384;
+/// What a membership with the longest names counts against `max_group_table_bytes`.
+pub const MAX_MEMBERSHIP_COST_BYTES: u64 =
+    get_membership_cost(MAX_GROUP_NAME_BYTES, Member::FIXED_BYTES + MAX_CLIENT_NAME_BYTES + 1 + MAX_DAEMON_NAME_BYTES);
+/// The limit of a join record that states none.
+pub(crate) const DEFAULT_GROUP_TABLE_BYTES: u64 = 1_000_000 * MAX_MEMBERSHIP_COST_BYTES;
+
+/// Both the table and the member's connection store the group's name.
+const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
+    (MEMBERSHIP_OVERHEAD_BYTES + 2 * name_bytes + member_bytes) as u64
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Group {
@@ -71,10 +85,33 @@ impl Sequencer {
         connections.flat_map(|connection| &connection.groups).map(|name| name.as_bytes()).collect()
     }
 
+    /// Applies a join record, whose `fields` follow the `member`, or refuses it.
+    ///
+    /// The limit is the origin's, so every sequencer decides alike, whatever its own configuration is.
+    pub(super) fn apply_join(
+        &mut self,
+        slot: Slot,
+        connection_id: u64,
+        member: &[u8],
+        mut fields: Reader,
+    ) -> Result<(), Malformed> {
+        let name = fields.read_name("group name")?;
+        let limit_bytes = if fields.0.is_empty() { DEFAULT_GROUP_TABLE_BYTES } else { fields.read_u64()? };
+        if self.group_table_bytes + get_membership_cost(name.len(), member.len()) <= limit_bytes {
+            self.join_group(slot, connection_id, member, name);
+        } else if !self.get_daemon(slot).connections.get(&connection_id).is_some_and(|each| each.groups.contains(name))
+        {
+            let name = Bytes::copy_from_slice(name.as_bytes());
+            self.emit_item(JOIN_REFUSED_ITEM, &[connection_id], name, DaemonSet::from_slot(slot));
+        }
+        Ok(())
+    }
+
     pub(super) fn join_group(&mut self, slot: Slot, connection_id: u64, member: &[u8], name: &str) {
         if !self.get_daemon_mut(slot).connections.entry(connection_id).or_default().groups.insert(name.into()) {
             return;
         }
+        self.group_table_bytes += get_membership_cost(name.len(), member.len());
         let mut member = member.to_vec();
         member[Member::SUSPENDED_OFFSET] = self.suspended_daemons.contains(slot).into();
         let group = self.groups.entry(GroupName::from_slice(name.as_bytes())).or_insert_with(|| {
@@ -147,7 +184,9 @@ impl Sequencer {
             }
             let start = changed.len();
             changed.extend_from_slice(&member_list.0[range]);
-            if !cause.is_removal() {
+            if cause.is_removal() {
+                self.group_table_bytes -= get_membership_cost(name.len(), changed.len() - start);
+            } else {
                 changed[start + Member::SUSPENDED_OFFSET] = (cause == ViewCause::Suspended).into();
             }
             !cause.is_removal()

@@ -35,7 +35,9 @@ pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
+pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 use groups::Group;
+pub use groups::MAX_MEMBERSHIP_COST_BYTES;
 pub(crate) use quorum::GuestMembers;
 use safe::SafeMessages;
 use stops::Stops;
@@ -101,6 +103,8 @@ pub(crate) struct Sequencer {
     /// A snapshot has them separately; see [`Export`].
     #[serde(skip)]
     groups: HashMap<GroupName, Group>,
+    /// The cost of all memberships in `groups`.
+    pub group_table_bytes: u64,
     #[serde(skip)]
     export: Export,
     dense_groups: DenseGroups,
@@ -134,6 +138,7 @@ impl Sequencer {
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
             groups: HashMap::new(),
+            group_table_bytes: 0,
             export: Export::default(),
             dense_groups: DenseGroups::default(),
             safe: SafeMessages::default(),
@@ -258,7 +263,7 @@ impl Sequencer {
                     return Ok(());
                 }
             }
-            RecordType::Join => self.join_group(origin, connection_id, encoded_member, reader.read_name("group name")?),
+            RecordType::Join => self.apply_join(origin, connection_id, encoded_member, reader)?,
             RecordType::Leave => self.leave_group(origin, connection_id, reader.read_name("group name")?),
             _ => return Err(Malformed),
         }

@@ -98,6 +98,8 @@ pub enum LogLevel {
 pub struct LimitsSection {
     pub max_client_count: usize,
     pub max_membership_count: usize,
+    /// By default, it admits `max_membership_count` memberships with the longest names, and at least 1,000,000.
+    pub max_group_table_bytes: Option<u64>,
     pub send_buffer_bytes: usize,
     /// Most bytes queued for one client, unless it requests another limit.
     pub receive_limit_bytes: usize,
@@ -114,6 +116,7 @@ impl Default for LimitsSection {
         Self {
             max_client_count: clients.max_client_count,
             max_membership_count: tuning.max_membership_count,
+            max_group_table_bytes: None,
             send_buffer_bytes: tuning.send_buffer_bytes,
             receive_limit_bytes: clients.receive_limit_bytes,
             max_receive_limit_bytes: clients.max_receive_limit_bytes,

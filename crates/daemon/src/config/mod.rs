@@ -192,6 +192,9 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     check_range("mtu", file.mtu, 640..=65_535)?;
     check_range("limits.max_client_count", limits.max_client_count, 1..=1_000_000)?;
     check_range("limits.max_membership_count", limits.max_membership_count, 1..=1 << 30)?;
+    if let Some(byte_count) = limits.max_group_table_bytes {
+        check_range("limits.max_group_table_bytes", byte_count, 1 << 20..=u64::MAX >> 1)?;
+    }
     check_range("limits.send_buffer_bytes", limits.send_buffer_bytes, 4096..=MAX_BUFFER_BYTES)?;
     check_range("limits.max_receive_limit_bytes", limits.max_receive_limit_bytes, 4096..=MAX_BUFFER_BYTES)?;
     check_range("limits.receive_limit_bytes", limits.receive_limit_bytes, 4096..=limits.max_receive_limit_bytes)?;
@@ -231,6 +234,10 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         send_buffer_bytes: file.limits.send_buffer_bytes,
         retention_bytes: file.limits.retention_bytes,
         max_membership_count: file.limits.max_membership_count,
+        max_group_table_bytes: file.limits.max_group_table_bytes.unwrap_or_else(|| {
+            let local_bytes = file.limits.max_membership_count as u64 * ordercast_core::MAX_MEMBERSHIP_COST_BYTES;
+            local_bytes.max(Tuning::default().max_group_table_bytes)
+        }),
         stream_batch_spacing: Duration::from_micros(file.tuning.stream_batch_spacing_us),
         is_accelerated: file.tuning.accelerated,
         multicast_address: file.multicast_address,

@@ -6,6 +6,7 @@ mod copy_backlog;
 mod daemon_faults;
 mod full_links;
 mod graceful_stop;
+mod group_table_limit;
 mod intake_turns;
 mod large_ring;
 mod log_safety;
