@@ -93,6 +93,7 @@ fn describe_event(event: &Event) -> String {
         Event::GenerationAbandoned { generation, was_removed } => {
             format!("{} generation {generation:016x}", if *was_removed { "removed from" } else { "abandoned" })
         }
+        Event::StateRollback => "this process was restored to an earlier state".into(),
         Event::QuorumChange { has_quorum } => format!("quorum {}", if *has_quorum { "reached" } else { "lost" }),
         Event::HostListChange { host_count } => format!("host list changed to {host_count} hosts"),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::datagram::{Control, write_control};
+use crate::replica::get_max_lease_duration;
 use crate::status::Counters;
 use crate::{Config, InputDeferral, Output, Time};
 
@@ -12,6 +13,8 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     /// The caller's time minus `now`.
     pub paused: Duration,
+    /// What the caller's clock may have omitted in total. See [`Self::get_lease_time`].
+    pub omitted: Duration,
     /// The earliest time at which a state machine must be polled again.
     pub deadline: Time,
     /// See [`Node::record_read_delay`](crate::Node::record_read_delay).
@@ -27,6 +30,16 @@ impl Context<'_> {
     /// The caller's time, which includes this process's pauses.
     pub fn get_real_time(&self) -> Time {
         self.now + self.paused
+    }
+
+    /// The time against which a quorum lease expires. Unlike a wait, a lease may safely count too much.
+    pub fn get_lease_time(&self) -> Time {
+        self.get_real_time() + self.omitted
+    }
+
+    /// Ends every lease that has begun, as if the caller's clock had omitted a pause.
+    pub fn expire_leases(&mut self) {
+        self.omitted += get_max_lease_duration(self);
     }
 
     pub fn wake_at(&mut self, deadline: Time) {

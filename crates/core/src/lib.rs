@@ -22,6 +22,7 @@ mod record;
 mod reformation;
 mod replica;
 mod ring;
+mod rollback;
 mod round_trip;
 mod routing;
 mod sequencer;

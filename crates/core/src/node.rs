@@ -20,6 +20,9 @@ use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
 /// A longer delay is a pause or a step of the clock, and counts as this.
 const MAX_READ_DELAY: Duration = Duration::from_millis(5);
 
+/// Exceeds every lease, and keeps the sum of repeated clock steps far from overflow.
+const MAX_OMITTED_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+
 /// The protocol state of one daemon.
 ///
 /// Pass any number of inputs, then call [`Node::poll_output`], and call it again by the deadline that it returns.
@@ -29,6 +32,8 @@ pub struct Node {
     random: fastrand::Rng,
     /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
     paused: Duration,
+    /// See [`Context::omitted`].
+    omitted: Duration,
     /// The latest time at which the next call is expected.
     expected_at: Time,
     read_delay: Duration,
@@ -49,6 +54,7 @@ impl Node {
             counters: Counters::default(),
             random,
             paused: Duration::ZERO,
+            omitted: Duration::ZERO,
             expected_at: now,
             read_delay: Duration::ZERO,
             deferral: InputDeferral::default(),
@@ -71,6 +77,7 @@ impl Node {
         let mut context = Context {
             now: Time(now.0 - self.paused.as_nanos() as u64),
             paused: self.paused,
+            omitted: self.omitted,
             deadline: Time::NEVER,
             read_delay: self.read_delay,
             deferral: InputDeferral::default(),
@@ -80,6 +87,7 @@ impl Node {
             random: &mut self.random,
         };
         action(&mut self.lifecycle, &mut self.reassembly, &mut context);
+        self.omitted = context.omitted;
         (context.deadline, context.deferral)
     }
 
@@ -107,6 +115,19 @@ impl Node {
     /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
     pub fn record_read_delay(&mut self, delay: Duration) {
         self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;
+    }
+
+    /// Reports that another clock has advanced by `duration` more than the one that gives `now`. The host may have been
+    /// paused for that long, so the quorum lease counts it. No timeout does.
+    pub fn record_omitted_time(&mut self, duration: Duration) {
+        self.omitted += duration.min(MAX_OMITTED_TIME);
+    }
+
+    /// Replaces the seed. Call it after each [`Node::poll_output`] that ends in `State::Searching`, because a process that
+    /// is restored from a memory snapshot would otherwise repeat incarnations, generations and connection ids.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.random.seed(seed);
+        self.lifecycle.clients.restart_ids(self.random.u64(..));
     }
 
     /// The result of the last [`Node::poll_output`].

@@ -10,7 +10,7 @@ use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::{Clients, Delivery};
 use crate::discovery::send_probe;
 use crate::host_list::HostList;
-use crate::replica::Replica;
+use crate::replica::{Member, Replica};
 use crate::status::{Event, ReformationReason};
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
@@ -35,6 +35,8 @@ pub(crate) struct Participant {
     /// Whether `contact` has refused the request for admission.
     is_refused: bool,
     pub is_removed: bool,
+    /// Whether this process is known to be behind its own past. It then consumes and submits nothing.
+    is_rolled_back: bool,
 }
 
 impl Participant {
@@ -71,6 +73,7 @@ impl Participant {
             request_at: context.now,
             is_refused: false,
             is_removed: false,
+            is_rolled_back: false,
         }
     }
 
@@ -129,14 +132,20 @@ impl Participant {
         body: &[u8],
     ) -> Result<(), Malformed> {
         if header.incarnation != self.identity.incarnation {
+            self.announce_generation(context, source);
             return Ok(());
         }
+        self.is_rolled_back |= self.delivery.is_behind_watermark(clients, &header.watermark);
         self.follow_attachment(context, clients, source, header.number.get(), false);
         let Some(uplink) =
             self.uplink.as_mut().filter(|uplink| uplink.is_addressed_by(header) && !self.is_uplink_local)
         else {
             return Ok(());
         };
+        self.is_rolled_back |= uplink.acknowledges_unsent_data(header);
+        if self.is_rolled_back {
+            return Ok(());
+        }
         self.heard_at = context.now;
         uplink.handle_datagram(context, header, body)
     }
@@ -144,6 +153,12 @@ impl Participant {
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
         let is_contact_silent = self.is_contact_silent(context);
         match (message, self.replica.get_member_mut()) {
+            (Control::Ring { generation, .. }, _) if generation != self.generation => {
+                self.announce_generation(context, source)
+            }
+            (Control::ActiveGeneration(generation), Some(_)) if generation != self.generation => {
+                context.expire_leases()
+            }
             (Control::Ring { generation, epoch, sender_index, message }, _) => {
                 self.replica.handle_ring_message(context, source, (generation, epoch), sender_index.into(), message);
             }
@@ -180,6 +195,13 @@ impl Participant {
         }
     }
 
+    /// Answers a ring member that counts on an earlier incarnation of this daemon.
+    fn announce_generation(&self, context: &mut Context, member: SocketAddr) {
+        if self.delivery.has_quorum() {
+            context.send_control(member, &Control::ActiveGeneration(self.generation));
+        }
+    }
+
     fn is_contact_silent(&self, context: &Context) -> bool {
         !self.is_admitted() && context.now - self.progress_at >= context.get_suspicion_timeout()
     }
@@ -202,6 +224,14 @@ impl Participant {
     }
 
     pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
+        if self.is_rolled_back || self.replica.get_member().is_some_and(Member::is_rolled_back) {
+            // The lost past may have submitted the clients' requests, so the next incarnation must not.
+            self.delivery.has_seen_quorum = true;
+            if !std::mem::replace(&mut self.is_removed, true) {
+                context.output.report_event(Event::StateRollback);
+            }
+            return Ok(());
+        }
         self.submit_records(context, clients);
         self.replica.poll_output(context);
         self.exchange_locally(context, clients);
@@ -251,6 +281,10 @@ impl Participant {
         if let (Some(channel), Some(uplink)) =
             (channel, self.uplink.as_mut().filter(|uplink| uplink.number == number && self.is_uplink_local))
         {
+            if self.delivery.is_behind_watermark(clients, &channel.watermark) {
+                self.is_rolled_back = true;
+                return context.wake_now();
+            }
             let get_offsets = |channel: &Channel| (channel.receiver.received_offset, channel.sender.consumed_offset);
             let previous_offsets = get_offsets(channel);
             uplink.exchange_locally(context.now, channel);

@@ -1,21 +1,24 @@
 //! Records: the frames inside log entries, which the sequencer turns into items.
 //!
-//! An origin's record is `type, incarnation, origin_seq, body`, and takes effect exactly once.
+//! An origin's record is `type, incarnation, origin_seq, checksums, body`, and takes effect exactly once.
 //! A [`ControlRecord`] has no number: it is idempotent, and a ring member repeats it while its cause persists.
 
 use ordercast_wire::Reader;
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
-use zerocopy::{IntoBytes, TryFromBytes};
+use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use crate::datagram::{Identity, Malformed, append_encoded};
+use crate::rollback::Checksums;
 use crate::sequencer::{Slot, StopReport};
 use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
 
 /// A longer body is split into fragments, so that every record fits one entry.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 10;
-pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + 16 + MAX_BODY_BYTES;
+const CHECKSUMS_OFFSET: usize = HEADER_BYTES + 16;
+const BODY_OFFSET: usize = CHECKSUMS_OFFSET + size_of::<Checksums>();
+pub(crate) const MAX_RECORD_BYTES: usize = BODY_OFFSET + MAX_BODY_BYTES;
 /// Offset of the incarnation in an origin's record.
 pub(crate) const INCARNATION_OFFSET: usize = HEADER_BYTES;
 
@@ -46,20 +49,46 @@ impl RecordType {
     }
 }
 
-/// Appends an origin's record. The incarnation is filled in when it is submitted.
-pub(crate) fn write_origin_record(output: &mut Vec<u8>, record_type: RecordType, origin_seq: u64, body: &[&[u8]]) {
+/// Appends an origin's record, and returns its checksum. The incarnation is filled in when it is submitted.
+pub(crate) fn write_origin_record(
+    output: &mut Vec<u8>,
+    record_type: RecordType,
+    origin_seq: u64,
+    previous_checksum: u32,
+    body: &[&[u8]],
+) -> u32 {
+    let start = output.len();
     write_frame(output, record_type as u8, |output| {
         output.extend_from_slice(&[0; 8]);
         output.extend_from_slice(&origin_seq.to_le_bytes());
+        output.extend_from_slice(&[0; size_of::<Checksums>()]);
         body.iter().for_each(|part| output.extend_from_slice(part));
     });
+    let record = &mut output[start..];
+    let checksums = Checksums::compute_checksums(previous_checksum, record_type as u8, &record[BODY_OFFSET..]);
+    record[CHECKSUMS_OFFSET..BODY_OFFSET].copy_from_slice(checksums.as_bytes());
+    checksums.current.get()
+}
+
+/// Reads the checksums in the complete frame of an origin's record.
+#[inline]
+pub(crate) fn read_checksums(frame: &[u8]) -> Result<Checksums, Malformed> {
+    Checksums::read_from_bytes(frame.get(CHECKSUMS_OFFSET..BODY_OFFSET).ok_or(Malformed)?).map_err(|_| Malformed)
+}
+
+/// Whether the body in `frame` matches its checksum. A restored process can complete a record that another one began.
+#[inline]
+pub(crate) fn is_checksum_valid(frame: &[u8]) -> bool {
+    read_checksums(frame).is_ok_and(|Checksums { previous, current }| {
+        Checksums::compute_checksums(previous.get(), frame[HEADER_BYTES - 1], &frame[BODY_OFFSET..]).current == current
+    })
 }
 
 /// Splits what follows the type of an origin's record into `(incarnation, origin_seq, body)`.
 #[inline]
 pub(crate) fn split_origin_record(record: &[u8]) -> Result<(u64, u64, &[u8]), Malformed> {
     let mut reader = Reader(record);
-    Ok((reader.read_u64()?, reader.read_u64()?, reader.0))
+    Ok((reader.read_u64()?, reader.read_u64()?, reader.0.get(size_of::<Checksums>()..).ok_or(Malformed)?))
 }
 
 /// Returns the body of a [`RecordType::Disconnect`] record.
@@ -99,8 +128,8 @@ pub(crate) struct RingChange {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ControlRecord {
     Admit(Identity),
-    /// Each daemon has processed all of its items up to the position.
-    Acknowledge(Vec<(Slot, u64)>),
+    /// Each daemon has processed all of its items up to the first position. The second is that of its last item.
+    Acknowledge(Vec<(Slot, u64, u64)>),
     /// Daemons that change together cause one view in each group, however many they are.
     ChangeState(StateChange, Vec<Attachment>),
     /// Moves a suspended daemon to the ring member with this incarnation.

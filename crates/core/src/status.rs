@@ -190,6 +190,8 @@ pub enum Event {
         local_value: String,
         peer_value: String,
     },
+    /// This process lacks state that it had earlier, as after a restore of a memory snapshot. It leaves its generation.
+    StateRollback,
     /// Multicast entries do not arrive, so the ring uses unicast until its next reformation.
     MulticastFallback,
     /// Nothing is ordered, because the ring cannot verify its quorum before the lease expires. Only the leader reports it.

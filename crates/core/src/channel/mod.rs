@@ -15,6 +15,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelBody, ChannelHeader, Kind, Malformed, MissingRange};
+use crate::rollback::Watermark;
 use receiver::Receiver;
 use sender::Sender;
 
@@ -46,6 +47,8 @@ pub(crate) struct Channel {
     pub received_pacing_us: u16,
     /// See [`ChannelHeader::is_delivery_behind`]. A leaf sends this value, and an upstream holds the last received one.
     pub is_delivery_behind: bool,
+    /// The value to send. Its `consumed_position` is at least the highest received one.
+    pub watermark: Watermark,
     pub sender: Sender,
     pub receiver: Receiver,
     /// The kind of the datagrams that this end sends.
@@ -70,6 +73,7 @@ impl Channel {
             pacing_us: 0,
             received_pacing_us: 0,
             is_delivery_behind: false,
+            watermark: Watermark::default(),
             sender: Sender::new(window_bytes, kind == Kind::StreamUp),
             receiver: Receiver::default(),
             kind,
@@ -83,6 +87,11 @@ impl Channel {
         header.incarnation == self.incarnation && header.number == self.number
     }
 
+    /// Only another process with the same incarnation can have sent such data.
+    pub fn acknowledges_unsent_data(&self, header: &ChannelHeader) -> bool {
+        header.received_offset.get() > self.sender.sent_offset
+    }
+
     pub fn handle_datagram(
         &mut self,
         context: &mut Context,
@@ -92,6 +101,7 @@ impl Channel {
         let now = context.now;
         self.sender.handle_ack(context, header.received_offset.get(), header.unconsumed_bytes.get().into())?;
         self.heard_at = Some(now);
+        self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
             self.lease_round = header.lease_round.get();
         } else if header.lease_round == self.lease_round {
@@ -206,6 +216,7 @@ impl Channel {
         self.sender.move_to_receiver(&mut other.receiver);
         other.sender.move_to_receiver(&mut self.receiver);
         other.is_delivery_behind = self.is_delivery_behind;
+        other.watermark.raise_consumed_position(self.watermark.consumed_position.get());
         (self.heard_at, other.heard_at) = (Some(now), Some(now));
     }
 
@@ -257,6 +268,7 @@ impl Channel {
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),
             pacing_us: self.pacing_us.into(),
             is_delivery_behind: self.is_delivery_behind,
+            watermark: self.watermark,
         }
     }
 }

@@ -18,7 +18,7 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Data that would need more disjoint ranges is dropped and requested again.
 const MAX_RANGE_COUNT: usize = 256;
 /// As many as fit the smallest datagram.
-const MAX_REQUESTED_RANGE_COUNT: usize = 28;
+const MAX_REQUESTED_RANGE_COUNT: usize = 27;
 
 /// Acknowledgements wait as long as a gap can be reordering, so this is well below the sender's longest timeout.
 const MAX_REQUEST_MARGIN: Duration = Duration::from_millis(10);

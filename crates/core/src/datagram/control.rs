@@ -78,6 +78,9 @@ pub(crate) enum Control {
     Decided(RingConfig),
     /// From a stopping leaf to its upstream.
     Stopping(StopReport),
+    /// Answers a datagram for an earlier incarnation: the sender is now in this generation, which has a quorum.
+    /// A ring member of another generation must verify its own quorum again.
+    ActiveGeneration(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

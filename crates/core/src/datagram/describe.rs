@@ -33,7 +33,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Redirect(_) | Control::Offer { .. } => "Offer",
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach { .. } => "Reattach",
-        Control::Removed { .. } | Control::Stopping(_) => "Removed",
+        Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
         Control::Decided(_) => "Decided",
         Control::Ring { message, .. } => match message {
             RingMessage::Token(_) => "Token",

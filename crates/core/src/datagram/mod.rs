@@ -9,6 +9,7 @@ mod reassembly;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
+use crate::rollback::Watermark;
 pub(crate) use control::{Control, Identity, RingMessage};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub(crate) use reassembly::{Reassembly, write_control};
@@ -82,6 +83,7 @@ pub(crate) struct ChannelHeader {
     pub pacing_us: U16,
     /// From a leaf: whether it gets items faster than it can deliver them to its clients.
     pub is_delivery_behind: bool,
+    pub watermark: Watermark,
 }
 
 /// What follows a [`ChannelHeader`].

@@ -126,6 +126,13 @@ impl Clients {
         }
     }
 
+    /// Continues the connection ids from `first_id`, unless a connection exists.
+    pub fn restart_ids(&mut self, first_id: u64) {
+        if self.connections.is_empty() {
+            (self.first_id, self.id_count) = (first_id, 0);
+        }
+    }
+
     pub fn is_send_buffer_full(&self, send_buffer_bytes: usize) -> bool {
         self.pending_bytes > self.congestion.get_limit(send_buffer_bytes)
     }

@@ -19,6 +19,7 @@ use crate::item::{
     CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
     SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
+use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
 use crate::sequencer::{DenseGroups, StopState};
 use crate::status::Event;
@@ -63,6 +64,11 @@ impl Delivery {
         self.quorum.as_ref().is_some_and(|quorum| quorum.has_quorum)
     }
 
+    /// Whether the cluster has seen this incarnation consume an item or create a record, and this process has not.
+    pub fn is_behind_watermark(&self, clients: &Clients, watermark: &Watermark) -> bool {
+        watermark.consumed_position.get() > self.position || !clients.origin.has_created_records(watermark)
+    }
+
     /// Handles the complete items in `uplink`. After an error, the incarnation cannot continue without a gap.
     pub fn consume_items(
         &mut self,
@@ -84,6 +90,7 @@ impl Delivery {
             offset += frame.len();
         }
         uplink.consume(context.now, offset);
+        uplink.watermark.raise_consumed_position(self.position);
         clients.release_due_charges(context);
         self.backlog_since =
             peek_frame(uplink.receiver.get_readable()).map(|_| self.backlog_since.unwrap_or(context.now));

@@ -10,12 +10,18 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, write_origin_record};
+use crate::rollback::Watermark;
+
+/// The capacity that `Origin::checksums` keeps after a burst.
+const MAX_IDLE_CHECKSUM_COUNT: usize = 1024;
 
 pub(crate) struct Origin {
     records: ByteQueue,
     /// The `origin_seq` of the first of `records`.
     pub first_seq: u64,
     pub next_seq: u64,
+    /// For each `origin_seq` from `first_seq` to `next_seq`, the checksum of the records before it.
+    checksums: VecDeque<u32>,
     /// The bytes of `records` that the current upstream has been given since the last reason to submit again.
     submitted_bytes: usize,
     /// The `origin_seq` after the last client request. No item confirms a host list, so its age means nothing.
@@ -30,6 +36,7 @@ impl Origin {
             records: ByteQueue::default(),
             first_seq,
             next_seq: first_seq,
+            checksums: VecDeque::from([0]),
             submitted_bytes: 0,
             requests_end_seq: first_seq,
             creation_times: VecDeque::new(),
@@ -44,7 +51,10 @@ impl Origin {
             }
             return self.push_record(record_type, &[]);
         }
-        write_origin_record(self.records.get_tail(), record_type, self.next_seq, parts);
+        let previous_checksum = self.checksums[self.checksums.len() - 1];
+        let checksum =
+            write_origin_record(self.records.get_tail(), record_type, self.next_seq, previous_checksum, parts);
+        self.checksums.push_back(checksum);
         self.next_seq += 1;
         if !matches!(record_type, RecordType::Fragment | RecordType::HostList) {
             self.requests_end_seq = self.next_seq;
@@ -60,7 +70,17 @@ impl Origin {
             self.records.discard(record_bytes);
             self.submitted_bytes = self.submitted_bytes.saturating_sub(record_bytes);
             self.first_seq += 1;
+            self.checksums.pop_front();
         }
+        if self.checksums.len() == 1 {
+            self.checksums.shrink_to(MAX_IDLE_CHECKSUM_COUNT);
+        }
+    }
+
+    /// Whether this process has created the records that the sequencer has accepted according to `watermark`.
+    pub fn has_created_records(&self, watermark: &Watermark) -> bool {
+        let Some(index) = watermark.next_origin_seq.get().checked_sub(self.first_seq) else { return true };
+        self.checksums.get(index as usize) == Some(&watermark.origin_checksum.get())
     }
 
     /// Returns the age of the oldest record.

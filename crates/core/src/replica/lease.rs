@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
+
 use super::Machine;
 use crate::Time;
 use crate::channel::Channel;
@@ -18,7 +20,15 @@ use crate::stream::Streams;
 
 /// The lease must outlast the longest silence limit, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
-    let member_count = context.config.settings.ring_size.min(sequencer.hosts.len());
+    compute_lease_duration(context, sequencer.hosts.len())
+}
+
+pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
+    compute_lease_duration(context, MAX_DAEMON_COUNT)
+}
+
+fn compute_lease_duration(context: &Context, host_count: usize) -> Duration {
+    let member_count = context.config.settings.ring_size.min(host_count);
     context.get_suspicion_timeout() * (12 + member_count as u32 / 8)
 }
 
@@ -67,8 +77,8 @@ impl NewVoters {
     /// Whether the quorum would not exist without the voters whose wait has not ended.
     fn check_wait(&mut self, context: &Context, sequencer: &Sequencer, real_lease_end: Time) -> bool {
         // If each host has answered after the last one's admission, all were in this generation at one time.
-        let has_all_hosts =
-            sequencer.voter_count == sequencer.hosts.len() && self.get_last_deadline() <= real_lease_end;
+        let has_all_hosts = sequencer.voter_count == sequencer.hosts.len()
+            && self.get_last_deadline() + context.omitted <= real_lease_end;
         let reduction = if has_all_hosts { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
         self.0.retain(|&(_, deadline)| deadline > context.get_real_time() + reduction);
         let new_count = self.0.iter().filter(|&&(slot, _)| sequencer.is_voter(slot)).count();
@@ -76,7 +86,8 @@ impl NewVoters {
     }
 }
 
-/// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` include this process's pauses.
+/// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` are those of
+/// [`Context::get_lease_time`].
 pub(super) struct QuorumLease {
     round: u16,
     round_started_at: Time,
@@ -99,7 +110,7 @@ impl QuorumLease {
         Self {
             round: 1,
             round_started_at: context.now,
-            real_round_started_at: context.get_real_time(),
+            real_round_started_at: context.get_lease_time(),
             real_expires_at: None,
             real_ring_expires_at: real_prepared_at,
             is_reduced: false,
@@ -124,7 +135,7 @@ impl QuorumLease {
         if context.now >= fresh_from && leaves.all(|stream| has_answered(&stream.channel)) {
             (self.round, self.is_reduced) = (self.round.wrapping_add(1), false);
             self.real_expires_at = Some(self.real_round_started_at + get_lease_duration(context, sequencer));
-            (self.round_started_at, self.real_round_started_at) = (context.now, context.get_real_time());
+            (self.round_started_at, self.real_round_started_at) = (context.now, context.get_lease_time());
         }
         streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.round);
     }
@@ -137,7 +148,7 @@ impl QuorumLease {
         ring: &Ring,
         token: &mut Token,
     ) -> bool {
-        let (real_now, sequencer, is_leader) = (context.get_real_time(), &machine.sequencer, ring.index == Some(0));
+        let (real_now, sequencer, is_leader) = (context.get_lease_time(), &machine.sequencer, ring.index == Some(0));
         // Every other member has reported since then, so their remaining times count from then at the earliest.
         let reported_at = std::mem::replace(&mut self.real_visited_at, real_now);
         // A promoted member takes over leaves on the lease of the members before it.

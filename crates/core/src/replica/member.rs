@@ -41,6 +41,7 @@ pub(crate) struct Member {
     leaf_share: LeafShare,
     link_check: LinkCheck,
     lease: QuorumLease,
+    has_ack_of_unsent_data: bool,
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
@@ -59,6 +60,7 @@ impl Member {
             leaf_share: LeafShare::default(),
             link_check: LinkCheck::default(),
             lease: QuorumLease::new(context, real_prepared_at),
+            has_ack_of_unsent_data: false,
             planner: Planner::default(),
             pinned_seq: None,
             deliverable_times: VecDeque::new(),
@@ -82,8 +84,14 @@ impl Member {
         context.now - self.ring.progress_at < 5 * self.circulation.get_token_timeout(context)
     }
 
+    /// Whether this incarnation has passed a token, or sent an item, that this process has not. Its log and its votes
+    /// are then out of date.
+    pub fn is_rolled_back(&self) -> bool {
+        self.has_ack_of_unsent_data || self.ring.known_hop > self.circulation.get_max_hop()
+    }
+
     pub(super) fn handle_message(&mut self, context: &mut Context, sender_index: usize, message: RingMessage) {
-        if sender_index >= self.ring.get_member_count() {
+        if sender_index >= self.ring.get_member_count() || self.is_rolled_back() {
             return;
         }
         match message {
@@ -114,6 +122,7 @@ impl Member {
             self.machine.sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot));
         match stream {
             Some(stream) if stream.channel.is_addressed_by(header) => {
+                self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
                 stream.channel.handle_datagram(context, header, body)
             }
             _ => Ok(()),

@@ -29,6 +29,7 @@ use crate::status::ReformationReason;
 use crate::stream::ItemStore;
 use garbage::Garbage;
 use lease::NewVoters;
+pub(crate) use lease::get_max_lease_duration;
 pub(crate) use member::Member;
 use transfer::{Learner, get_first_transfer_number};
 
@@ -148,7 +149,7 @@ impl Replica {
         ring.install_config(context.now, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
-        self.stage = Stage::Member(Box::new(Member::new(context, ring, machine, context.get_real_time())));
+        self.stage = Stage::Member(Box::new(Member::new(context, ring, machine, context.get_lease_time())));
     }
 
     pub fn get_member(&self) -> Option<&Member> {

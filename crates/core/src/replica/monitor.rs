@@ -23,6 +23,7 @@ use crate::stream::{Archive, DaemonStream, Streams};
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
+const MAX_ACKS_PER_RECORD: usize = 700;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
@@ -234,9 +235,10 @@ impl Monitor {
             for stream in
                 streams.as_mut_slice().iter_mut().filter(|stream| is_due(stream) && is_reportable(stream, sequencer))
             {
-                acks.push((stream.attachment.slot, stream.report_progress()));
+                let consumed_position = stream.channel.watermark.consumed_position.get();
+                acks.push((stream.attachment.slot, stream.report_progress(), consumed_position));
             }
-            records.extend(acks.chunks(MAX_DAEMONS_PER_RECORD).map(|acks| ControlRecord::Acknowledge(acks.to_vec())));
+            records.extend(acks.chunks(MAX_ACKS_PER_RECORD).map(|acks| ControlRecord::Acknowledge(acks.to_vec())));
         }
         records
     }

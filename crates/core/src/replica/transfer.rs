@@ -331,7 +331,7 @@ impl Learner {
             Part::ItemsEnd => {
                 let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
-                self.real_loaded_at = context.get_real_time();
+                self.real_loaded_at = context.get_lease_time();
             }
             Part::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);

@@ -150,7 +150,19 @@ impl Circulation {
         self.get_pass_delay() > SLOW_HOP_FACTOR * min_delay + context.get_suspicion_timeout() / 20
     }
 
+    /// The highest hop that the token can reach before this member passes it again.
+    pub fn get_max_hop(&self) -> u64 {
+        match self.received_hop {
+            0 => self.index as u64 + 1,
+            hop if self.has_token() => hop,
+            hop => hop.saturating_add(self.get_member_count() as u64),
+        }
+    }
+
     pub fn handle_token(&mut self, context: &mut Context, ring: &mut Ring, token: Box<Token>, is_stopped: bool) {
+        if token.hop > self.get_max_hop() {
+            return ring.handle_progress(context.now, token.hop, token.commit_seq);
+        }
         if token.hop > self.received_hop {
             self.received_hop = token.hop;
             ring.handle_progress(context.now, token.hop, token.commit_seq);

@@ -12,6 +12,7 @@ use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::item::ClusterItem;
 use crate::record::{Attachment, StateChange};
+use crate::rollback::Watermark;
 use crate::status::{Event, RemovalReason};
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub(crate) struct Daemon {
     /// Acknowledgements while it was suspended. Each shows that it is catching up, or is current.
     pub ack_count: u64,
     pub next_origin_seq: u64,
+    /// See [`Watermark`].
+    pub origin_checksum: u32,
+    pub consumed_position: u64,
     /// The fragments of a large record so far.
     #[serde(with = "serde_bytes")]
     pub(super) partial_body: Vec<u8>,
@@ -44,6 +48,15 @@ pub(crate) struct Daemon {
     pub(super) connections: BTreeMap<u64, Connection>,
     /// The last host list that this daemon proposed, while the cluster uses another.
     pub(super) proposed_hosts: Option<HostList>,
+}
+
+impl Daemon {
+    #[inline]
+    pub fn update_watermark(&self, watermark: &mut Watermark) {
+        watermark.raise_consumed_position(self.consumed_position);
+        watermark.next_origin_seq = self.next_origin_seq.into();
+        watermark.origin_checksum = self.origin_checksum.into();
+    }
 }
 
 impl Sequencer {
@@ -138,6 +151,8 @@ impl Sequencer {
             failure_count: 0,
             ack_count: 0,
             next_origin_seq: identity.first_origin_seq,
+            origin_checksum: 0,
+            consumed_position: 0,
             partial_body: Vec::new(),
             connections: BTreeMap::new(),
             proposed_hosts: None,
@@ -152,9 +167,9 @@ impl Sequencer {
         self.update_acked_floor();
     }
 
-    pub(super) fn record_acks(&mut self, positions: &[(Slot, u64)]) {
+    pub(super) fn record_acks(&mut self, positions: &[(Slot, u64, u64)]) {
         let mut has_confirmation = false;
-        for &(slot, position) in positions {
+        for &(slot, position, consumed_position) in positions {
             if self.suspended_daemons.contains(slot) && position >= self.acked_positions[usize::from(slot)] {
                 self.get_daemon_mut(slot).ack_count += 1;
             }
@@ -165,7 +180,9 @@ impl Sequencer {
                 .is_some_and(|&acked| acked < position && position <= self.position)
             {
                 self.acked_positions[usize::from(slot)] = position;
-                if !std::mem::replace(&mut self.get_daemon_mut(slot).is_confirmed, true) {
+                let daemon = self.get_daemon_mut(slot);
+                daemon.consumed_position = daemon.consumed_position.max(consumed_position);
+                if !std::mem::replace(&mut daemon.is_confirmed, true) {
                     has_confirmation = true;
                     self.record_new_voter(slot);
                 }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::datagram::{Malformed, append_encoded};
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
-use crate::record::{ControlRecord, RecordType, StateChange, split_origin_record};
+use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
 use crate::status::ReformationReason;
 pub(crate) use daemon_set::{DaemonSet, Slot};
@@ -165,8 +165,8 @@ impl Sequencer {
         }
     }
 
-    fn dispatch_record(&mut self, entry: &Bytes, record: &[u8]) -> Result<(), Malformed> {
-        let (record_type, record) = split_frame(record)?;
+    fn dispatch_record(&mut self, entry: &Bytes, frame: &[u8]) -> Result<(), Malformed> {
+        let (record_type, record) = split_frame(frame)?;
         let record_type = RecordType::decode(record_type)?;
         if record_type == RecordType::Control {
             self.apply_control(postcard::from_bytes(record)?);
@@ -176,9 +176,11 @@ impl Sequencer {
         let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
         let daemon = self.get_daemon_mut(origin);
         // This drops duplicates, and records behind one that was lost with an epoch. The origin submits those again.
-        if origin_seq != daemon.next_origin_seq {
+        let checksums = read_checksums(frame)?;
+        if origin_seq != daemon.next_origin_seq || checksums.previous != daemon.origin_checksum {
             return Ok(());
         }
+        daemon.origin_checksum = checksums.current.get();
         daemon.next_origin_seq = origin_seq.wrapping_add(1);
         if record_type == RecordType::Fragment {
             daemon.partial_body.extend_from_slice(body);

@@ -12,7 +12,7 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 use crate::Time;
 use crate::context::Context;
 use crate::item::Item;
-use crate::record::{MAX_RECORD_BYTES, RecordType, split_origin_record};
+use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
 pub(crate) use archive::Archive;
 use daemon_stream::Backlog;
@@ -133,6 +133,7 @@ impl Streams {
                 context.wake_now();
             }
             stream.update_acked_position(context.now, sequencer.position);
+            sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
         }
     }
 
@@ -287,6 +288,7 @@ impl Streams {
                 turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
                 if record.len() <= MAX_RECORD_BYTES
                     && split_frame(record).is_ok_and(|(record_type, _)| record_type != RecordType::Control as u8)
+                    && is_checksum_valid(record)
                 {
                     add_record(record);
                 } else {

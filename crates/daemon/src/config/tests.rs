@@ -50,7 +50,7 @@ fn list_hosts(config: &Config) -> Vec<String> {
 fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
     let config = ConfigSource::default().load_config().unwrap();
     assert_eq!(list_hosts(&config), ["localhost=127.0.0.1:0"]);
-    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1440, ..Settings::default() });
+    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1424, ..Settings::default() });
     assert_eq!(config.node.tuning, Tuning::default());
     assert!(config.metrics_address.unwrap().ip().is_loopback());
 }

@@ -4,12 +4,16 @@
 //! | --- | --- |
 //! | 1 | Version |
 //! | 8 | Session id, random |
-//! | 4 | Little-endian nonce: a counter in bits 0 to 30, and [`RECIPIENT_FLAG`] |
+//! | 8 | First part of the nonce: a keyed digest of everything else that is sealed |
+//! | 4 | Second part, little-endian: a counter in bits 0 to 30, and [`RECIPIENT_FLAG`] |
 //! | any | Ciphertext |
 //! | 16 | Tag |
 //!
 //! The key is derived from the cluster key, the version, the session id and the sender's address. Every header
-//! field thus determines the key or the nonce, and needs no place in the associated data.
+//! field thus determines the key or the nonce, and need not be in the associated data.
+//!
+//! A process that is restored from a memory snapshot repeats its session and its counter. Because of the digest, it repeats
+//! a nonce only with the same plaintext, which reveals nothing new. See `journal/snapshot-restore.md`.
 
 mod opener;
 mod replay;
@@ -29,7 +33,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::config::ClusterKey;
 
 /// The version of the envelope and of the datagrams inside it.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 const TAG_BYTES: usize = 16;
 const AES_BLOCK_BYTES: usize = 16;
 
@@ -43,13 +47,15 @@ type SessionId = [u8; 8];
 struct Header {
     version: u8,
     session_id: SessionId,
-    nonce: U32,
+    digest: [u8; 8],
+    counter: U32,
 }
 
 impl Header {
     fn get_nonce(&self) -> Nonce {
         let mut nonce = [0; NONCE_LEN];
-        nonce[..4].copy_from_slice(self.nonce.as_bytes());
+        nonce[..8].copy_from_slice(&self.digest);
+        nonce[8..].copy_from_slice(self.counter.as_bytes());
         Nonce::assume_unique_for_key(nonce)
     }
 }

@@ -188,9 +188,9 @@ fn open_in_session<'a>(
     header: &Header,
     ciphertext: &'a mut [u8],
 ) -> Result<&'a [u8], OpenError> {
-    let nonce = header.nonce.get();
-    let associated_data = get_associated_data((nonce & RECIPIENT_FLAG != 0).then_some(&own_address));
+    let counter = header.counter.get();
+    let associated_data = get_associated_data((counter & RECIPIENT_FLAG != 0).then_some(&own_address));
     let plaintext = session.key.open_in_place(header.get_nonce(), associated_data, ciphertext);
     let plaintext = plaintext.map_err(|_| OpenError::Unauthentic)?;
-    if session.window.accept_counter(nonce & !RECIPIENT_FLAG) { Ok(plaintext) } else { Err(OpenError::Replay) }
+    if session.window.accept_counter(counter & !RECIPIENT_FLAG) { Ok(plaintext) } else { Err(OpenError::Replay) }
 }

@@ -65,6 +65,34 @@ fn datagram_is_bound_to_its_source_and_recipient() {
     assert_eq!(open_text(&mut opener, SENDER, &for_all), Ok(()));
 }
 
+/// Each clone of the sealer is a process that was restored from the same memory snapshot.
+#[test]
+fn restored_sealer_repeats_a_nonce_only_for_an_identical_datagram() {
+    let snapshot = Sealer::new(OLD_KEY, SENDER);
+    let seal_restored = |recipient, plaintext: &[u8]| {
+        let mut datagram = Vec::new();
+        snapshot.clone().seal_datagram(recipient, [plaintext, &[]], &mut datagram);
+        datagram
+    };
+    let mut datagrams = Vec::from_iter((0..=1424).map(|length| seal_restored(None, &vec![0; length])));
+    for bit_index in 0..1424 * 8 {
+        let mut plaintext = [0; 1424];
+        plaintext[bit_index / 8] = 1 << (bit_index % 8);
+        datagrams.push(seal_restored(None, &plaintext));
+    }
+    datagrams.extend((1..100).map(|port| seal_restored(Some(make_address(port)), &[])));
+    let read_nonce = |datagram: &Vec<u8>| *Header::ref_from_prefix(datagram).unwrap().0.get_nonce().as_ref();
+    assert_eq!(std::collections::BTreeSet::from_iter(datagrams.iter().map(read_nonce)).len(), datagrams.len());
+    assert_eq!(seal_restored(None, &[]), datagrams[0]);
+}
+
+#[test]
+fn digest_does_not_reveal_equal_plaintexts() {
+    let mut sealer = Sealer::new(OLD_KEY, SENDER);
+    let [first, second] = [(); 2].map(|()| Header::ref_from_prefix(&seal_text(&mut sealer, None)).unwrap().0.digest);
+    assert_ne!(first, second);
+}
+
 #[test]
 fn other_version_is_reported() {
     let mut datagram = seal_text(&mut Sealer::new(OLD_KEY, SENDER), None);

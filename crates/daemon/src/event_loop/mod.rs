@@ -7,6 +7,7 @@ mod control;
 mod group_listing;
 mod operations;
 mod output;
+mod restore;
 mod scheduling;
 
 use std::net::SocketAddr;
@@ -25,9 +26,10 @@ use rustix::io::Errno;
 use self::control::CallQueue;
 use self::group_listing::GroupListings;
 use self::output::NodeOutput;
+use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use crate::clients::Clients;
-use crate::clock::read_clock;
+use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
 use crate::monitoring::History;
 use crate::network::{Network, Readable};
@@ -54,6 +56,7 @@ pub struct EventLoop {
     group_listings: GroupListings,
     history: History,
     priority: Priority,
+    restore_guard: RestoreGuard,
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
@@ -101,6 +104,7 @@ impl EventLoop {
             group_listings: GroupListings::default(),
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
+            restore_guard: RestoreGuard::new(now),
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,
@@ -114,7 +118,7 @@ impl EventLoop {
             adopted_hosts: node_config.hosts.clone(),
             reload_error: None,
             reload_signal: None,
-            node: Node::new(node_config, getrandom::u64()?, now),
+            node: Node::new(node_config, draw_unique_value(), now),
         })
     }
 
@@ -162,9 +166,11 @@ impl EventLoop {
         if has_requests || deferral.requests_until > wait_start {
             self.clients.poll_input(now, &mut self.node);
         }
-        let Self { node, network, clients, history, .. } = self;
+        let Self { node, network, clients, history, restore_guard, .. } = self;
+        restore_guard.check_clocks(now, node);
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
         network.sender.flush_datagrams();
+        restore_guard.renew_random_state(now, node, network);
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.apply_role();

@@ -50,6 +50,11 @@ fn log_event(event: &Event) {
         Event::GenerationAbandoned { generation, was_removed } => {
             warn!(generation, was_removed, "left the generation, and searching for the cluster");
         }
+        Event::StateRollback => {
+            warn!(
+                "this process is behind its own past, as after a restore of a memory snapshot; its clients get a notice"
+            );
+        }
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),

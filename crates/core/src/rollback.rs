@@ -1,0 +1,47 @@
+//! Detects that a process is behind its own past, as after a restore of a memory snapshot. See `journal/snapshot-restore.md`.
+//!
+//! Such a process would reuse `origin_seq` values for other records, and skip the items that it has acknowledged since
+//! the snapshot. Both checks compare the daemon with the sequencer's state, so they hold for any path between the two.
+
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// What the cluster has seen of one incarnation. It accompanies each datagram of the incarnation's stream, and is no
+/// older than the items in that datagram. A daemon checks it before it accepts them.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Watermark {
+    /// The position of the last item that the daemon has consumed. The daemon sets only this field.
+    pub consumed_position: U64,
+    /// The `origin_seq` that the sequencer expects, and the checksum of the records before it.
+    pub next_origin_seq: U64,
+    pub origin_checksum: U32,
+}
+
+impl Watermark {
+    #[inline]
+    pub fn raise_consumed_position(&mut self, position: u64) {
+        self.consumed_position = self.consumed_position.get().max(position).into();
+    }
+}
+
+/// The running checksum of an incarnation's record bodies, before and after one record. It starts at 0.
+///
+/// The sequencer accepts a record only if `previous` continues the accepted ones, so it never combines the records of
+/// two processes that share an incarnation.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub(crate) struct Checksums {
+    pub previous: U32,
+    pub current: U32,
+}
+
+impl Checksums {
+    #[inline]
+    pub fn compute_checksums(previous: u32, record_type: u8, body: &[u8]) -> Self {
+        // A join and a leave have equal bodies.
+        let mut hasher = crc32fast::Hasher::new_with_initial(previous ^ u32::from(record_type));
+        hasher.update(body);
+        Self { previous: previous.into(), current: hasher.finalize().into() }
+    }
+}
