@@ -6,6 +6,8 @@ use crate::escape::{escape_message, escape_text, join_names};
 use crate::output::{VariantName, format_age, write_json, write_table};
 use crate::socket::ReportArgs;
 
+const MAX_REFUSAL_COUNT: usize = 10;
+
 pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
     let report = args.daemon.query_status()?;
     if args.json {
@@ -50,6 +52,10 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         fields.push(("absent", join_names(&report.absent_hosts)));
     }
     fields.extend(describe_host_change(status).map(|description| ("host list", description)));
+    fields.extend(status.refusals.iter().take(MAX_REFUSAL_COUNT).map(|refusal| ("admission", refusal.to_string())));
+    if let Some(omitted_count @ 1..) = status.refusals.len().checked_sub(MAX_REFUSAL_COUNT) {
+        fields.push(("admission", format!("{omitted_count} more refusals, which --json lists")));
+    }
     if let Some(error) = &report.reload_error {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }
@@ -100,6 +106,7 @@ fn describe_event(event: &Event) -> String {
             let [field, local_value, peer_value] = [field, local_value, peer_value].map(escape_text);
             format!("configuration mismatch: {field} is {local_value} here and {peer_value} at {peer}")
         }
+        Event::Refusal(refusal) => refusal.to_string(),
         Event::MulticastFallback => "multicast datagrams do not arrive, so the ring uses unicast".to_owned(),
         Event::LeafShareChange { percent } => {
             format!("this ring member takes {percent}% of the usual number of leaves")

@@ -3,24 +3,35 @@
 //! Searching daemons pledge themselves to the first host by name that answers them, and a host with a majority of
 //! pledges founds a generation. This only has to succeed eventually: if two generations are founded, at most one gets
 //! a quorum, because an incarnation acknowledges items in one generation only. The other ends by a timeout.
+//!
+//! That argument needs one host list. Hosts with an outdated list can be a majority of it, so a founder first probes
+//! every host that has not answered, and founds nothing if one of them belongs to a cluster with another list.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
 use crate::datagram::Control;
 use crate::host_list::HostList;
-use crate::status::Event;
+use crate::status::{Event, RefusalReason};
 use crate::{Settings, Time};
 
 /// Hosts before the candidate that are probed in each round.
 const SWEEP_HOST_COUNT: usize = 3;
+/// Rounds in which a founder with a majority probes the hosts that have not answered.
+const SURVEY_ROUND_COUNT: u32 = 8;
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
     /// When each host last answered that it is searching too.
     answered_at: Vec<Option<Time>>,
-    pledged_at: Vec<Option<Time>>,
+    /// The time of each host's last pledge, and its `Applicant::is_list_confirmed`.
+    pledges: Vec<Option<(Time, bool)>>,
+    /// When each host last answered as a daemon of a cluster with another list.
+    vetoes: BTreeMap<usize, Time>,
+    survey_round_count: u32,
     /// When a daemon last referred to a running generation. None is founded while that is recent.
     redirected_at: Option<Time>,
     sweep_index: usize,
@@ -39,9 +50,9 @@ fn find_host(context: &Context, name: &str) -> Option<usize> {
     context.config.hosts.binary_search_by(|host| host.name.as_str().cmp(name)).ok()
 }
 
-pub(crate) fn send_probe(context: &mut Context, hosts_digest: u64, destinations: &[SocketAddr], is_pledge: bool) {
-    let (name, settings) = (context.config.name.clone(), context.config.settings.clone());
-    context.broadcast_control(destinations, &Control::Probe { name, settings, hosts_digest, is_pledge });
+pub(crate) fn send_probe(context: &mut Context, applicant: &Applicant, destinations: &[SocketAddr], is_pledge: bool) {
+    let (applicant, settings) = (applicant.clone(), context.config.settings.clone());
+    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_pledge });
 }
 
 /// Reports the first field in which `settings` differ from the local ones, and returns whether there is one.
@@ -69,7 +80,9 @@ impl Discovery {
     pub fn new(now: Time, host_count: usize) -> Self {
         Self {
             answered_at: vec![None; host_count],
-            pledged_at: vec![None; host_count],
+            pledges: vec![None; host_count],
+            vetoes: BTreeMap::new(),
+            survey_round_count: 0,
             redirected_at: None,
             sweep_index: 0,
             probe_at: now,
@@ -81,11 +94,12 @@ impl Discovery {
         context: &mut Context,
         hosts: &HostList,
         source: SocketAddr,
-        name: &str,
+        applicant: &Applicant,
         is_pledge: bool,
     ) {
-        if let Some(index) = find_host(context, name).filter(|_| is_pledge) {
-            self.pledged_at[index] = Some(context.now);
+        let is_valid_pledge = is_pledge && applicant.hosts_digest == hosts.digest;
+        if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_pledge) {
+            self.pledges[index] = Some((context.now, applicant.is_list_confirmed));
         }
         context.send_control(
             source,
@@ -101,6 +115,7 @@ impl Discovery {
         name: &str,
         hosts_digest: u64,
     ) {
+        self.vetoes.retain(|&index, _| context.config.hosts[index].address != source);
         if hosts_digest != hosts.digest {
             let [local_value, peer_value] =
                 [hosts.digest, hosts_digest].map(|digest| format!("names with digest {digest:016x}"));
@@ -115,26 +130,66 @@ impl Discovery {
         }
     }
 
-    pub fn handle_redirect(&mut self, context: &mut Context, hosts: &HostList, member: SocketAddr) {
+    pub fn handle_redirect(&mut self, context: &mut Context, applicant: &Applicant, member: SocketAddr) {
         self.redirected_at = Some(context.now);
-        send_probe(context, hosts.digest, &[member], false);
+        send_probe(context, applicant, &[member], false);
+    }
+
+    pub fn handle_refusal(&mut self, context: &Context, hosts: &HostList, source: SocketAddr, reply: &RefusalReply) {
+        match reply.reason {
+            // Two majorities of one list overlap, so they cannot both have a quorum.
+            RefusalReason::OtherSettings if reply.hosts_digest == hosts.digest => {}
+            RefusalReason::OtherCluster | RefusalReason::OtherSettings => {
+                // A daemon with another name has only reused the address of a listed host.
+                let index =
+                    find_host(context, &reply.name).filter(|&index| context.config.hosts[index].address == source);
+                self.vetoes.extend(index.map(|index| (index, context.now)));
+            }
+            // Only a ring member of a running generation gives the other reasons.
+            _ => self.redirected_at = Some(context.now),
+        }
+    }
+
+    /// Whether this daemon and its pledges are a majority. After a veto only the daemons with a confirmed list count:
+    /// a change of that list needs a majority of it, so one of them would have loaded another.
+    fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant) -> bool {
+        let pledges = self.pledges.iter().flatten().filter(|(time, _)| is_recent(context, Some(*time)));
+        let confirmations = pledges.map(|&(_, is_confirmed)| is_confirmed).chain([applicant.is_list_confirmed]);
+        hosts.is_majority(confirmations.filter(|&is_confirmed| is_confirmed || self.vetoes.is_empty()).count())
+    }
+
+    /// Probes the hosts that could belong to a running cluster. Returns whether none is left, or none has answered.
+    fn survey_hosts(&mut self, context: &mut Context, applicant: &Applicant) -> bool {
+        let is_searching =
+            |index: usize| is_recent(context, self.answered_at[index].max(self.pledges[index].map(|(time, _)| time)));
+        let silent_addresses: Vec<_> = (context.config.hosts.iter().enumerate())
+            .filter(|(index, host)| !is_searching(*index) && host.name != applicant.name)
+            .map(|(_, host)| host.address)
+            .collect();
+        if silent_addresses.is_empty() || self.survey_round_count == SURVEY_ROUND_COUNT {
+            return true;
+        }
+        self.survey_round_count += 1;
+        send_probe(context, applicant, &silent_addresses, false);
+        false
     }
 
     /// Sends the probes that are due. Returns whether this daemon is to found a generation.
-    pub fn poll_founding(&mut self, context: &mut Context, hosts: &HostList) -> bool {
+    pub fn poll_founding(&mut self, context: &mut Context, hosts: &HostList, applicant: &Applicant) -> bool {
         let interval = get_probe_interval(context);
         if !context.check_interval(&mut self.probe_at, interval) {
             return false;
         }
         let config = context.config;
+        self.vetoes.retain(|_, vetoed_at| context.now - *vetoed_at < config.settings.removal_timeout);
         let own_index = find_host(context, &config.name);
         let is_candidate = |index: &usize| Some(*index) == own_index || is_recent(context, self.answered_at[*index]);
         let candidate = (0..config.hosts.len()).find(is_candidate);
-        if own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at) {
-            let pledge_count = self.pledged_at.iter().filter(|&&pledged_at| is_recent(context, pledged_at)).count();
-            if hosts.is_majority(pledge_count + 1) {
-                return true;
-            }
+        let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
+        if !is_founder || !self.has_majority(context, hosts, applicant) {
+            self.survey_round_count = 0;
+        } else if self.survey_hosts(context, applicant) {
+            return true;
         }
         let sweep_end = candidate.unwrap_or(config.hosts.len());
         let mut indexes: Vec<_> =
@@ -150,9 +205,9 @@ impl Discovery {
             .filter(|&index| Some(index) != own_index)
             .map(|index| config.hosts[index].address)
             .collect();
-        send_probe(context, hosts.digest, &others, false);
+        send_probe(context, applicant, &others, false);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
-            send_probe(context, hosts.digest, &[config.hosts[candidate].address], true);
+            send_probe(context, applicant, &[config.hosts[candidate].address], true);
         }
         false
     }

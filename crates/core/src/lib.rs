@@ -4,6 +4,7 @@
 //! `delivery` (origin) → `channel` → `stream` (intake) → `ring` → `sequencer` → `stream` → `channel` → `delivery`.
 //! `replica` connects the middle stages on a ring member, and `participant` the outer ones on every daemon.
 
+mod admission;
 mod channel;
 mod config;
 mod context;

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
+use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::{Control, Datagram, Kind, Malformed, Reassembly, append_encoded};
 use crate::delivery::Clients;
-use crate::discovery::{Discovery, report_mismatch};
+use crate::discovery::Discovery;
 use crate::host_list::HostList;
 use crate::participant::Participant;
 use crate::record::RecordType;
@@ -24,6 +25,7 @@ pub(crate) enum Phase {
 pub(crate) struct Lifecycle {
     pub phase: Phase,
     pub hosts: HostList,
+    pub admission: Admission,
     pub clients: Clients,
     pub stop: Option<Stop>,
     /// Whether the daemon is in contact with a working ring that has a quorum.
@@ -35,9 +37,18 @@ pub(crate) struct Lifecycle {
 }
 
 impl Lifecycle {
-    pub fn new(now: Time, hosts: HostList, clients: Clients) -> Self {
+    pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
         let phase = Phase::Searching(Discovery::new(now, hosts.len()));
-        Self { phase, hosts, clients, stop: None, is_available: false, available_at: now, proposed_digests: None }
+        Self {
+            phase,
+            hosts,
+            admission,
+            clients,
+            stop: None,
+            is_available: false,
+            available_at: now,
+            proposed_digests: None,
+        }
     }
 
     pub fn get_participant(&self) -> Option<&Participant> {
@@ -81,48 +92,24 @@ impl Lifecycle {
     }
 
     fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
+        let Some(message) = self.handle_handshake(context, source, message) else { return };
+        let applicant = &self.admission.applicant;
         match (message, &mut self.phase) {
-            (Control::Probe { settings, .. }, _) if report_mismatch(context, source, &settings) => {
-                context.send_control(source, &Control::Mismatch(context.config.settings.clone()));
-            }
-            (Control::Mismatch(settings), _) => {
-                report_mismatch(context, source, &settings);
-            }
-            (Control::Probe { name, hosts_digest, is_pledge, .. }, Phase::Searching(discovery)) => {
-                discovery.handle_probe(
-                    context,
-                    &self.hosts,
-                    source,
-                    &name,
-                    is_pledge && hosts_digest == self.hosts.digest,
-                );
-            }
             (Control::Searching { name, hosts_digest }, Phase::Searching(discovery)) => {
                 discovery.handle_searching(context, &self.hosts, source, &name, hosts_digest)
             }
             (Control::Redirect(member), Phase::Searching(discovery)) => {
-                discovery.handle_redirect(context, &self.hosts, member)
+                discovery.handle_redirect(context, applicant, member)
             }
             (Control::Offer { generation, position }, Phase::Searching(_)) => {
                 self.phase = Phase::Participating(Box::new(Participant::new(
                     context,
-                    &self.hosts,
+                    applicant,
                     &self.clients,
                     source,
                     generation,
                     position,
                 )));
-            }
-            (Control::Join { generation, identity }, phase) => {
-                let incarnation = identity.incarnation;
-                let member = match phase {
-                    Phase::Participating(participant) if participant.generation == generation => {
-                        participant.replica.get_member_mut()
-                    }
-                    _ => None,
-                };
-                let is_refused = !member.is_some_and(|member| member.handle_join(identity));
-                context.send_control(source, &Control::JoinReply { incarnation, is_refused });
             }
             (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
@@ -130,11 +117,17 @@ impl Lifecycle {
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {
+        self.admission.poll_output(context, &self.phase);
+        let applicant = &self.admission.applicant;
         if let Phase::Searching(discovery) = &mut self.phase
-            && discovery.poll_founding(context, &self.hosts)
+            && discovery.poll_founding(context, &self.hosts, applicant)
         {
-            self.phase =
-                Phase::Participating(Box::new(Participant::found_generation(context, &self.hosts, &self.clients)));
+            self.phase = Phase::Participating(Box::new(Participant::found_generation(
+                context,
+                &self.hosts,
+                applicant,
+                &self.clients,
+            )));
         }
         let suspicion_timeout = context.get_suspicion_timeout();
         self.is_available = false;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::request::Request;
 
+use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
 use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError};
@@ -13,7 +14,7 @@ use crate::discovery::Discovery;
 use crate::host_change::find_mismatch;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
-use crate::status::{Counters, DaemonStatus, GroupStatus, Role, State, Status};
+use crate::status::{Counters, DaemonStatus, GroupStatus, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
 
@@ -48,7 +49,8 @@ impl Node {
         config.hosts.sort_by(|first, second| first.name.cmp(&second.name));
         let mut random = fastrand::Rng::with_seed(seed);
         let clients = Clients::new(random.u64(..), config.initial_counter);
-        let lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), clients);
+        let admission = Admission::new(&config, seed);
+        let lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), admission, clients);
         Self {
             config,
             counters: Counters::default(),
@@ -191,6 +193,7 @@ impl Node {
     pub fn set_hosts(&mut self, mut hosts: Vec<Host>) {
         hosts.sort_by(|first, second| first.name.cmp(&second.name));
         self.lifecycle.hosts = HostList::new(&hosts);
+        self.lifecycle.admission.set_hosts(&hosts);
         if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
             *discovery = Discovery::new(Time(0), hosts.len());
         }
@@ -253,7 +256,13 @@ impl Node {
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
             daemons,
+            refusals: self.list_refusals(),
         }
+    }
+
+    /// See [`Status::refusals`].
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        self.lifecycle.admission.list_refusals()
     }
 
     pub fn get_counters(&self) -> Counters {

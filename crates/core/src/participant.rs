@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::Time;
+use crate::admission::Applicant;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
@@ -19,6 +20,7 @@ const CONTACT_CANDIDATE_COUNT: usize = 3;
 pub(crate) struct Participant {
     pub generation: u64,
     pub identity: Identity,
+    applicant: Applicant,
     pub replica: Replica,
     pub delivery: Delivery,
     /// The channel to the upstream, once one has opened a stream.
@@ -43,7 +45,7 @@ impl Participant {
     /// Creates an incarnation that asks `contact` for admission to `generation`.
     pub fn new(
         context: &mut Context,
-        hosts: &HostList,
+        applicant: &Applicant,
         clients: &Clients,
         contact: SocketAddr,
         generation: u64,
@@ -53,9 +55,10 @@ impl Participant {
         let identity = Identity {
             name: config.name.clone(),
             incarnation: context.random.u64(..),
+            process_id: applicant.process_id,
             address: config.address,
             failure_domain: config.failure_domain.clone(),
-            hosts_digest: hosts.digest,
+            hosts_digest: applicant.hosts_digest,
             first_origin_seq: clients.origin.first_seq,
             offer_position,
         };
@@ -63,6 +66,7 @@ impl Participant {
             generation,
             replica: Replica::new(identity.incarnation),
             identity,
+            applicant: applicant.clone(),
             delivery: Delivery::default(),
             uplink: None,
             is_uplink_local: false,
@@ -77,9 +81,9 @@ impl Participant {
         }
     }
 
-    pub fn found_generation(context: &mut Context, hosts: &HostList, clients: &Clients) -> Self {
+    pub fn found_generation(context: &mut Context, hosts: &HostList, applicant: &Applicant, clients: &Clients) -> Self {
         let (address, generation) = (context.config.address, context.random.u64(..));
-        let mut participant = Self::new(context, hosts, clients, address, generation, 0);
+        let mut participant = Self::new(context, applicant, clients, address, generation, 0);
         participant.replica.found_generation(context, generation, participant.identity.clone(), hosts.clone());
         participant
     }
@@ -165,11 +169,6 @@ impl Participant {
             (Control::Decided(config), _) => self.replica.handle_decision(context, config),
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Stopping(report), Some(member)) => member.handle_stop_report(report),
-            (Control::Probe { .. }, _) => {
-                if let Some(referral) = self.build_referral(context) {
-                    context.send_control(source, &referral);
-                }
-            }
             // The request keeps its identity, so another member can take it over without evicting an admission.
             (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
                 self.contact = source
@@ -207,12 +206,12 @@ impl Participant {
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
-        send_probe(context, self.identity.hosts_digest, &[address], false);
+        send_probe(context, &self.applicant, &[address], false);
     }
 
-    /// The answer to a searching daemon, if this one is in contact with a working ring.
-    fn build_referral(&self, context: &Context) -> Option<Control> {
-        match self.replica.get_member() {
+    /// Answers a searching daemon, if this one is in contact with a working ring.
+    pub fn send_referral(&self, context: &mut Context, destination: SocketAddr) {
+        let referral = match self.replica.get_member() {
             Some(member) => member
                 .is_working(context)
                 .then_some(Control::Offer { generation: self.generation, position: member.machine.sequencer.position }),
@@ -220,6 +219,9 @@ impl Participant {
                 .get_upstream_address()
                 .filter(|_| context.now - self.heard_at < context.get_suspicion_timeout())
                 .map(Control::Redirect),
+        };
+        if let Some(referral) = referral {
+            context.send_control(destination, &referral);
         }
     }
 
@@ -308,7 +310,9 @@ impl Participant {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;
                 if !self.is_removed {
-                    context.send_control(self.contact, &Control::Join { generation, identity: self.identity.clone() });
+                    let (identity, applicant) = (self.identity.clone(), self.applicant.clone());
+                    let settings = context.config.settings.clone();
+                    context.send_control(self.contact, &Control::Join { generation, identity, applicant, settings });
                 }
                 if self.is_contact_silent(context) {
                     let hosts = context.random.choose_multiple(&context.config.hosts, CONTACT_CANDIDATE_COUNT);

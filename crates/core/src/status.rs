@@ -1,5 +1,6 @@
 //! What a node reports about itself and the cluster.
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,57 @@ pub struct Status {
     /// Set while the `hosts` of other active daemons differs from this daemon's.
     pub host_list_mismatch: Option<HostListMismatch>,
     pub daemons: Vec<DaemonStatus>,
+    /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.
+    pub refusals: Vec<Refusal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// The refusing daemon does not list a majority of the refused daemon's `hosts`.
+    OtherCluster,
+    /// The daemons differ in their [`Settings`](crate::Settings).
+    OtherSettings,
+    /// A running daemon at another address has the name.
+    DuplicateName,
+    /// Another running daemon has the address.
+    DuplicateAddress,
+    /// The cluster has the name at another address, and has not yet removed that daemon.
+    NameInUse,
+    /// The cluster has `MAX_DAEMON_COUNT` daemons.
+    DaemonLimit,
+}
+
+/// A request for admission that was refused.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refusal {
+    /// Whether `daemon` refused this daemon, rather than the reverse.
+    pub is_received: bool,
+    pub daemon: String,
+    pub address: SocketAddr,
+    pub reason: RefusalReason,
+}
+
+impl fmt::Display for RefusalReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::OtherCluster => "hosts lists another cluster, because most names or addresses differ",
+            Self::OtherSettings => "a setting that must be equal on all daemons differs",
+            Self::DuplicateName => "two running daemons have the same name",
+            Self::DuplicateAddress => "two running daemons have the same address",
+            Self::NameInUse => "the cluster has a daemon with that name at another address",
+            Self::DaemonLimit => "the cluster has the maximum number of daemons",
+        })
+    }
+}
+
+/// One line, with the control characters of `daemon` escaped.
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { daemon, address, reason, .. } = self;
+        let action = if self.is_received { "refused by" } else { "refused" };
+        write!(formatter, "{action} {} at {address}: {reason}", daemon.escape_debug())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +149,8 @@ pub struct Counters {
     pub group_table_refusal_count: u64,
     /// Current size of the cluster's group table, if this daemon holds it.
     pub group_table_bytes: u64,
+    /// Refusals of an admission that this daemon has sent or received, including repeated ones.
+    pub admission_refusal_count: u64,
     /// Current cost of unordered client requests.
     pub send_buffer_bytes: u64,
     /// Current size of the ring log.
@@ -192,6 +246,8 @@ pub enum Event {
     },
     /// This process lacks state that it had earlier, as after a restore of a memory snapshot. It leaves its generation.
     StateRollback,
+    /// Reported on both daemons, and again once per minute while it persists.
+    Refusal(Refusal),
     /// Multicast entries do not arrive, so the ring uses unicast until its next reformation.
     MulticastFallback,
     /// Nothing is ordered, because the ring cannot verify its quorum before the lease expires. Only the leader reports it.

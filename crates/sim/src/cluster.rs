@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_checker::End;
 use ordercast_core::status::{Event, Role, State, Status, SuspensionReason};
-use ordercast_core::{Config, CopyBacklog, Node, Time};
+use ordercast_core::{Config, CopyBacklog, Host, Node, Time};
 
 use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
@@ -119,6 +119,12 @@ impl Cluster {
         &mut self.hosts[host].config
     }
 
+    /// Makes `source` resolve the address of `destination` to `recipient`, as a neighbor entry does when two hosts have
+    /// that address.
+    pub fn set_neighbor(&mut self, source: HostIndex, destination: HostIndex, recipient: HostIndex) {
+        self.transport.neighbors.insert([source, destination], recipient);
+    }
+
     pub fn list_running_hosts(&self) -> Vec<HostIndex> {
         (0..self.hosts.len()).filter(|&host| self.hosts[host].process.is_some()).collect()
     }
@@ -202,8 +208,13 @@ impl Cluster {
         trace!(self.parameters.trace_level, Events, self.now, "d{host} reloads hosts = {configured_hosts:?}");
         // The checks tolerate only as many failures as the shortest list does.
         self.parameters.configured_host_count = self.parameters.configured_host_count.min(configured_hosts.len());
+        self.reload_hosts(host, build_host_list(configured_hosts));
+    }
+
+    /// Like [`Cluster::set_host_list`], with any names and addresses.
+    pub fn reload_hosts(&mut self, host: HostIndex, hosts: Vec<Host>) {
         let state = &mut self.hosts[host];
-        state.config.hosts = build_host_list(configured_hosts);
+        state.config.hosts = hosts;
         if let Some(process) = &mut state.process {
             process.node.set_hosts(state.config.hosts.clone());
         }

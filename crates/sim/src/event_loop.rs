@@ -9,7 +9,7 @@ use ordercast_wire::event::ViewCause;
 use crate::Cluster;
 use crate::cluster::HostState;
 use crate::limits::check_counters;
-use crate::network::{HostIndex, get_host_address};
+use crate::network::HostIndex;
 use crate::output::HostOutput;
 use crate::trace::trace;
 use crate::transport::Arrival;
@@ -81,6 +81,7 @@ impl Cluster {
         let mut output = HostOutput {
             now,
             host,
+            address: state.config.address,
             max_datagram_bytes: state.config.settings.max_datagram_bytes,
             trace_level,
             transport: &mut self.transport,
@@ -108,7 +109,7 @@ impl Cluster {
             for &marker in &datagram.markers {
                 output.clients.safe_payloads.record_reception(now, host, marker);
             }
-            process.node.handle_datagram(local_time, get_host_address(datagram.source), &datagram.bytes, &mut output);
+            process.node.handle_datagram(local_time, datagram.source_address, &datagram.bytes, &mut output);
         }
         let timeout = process.node.poll_output(local_time, &mut output) - local_time;
         if self.parameters.defers_input {

@@ -17,6 +17,7 @@ use crate::{ReportedEvent, TraceLevel, Trigger};
 pub(crate) struct HostOutput<'a> {
     pub now: Time,
     pub host: HostIndex,
+    pub address: SocketAddr,
     pub max_datagram_bytes: usize,
     pub trace_level: TraceLevel,
     pub transport: &'a mut Transport,
@@ -41,7 +42,7 @@ impl Output for HostOutput<'_> {
     }
 
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
-        let datagram = Datagram::new(self.host, [header, body].concat());
+        let datagram = Datagram::new(self.host, self.address, [header, body].concat());
         let (kind, byte_count, limit) = (datagram.kind, datagram.bytes.len(), self.max_datagram_bytes);
         assert!(byte_count <= limit, "a {kind} datagram has {byte_count} bytes, above max_datagram_bytes = {limit}");
         for &destination in &self.destinations {

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -18,14 +19,21 @@ const SAMPLE_COUNT: usize = 4;
 
 pub(crate) struct Datagram {
     pub source: HostIndex,
+    pub source_address: SocketAddr,
     pub bytes: Vec<u8>,
     pub kind: &'static str,
     pub markers: Vec<Marker>,
 }
 
 impl Datagram {
-    pub fn new(source: HostIndex, bytes: Vec<u8>) -> Rc<Self> {
-        Rc::new(Self { source, kind: get_datagram_kind(&bytes), markers: find_markers(&bytes).collect(), bytes })
+    pub fn new(source: HostIndex, source_address: SocketAddr, bytes: Vec<u8>) -> Rc<Self> {
+        Rc::new(Self {
+            source,
+            source_address,
+            kind: get_datagram_kind(&bytes),
+            markers: find_markers(&bytes).collect(),
+            bytes,
+        })
     }
 }
 
@@ -81,6 +89,8 @@ pub(crate) struct Transport {
     pub triggering_hosts: Option<[HostIndex; 2]>,
     /// A hash of the time and size of every arrival, to compare two runs.
     pub digest: u64,
+    /// The recipient for a source and a destination, where it is not that destination.
+    pub neighbors: BTreeMap<[HostIndex; 2], HostIndex>,
     arrivals: BinaryHeap<Arrival>,
     arrival_count: u64,
     /// By host.
@@ -96,6 +106,7 @@ impl Transport {
             trigger: None,
             triggering_hosts: None,
             digest: 0,
+            neighbors: BTreeMap::new(),
             arrivals: BinaryHeap::new(),
             arrival_count: 0,
             sent: (0..parameters.host_count).map(|_| BTreeMap::new()).collect(),
@@ -113,6 +124,7 @@ impl Transport {
         let (source, byte_count, kind) = (datagram.source, datagram.bytes.len(), datagram.kind);
         let departure = self.network.enqueue_datagram(now, source, byte_count);
         let is_multicast = destination.is_none();
+        let destination = destination.map(|host| self.neighbors.get(&[source, host]).copied().unwrap_or(host));
         let destinations = destination.map_or(0..self.get_host_count(), |host| host..host + 1);
         for destination in destinations.filter(|&host| !is_multicast || host != source) {
             self.record_datagram(destination, datagram);

@@ -7,6 +7,7 @@ mod commands;
 mod configuration;
 mod field_failures;
 mod host_changes;
+mod identity;
 mod maintenance;
 mod messaging;
 mod monitoring;

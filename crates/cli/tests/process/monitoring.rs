@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -12,17 +11,11 @@ use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Service};
 use serde_json::Value;
 
-use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value, wait_until};
+use crate::support::{self, Process, TIMEOUT, TestCluster, assert_contains, run_command, wait_for_value, wait_until};
 
 /// Returns the status code and the body.
 fn fetch_page(cluster: &TestCluster, index: usize, path: &str) -> (u16, String) {
-    let mut stream = TcpStream::connect(cluster.query_status(index).unwrap().metrics_address.unwrap()).unwrap();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    let (head, body) = response.split_once("\r\n\r\n").unwrap();
-    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+    support::fetch_page(cluster.query_status(index).unwrap().metrics_address.unwrap(), path)
 }
 
 /// Returns the value of each sample, by its name and labels.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
+use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::reformation::ReformationMessage;
 use crate::ring::{FragmentSet, RingConfig, Token};
 use crate::sequencer::StopReport;
@@ -14,6 +15,8 @@ use crate::sequencer::StopReport;
 pub(crate) struct Identity {
     pub name: String,
     pub incarnation: u64,
+    /// See [`Applicant::process_id`].
+    pub process_id: u64,
     pub address: SocketAddr,
     pub failure_domain: String,
     pub hosts_digest: u64,
@@ -27,9 +30,8 @@ pub(crate) struct Identity {
 pub(crate) enum Control {
     /// Asks for a generation. A pledge also allows the receiver to count the sender when it founds one.
     Probe {
-        name: String,
+        applicant: Applicant,
         settings: Settings,
-        hosts_digest: u64,
         is_pledge: bool,
     },
     /// Answers a probe: the sender has no generation either.
@@ -37,8 +39,11 @@ pub(crate) enum Control {
         name: String,
         hosts_digest: u64,
     },
-    /// Answers a probe that has other settings.
-    Mismatch(Settings),
+    Refusal(RefusalReply),
+    /// From a ring member to the daemon whose name or address an applicant uses.
+    Claim(Claim),
+    /// That daemon's answer, which proves that it still runs.
+    Denial(Claim),
     /// A leaf's answer to a probe: the address of a ring member.
     Redirect(SocketAddr),
     /// A ring member's answer to a probe.
@@ -49,8 +54,10 @@ pub(crate) enum Control {
     Join {
         generation: u64,
         identity: Identity,
+        applicant: Applicant,
+        settings: Settings,
     },
-    /// Answers a join. It is refused if its offer is out of date. Otherwise the admission is under way.
+    /// Answers a join. Unless it is refused, the admission is under way or waits for a [`Control::Claim`].
     JoinReply {
         incarnation: u64,
         is_refused: bool,

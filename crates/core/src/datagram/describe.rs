@@ -29,7 +29,8 @@ pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
 
 fn get_control_kind(message: &Control) -> &'static str {
     match message {
-        Control::Probe { .. } | Control::Searching { .. } | Control::Mismatch(_) => "Probe",
+        Control::Probe { .. } | Control::Searching { .. } | Control::Refusal(_) => "Probe",
+        Control::Claim(_) | Control::Denial(_) => "Probe",
         Control::Redirect(_) | Control::Offer { .. } => "Offer",
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach { .. } => "Reattach",

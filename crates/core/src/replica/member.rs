@@ -144,6 +144,13 @@ impl Member {
         }
     }
 
+    /// Restarts the backoff before a promotion of `incarnation`.
+    pub fn delay_promotion(&mut self, now: Time, incarnation: u64) {
+        if let Some(slot) = self.machine.sequencer.find_slot(incarnation) {
+            self.planner.demotions.record_demotion(now, slot);
+        }
+    }
+
     pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {
         let sequencer = &self.machine.sequencer;
         match sequencer.find_slot(incarnation) {

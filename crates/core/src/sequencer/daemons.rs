@@ -102,8 +102,10 @@ impl Sequencer {
         let changed_position = match self.slots_by_name.get(&identity.name) {
             Some(&slot) => {
                 let daemon = self.get_daemon(slot);
-                // Two running daemons with one name must not evict each other in turn.
-                if daemon.identity.address != identity.address && !self.suspended_daemons.contains(slot) {
+                // No other process evicts an active daemon.
+                let is_same_process =
+                    (daemon.identity.process_id, daemon.identity.address) == (identity.process_id, identity.address);
+                if !is_same_process && !self.suspended_daemons.contains(slot) {
                     return false;
                 }
                 daemon.admitted_position

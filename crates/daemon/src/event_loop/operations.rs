@@ -55,6 +55,11 @@ impl EventLoop {
         self.node.get_state()
     }
 
+    /// Returns one line for each recent refusal of an admission.
+    pub fn describe_refusals(&self) -> String {
+        self.node.list_refusals().iter().map(|refusal| format!("{refusal}\n")).collect()
+    }
+
     fn get_status_report(&mut self) -> StatusReport {
         let status = self.node.get_status();
         let present_names: HashSet<_> = status.daemons.iter().map(|daemon| &daemon.name).collect();

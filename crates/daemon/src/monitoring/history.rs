@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use ordercast_core::Time;
-use ordercast_core::status::Event;
+use ordercast_core::status::{Event, Refusal};
 use tracing::{error, info, warn};
 
 use crate::admin::{DurationRecorder, RecentEvent};
@@ -21,8 +21,8 @@ impl History {
     /// Logs the event, and keeps it for `status`.
     pub fn record_event(&mut self, now: Time, event: Event) {
         log_event(&event);
-        // A mismatch recurs for as long as the peer runs, and must not displace the other events.
-        if matches!(event, Event::ConfigMismatch { .. }) {
+        // A mismatch or a refusal recurs for as long as the peer runs, and must not displace the other events.
+        if matches!(event, Event::ConfigMismatch { .. } | Event::Refusal(_)) {
             self.recent_events.retain(|(_, earlier)| *earlier != event);
         }
         if self.recent_events.len() == MAX_RECENT_EVENT_COUNT {
@@ -60,6 +60,12 @@ fn log_event(event: &Event) {
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {
             error!(%peer, field, local_value, peer_value, "another daemon's configuration differs");
+        }
+        Event::Refusal(Refusal { is_received: true, daemon, address, reason }) => {
+            error!(daemon, %address, ?reason, "another daemon refused this daemon: {reason}");
+        }
+        Event::Refusal(Refusal { is_received: false, daemon, address, reason }) => {
+            error!(daemon, %address, ?reason, "refused another daemon: {reason}");
         }
         Event::MulticastFallback => {
             warn!("multicast does not arrive, so the ring uses unicast; check multicast routing and IGMP snooping");

@@ -50,6 +50,7 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
     vec![
         ("reformations", protocol.reformation_count, "Ring changes in the cluster."),
         ("suspensions", protocol.suspension_count, "Suspensions of any daemon in the cluster."),
+        ("admission_refusals", protocol.admission_refusal_count, "Refusals that this daemon gave to or got from another daemon."),
         ("token_retransmissions", protocol.token_retransmission_count, "Tokens sent again."),
         ("entry_retransmissions", protocol.entry_retransmission_count, "Log datagrams sent again."),
         ("channel_retransmissions", protocol.channel_retransmission_count, "Leaf channel datagrams sent again."),

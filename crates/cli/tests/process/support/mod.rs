@@ -4,6 +4,8 @@ mod cluster;
 mod load;
 mod process;
 
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -30,6 +32,17 @@ pub fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Optio
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     wait_for_value(description, || condition().then_some(()));
+}
+
+/// Returns the status code and the body.
+pub fn fetch_page(address: SocketAddr, path: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
 }
 
 #[track_caller]

@@ -27,6 +27,7 @@ fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, [BTr
 fn import_equals_the_table_at_the_start_of_the_export() {
     let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
     sequencer.admit_daemon(Identity {
+        process_id: 1,
         name: "daemon".into(),
         incarnation: 9,
         address: ([127, 0, 0, 1], 1).into(),

@@ -1,0 +1,122 @@
+//! Daemons that have the key, but must not be admitted.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use ordercast_daemon::admin::{Query, Reply, State, StatusReport, query_daemon};
+use ordercast_daemon::config::{ConfigFile, HostEntry};
+
+use crate::support::{
+    Process, TIMEOUT, TestCluster, assert_contains, build_command, fetch_page, run_command, wait_for_value, wait_until,
+};
+
+/// A daemon with the key of a [`TestCluster`], and another `hosts`.
+struct ExtraDaemon {
+    process: Process,
+    socket_path: PathBuf,
+}
+
+impl ExtraDaemon {
+    fn start(cluster: &TestCluster, hosts: &[HostEntry], own_index: usize) -> Self {
+        let socket_path = cluster.directory.path().join(format!("extra-{own_index}.sock"));
+        let config = ConfigFile {
+            name: hosts[own_index].name.clone(),
+            hosts: hosts.to_vec(),
+            socket_path: Some(socket_path.clone()),
+            ..cluster.read_config(0)
+        };
+        let config_path = socket_path.with_extension("toml");
+        std::fs::write(&config_path, config.format_toml().unwrap()).unwrap();
+        Self { process: Process::start_daemon(&config_path), socket_path }
+    }
+
+    fn query_status(&self) -> StatusReport {
+        wait_for_value("the status", || match query_daemon(&self.socket_path, &Query::Status, TIMEOUT) {
+            Ok(Reply::Status(report)) => Some(*report),
+            _ => None,
+        })
+    }
+
+    /// Waits until the log, `status` and `/healthz` all show a refusal for `reason`.
+    #[track_caller]
+    fn expect_refusal(&self, reason: &str) {
+        self.process.wait_for_stderr(&format!("another daemon refused this daemon: {reason}"));
+        let status_text = run_command(build_command(&["status", "--socket"]).arg(&self.socket_path), b"");
+        assert_contains(&status_text.expect_success(), &["searching", "admission:", "refused by daemon-", reason]);
+        let (status_code, body) = fetch_page(self.query_status().metrics_address.unwrap(), "/healthz");
+        assert_eq!(status_code, 503);
+        assert_contains(&body, &["searching\n", "refused by daemon-", reason]);
+    }
+}
+
+/// Returns an entry with the port of `entry`, which a daemon of this test has reserved, on another loopback address.
+fn build_entry(entry: &HostEntry, name: &str) -> HostEntry {
+    let port = entry.address.parse::<SocketAddr>().unwrap().port();
+    HostEntry { name: Some(name.to_owned()), address: format!("127.0.77.1:{port}"), failure_domain: None }
+}
+
+/// Waits until the log, `status` and `/healthz` of the daemon at `index` show that it has refused `name` for `reason`.
+#[track_caller]
+fn expect_sent_refusal(cluster: &TestCluster, index: usize, name: &str, reason: &str) {
+    wait_until("the log line", || cluster.read_log(index).contains(&format!("refused another daemon: {reason}")));
+    let refusal = format!("refused {name} at 127.0.77.1");
+    wait_until("the status", || cluster.run_command(index, &["status"], b"").contains(&refusal));
+    wait_until("a healthy state with the refusal", || {
+        let (status_code, body) = fetch_page(cluster.query_status(index).unwrap().metrics_address.unwrap(), "/healthz");
+        status_code == 200 && body.starts_with("active\n") && body.contains(&refusal) && body.contains(reason)
+    });
+}
+
+#[test]
+fn retired_hosts_neither_join_nor_found_a_cluster() {
+    let cluster = TestCluster::start(3, &[]);
+    let hosts = cluster.read_config(0).hosts;
+    let old_hosts = [build_entry(&hosts[0], "a-retired"), build_entry(&hosts[1], "b-retired"), hosts[2].clone()];
+    let retired_daemons = [0, 1].map(|index| ExtraDaemon::start(&cluster, &old_hosts, index));
+    for (daemon, name) in retired_daemons.iter().zip(["a-retired", "b-retired"]) {
+        daemon.expect_refusal("hosts lists another cluster");
+        expect_sent_refusal(&cluster, 2, name, "hosts lists another cluster");
+    }
+    // Ten times as long as a founding takes.
+    thread::sleep(Duration::from_secs(2));
+    assert!(retired_daemons.iter().all(|daemon| daemon.query_status().status.state == State::Searching));
+    assert_eq!(cluster.query_status(0).unwrap().status.daemons.len(), 3);
+}
+
+#[test]
+fn daemon_ignores_the_cluster_that_has_reused_a_listed_address() {
+    let cluster = TestCluster::start(3, &[]);
+    let hosts = cluster.read_config(0).hosts;
+    let dead_host = HostEntry { name: Some("other-3".to_owned()), ..hosts[2].clone() };
+    let other_hosts = [build_entry(&hosts[0], "other-1"), build_entry(&hosts[1], "other-2"), dead_host];
+    let first_daemon = ExtraDaemon::start(&cluster, &other_hosts, 0);
+    first_daemon.expect_refusal("hosts lists another cluster");
+    expect_sent_refusal(&cluster, 2, "other-1", "hosts lists another cluster");
+
+    let _second_daemon = ExtraDaemon::start(&cluster, &other_hosts, 1);
+    wait_until("the second cluster", || first_daemon.query_status().status.state == State::Active);
+    assert_eq!(first_daemon.query_status().status.daemons.len(), 2);
+    assert_eq!(cluster.query_status(0).unwrap().status.daemons.len(), 3);
+}
+
+#[test]
+fn second_daemon_with_the_same_name_does_not_take_over_during_a_pause() {
+    let mut cluster = TestCluster::start(3, &[]);
+    let load = cluster.start_load();
+    let mut hosts = cluster.read_config(0).hosts;
+    hosts[2] = build_entry(&hosts[2], "daemon-3");
+    let clone = ExtraDaemon::start(&cluster, &hosts, 2);
+    clone.expect_refusal("two running daemons have the same name");
+    (0..3).for_each(|index| expect_sent_refusal(&cluster, index, "daemon-3", "two running daemons have the same name"));
+
+    cluster.send_signal(2, Signal::SIGSTOP).unwrap();
+    cluster.wait_for_status(0, "the suspension", |report| report.status.active_daemon_count == 2);
+    thread::sleep(Duration::from_millis(500));
+    cluster.send_signal(2, Signal::SIGCONT).unwrap();
+    load.wait_for_progress();
+    assert_eq!(clone.query_status().status.state, State::Searching);
+    assert_eq!(load.stop_and_check(), 3);
+}

@@ -1,0 +1,233 @@
+//! The handshake that admits a daemon to a generation, or refuses it. See `journal/cluster-identity.md`.
+//!
+//! Every daemon checks that a probe comes from its own cluster and has its settings. A ring member also checks that
+//! no other process has the applicant's name or address. It repeats all checks for the join.
+
+mod duplicates;
+mod fingerprint;
+mod refusals;
+
+use std::net::SocketAddr;
+
+pub(crate) use duplicates::Claim;
+use duplicates::{Duplicates, Verdict};
+use fingerprint::{Fingerprint, HostSample};
+use refusals::Refusals;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::datagram::{Control, Identity, RingMessage};
+use crate::discovery::report_mismatch;
+use crate::host_list::HostList;
+use crate::lifecycle::{Lifecycle, Phase};
+use crate::participant::Participant;
+use crate::reformation::ReformationMessage;
+use crate::status::{Refusal, RefusalReason};
+use crate::{Config, Host, Settings};
+
+/// What a process states in each probe and join.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Applicant {
+    pub name: String,
+    /// Random, and constant across the incarnations of one process.
+    pub process_id: u64,
+    pub hosts_digest: u64,
+    hosts: HostSample,
+    /// The generation that last admitted the process.
+    last_generation: Option<u64>,
+    /// Whether it was refused as a duplicate since then.
+    is_duplicate: bool,
+    /// Whether it has seen a quorum use the names in its `hosts`, since it last loaded other names.
+    pub is_list_confirmed: bool,
+}
+
+/// Answers a probe or a join of the process `process_id`. The other fields describe the sender.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RefusalReply {
+    process_id: u64,
+    pub reason: RefusalReason,
+    pub name: String,
+    pub hosts_digest: u64,
+    settings: Settings,
+}
+
+/// Lasts as long as the process.
+#[derive(Default)]
+pub(crate) struct Admission {
+    pub applicant: Applicant,
+    fingerprint: Fingerprint,
+    duplicates: Duplicates,
+    refusals: Refusals,
+}
+
+impl Admission {
+    pub fn new(config: &Config, process_id: u64) -> Self {
+        let applicant = Applicant { name: config.name.clone(), process_id, ..Applicant::default() };
+        let mut admission = Self { applicant, ..Self::default() };
+        admission.set_hosts(&config.hosts);
+        admission
+    }
+
+    /// Call this after each change of a name or an address in `hosts`.
+    pub fn set_hosts(&mut self, hosts: &[Host]) {
+        let (applicant, hosts_digest) = (&mut self.applicant, HostList::new(hosts).digest);
+        applicant.is_list_confirmed &= applicant.hosts_digest == hosts_digest;
+        (applicant.hosts_digest, applicant.hosts) = (hosts_digest, HostSample::new(hosts));
+        self.fingerprint = Fingerprint::new(hosts);
+    }
+
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        self.refusals.list_refusals()
+    }
+
+    #[inline]
+    pub fn poll_output(&mut self, context: &mut Context, phase: &Phase) {
+        self.refusals.poll_expiry(context);
+        let Phase::Participating(participant) = phase else { return };
+        let applicant = &mut self.applicant;
+        if participant.is_admitted() && applicant.last_generation != Some(participant.generation) {
+            applicant.last_generation = Some(participant.generation);
+            self.refusals.remove_received();
+        }
+        if participant.is_admitted() && std::mem::take(&mut applicant.is_duplicate) {
+            self.refusals.remove_received();
+        }
+        applicant.is_list_confirmed |= (participant.delivery.quorum.as_ref())
+            .is_some_and(|quorum| quorum.has_quorum && quorum.hosts_digest == applicant.hosts_digest);
+    }
+
+    /// Returns the verdict on the applicant at `source`, and sends and records any refusal.
+    fn check_applicant(
+        &mut self,
+        context: &mut Context,
+        phase: &Phase,
+        source: SocketAddr,
+        applicant: &Applicant,
+        settings: &Settings,
+    ) -> Verdict {
+        let verdict = match phase {
+            _ if !self.fingerprint.is_same_cluster(&applicant.hosts) => Verdict::Refuse(RefusalReason::OtherCluster),
+            _ if report_mismatch(context, source, settings) => Verdict::Refuse(RefusalReason::OtherSettings),
+            Phase::Participating(participant) => match participant.replica.get_member() {
+                Some(member) if member.is_working(context) => {
+                    let sequencer = &member.machine.sequencer;
+                    self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
+                }
+                _ => Verdict::Wait,
+            },
+            _ => Verdict::Wait,
+        };
+        if let Verdict::Refuse(reason) = verdict {
+            let reply = RefusalReply {
+                process_id: applicant.process_id,
+                reason,
+                name: context.config.name.clone(),
+                hosts_digest: self.applicant.hosts_digest,
+                settings: context.config.settings.clone(),
+            };
+            context.send_control(source, &Control::Refusal(reply));
+            let refusal = Refusal { is_received: false, daemon: applicant.name.clone(), address: source, reason };
+            self.refusals.record_refusal(context, refusal);
+        }
+        verdict
+    }
+
+    /// Returns whether the denial is due for an announcement.
+    fn record_denial(&mut self, context: &mut Context, claim: &Claim) -> bool {
+        let Claim { address, reason, .. } = *claim;
+        let refusal = Refusal { is_received: false, daemon: claim.name.clone(), address, reason };
+        self.refusals.record_refusal(context, refusal);
+        self.duplicates.record_denial(context, claim)
+    }
+
+    /// Every ring member gets the denial, because the claimant can apply to any of them.
+    fn deny_claim(&mut self, context: &mut Context, participant: &Participant, source: SocketAddr, claim: Claim) {
+        let mut destinations = vec![source];
+        if self.record_denial(context, &claim) {
+            let members = participant.delivery.ring.iter().flat_map(|ring| &ring.members);
+            destinations.extend(members.map(|&(_, address)| address).filter(|&address| address != source));
+        }
+        context.broadcast_control(&destinations, &Control::Denial(claim));
+    }
+}
+
+impl Lifecycle {
+    /// Handles the messages of the handshake, and returns any other.
+    pub fn handle_handshake(&mut self, context: &mut Context, source: SocketAddr, message: Control) -> Option<Control> {
+        let admission = &mut self.admission;
+        match message {
+            Control::Probe { applicant, settings, is_pledge } => {
+                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
+                match (verdict, &mut self.phase) {
+                    (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
+                    (_, Phase::Searching(discovery)) => {
+                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_pledge)
+                    }
+                    (_, Phase::Participating(participant)) => participant.send_referral(context, source),
+                }
+            }
+            Control::Join { generation, identity, applicant, settings } => {
+                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
+                self.answer_join(context, source, generation, identity, verdict);
+            }
+            Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
+                let RefusalReply { reason, .. } = reply;
+                if reason == RefusalReason::OtherSettings {
+                    report_mismatch(context, source, &reply.settings);
+                }
+                admission.applicant.is_duplicate |=
+                    matches!(reason, RefusalReason::DuplicateName | RefusalReason::DuplicateAddress);
+                if let Phase::Searching(discovery) = &mut self.phase {
+                    discovery.handle_refusal(context, &self.hosts, source, &reply);
+                }
+                let refusal = Refusal { is_received: true, daemon: reply.name, address: source, reason };
+                admission.refusals.record_refusal(context, refusal);
+            }
+            Control::Claim(claim) => {
+                if let Phase::Participating(participant) = &self.phase
+                    && participant.identity.incarnation == claim.holder
+                {
+                    admission.deny_claim(context, participant, source, claim);
+                }
+            }
+            // A daemon that shares its address hears only some hosts. On the ring it would blame the others, so it is not
+            // promoted, and wins no pre-vote.
+            Control::Denial(claim) => {
+                admission.record_denial(context, &claim);
+                if let Phase::Participating(participant) = &mut self.phase
+                    && let Some(member) = participant.replica.get_member_mut()
+                    && claim.reason == RefusalReason::DuplicateAddress
+                {
+                    member.delay_promotion(context.now, claim.holder);
+                }
+            }
+            Control::Ring { message: RingMessage::Reformation(ReformationMessage::PreVote(_)), .. }
+                if admission.duplicates.is_address_shared(context, source) => {}
+            message => return Some(message),
+        }
+        None
+    }
+
+    fn answer_join(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        generation: u64,
+        identity: Identity,
+        verdict: Verdict,
+    ) {
+        let incarnation = identity.incarnation;
+        let member = match &mut self.phase {
+            Phase::Participating(participant) if participant.generation == generation => {
+                participant.replica.get_member_mut()
+            }
+            _ => None,
+        };
+        let is_refused = match (member, verdict) {
+            (Some(member), Verdict::Admit) => !member.handle_join(identity),
+            (Some(_), Verdict::Wait) => false,
+            _ => true,
+        };
+        context.send_control(source, &Control::JoinReply { incarnation, is_refused });
+    }
+}
