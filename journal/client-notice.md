@@ -17,7 +17,7 @@ its socket is full, probably in the middle of a frame, and the daemon may exit b
 With shared memory the queue is the whole receive limit and the notice is a header word, so both stay in the client's
 mapping. The daemon unmaps the queue at the eviction. Its pages then belong to the client until that closes the connection.
 
-A notice that the client has not caused, such as a graceful stop, first allows 1 s for the events that are still in the daemon.
+A notice that the client has not caused, such as a graceful stop, follows the events that are still in the daemon, unless the client takes none for 1 s.
 
 ## Do the tests detect a missing mechanism?
 
