@@ -14,6 +14,7 @@ mod histogram;
 mod host_result;
 mod hosts;
 mod interrupt;
+mod names;
 mod overrides;
 mod parallel;
 mod payload;

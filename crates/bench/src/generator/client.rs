@@ -258,6 +258,7 @@ impl Client {
                 EventRef::Message(message) => {
                     let header = Header::read(message.content.payload);
                     context.recorder.record_delivery(self.handle, now_ns, header.send_index, &message);
+                    context.outcome.received_names.record_member(&message.sender);
                     let latency_us =
                         if self.is_slow_reader { 0 } else { context.get_delay_us(header.scheduled_us, now_ns) };
                     context.progress.delivered_count += 1;
@@ -268,6 +269,7 @@ impl Client {
                 }
                 EventRef::View(view) => {
                     context.recorder.record_view(self.handle, now_ns, &view);
+                    context.outcome.received_names.record_view(&view);
                     if view.snapshot.0.is_empty() {
                         context.last_activity_ns = now_ns;
                         continue;

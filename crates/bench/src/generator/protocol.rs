@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
 use crate::histogram::Histogram;
+use crate::names::ReceivedNames;
 use crate::workload::Workload;
 
 /// How clients reach their daemon.
@@ -124,6 +125,7 @@ pub struct Outcome {
     pub send_lag: Histogram,
     /// Clients that received the slow-reader notice after the load had started.
     pub notified_slow_readers: Vec<u32>,
+    pub received_names: ReceivedNames,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Outcome;
 use crate::histogram::{Histogram, Quantiles};
 use crate::host_result::{HostConditions, HostResult, RunParameters};
+use crate::names::check_names;
 use crate::plan::Plan;
 use crate::workload::{Action, Workload};
 
@@ -150,6 +151,9 @@ pub fn build_report(directories: &[PathBuf]) -> Result<Report> {
 
     let mut failures: Vec<_> = results.iter().flat_map(|result| result.failures.iter().cloned()).collect();
     failures.extend(check_slow_readers(&plan, &outcomes));
+    let expected_names = (analysis.get_connections().iter())
+        .map(|info| (info.connection_id, format!("{}@{}", info.client_name, info.daemon_name)));
+    failures.extend(check_names(&expected_names.collect(), outcomes.iter().map(|outcome| &outcome.received_names)));
     let find_max = |get_value: fn(&HostResult) -> f64| results.iter().map(get_value).fold(0.0, f64::max);
     let describe_fault = |(record, &rejoin_ns)| summarize_fault(run, record, &samples, rejoin_ns);
     Ok(Report {

@@ -22,6 +22,10 @@ pub struct Resources {
     /// The part of `host_cpu_cores` that a hypervisor withheld.
     pub steal_cpu_cores: f64,
     pub max_daemon_rss_mib: f64,
+    pub max_daemon_cpu_cores: f64,
+    /// Of UDP payloads.
+    pub max_daemon_sent_mbit_s: f64,
+    pub max_daemon_received_mbit_s: f64,
     pub roles: Roles,
     pub counters: BTreeMap<String, u64>,
     pub resource_series: Vec<ResourceSample>,
@@ -87,6 +91,8 @@ impl Resources {
                 .collect(),
             ..RoleUsage::default()
         };
+        let compute_max_mbit_s =
+            |name| find_max_counter(results, name) as f64 * 8.0 / 1e6 / results[0].run.workload.duration_s;
         Self {
             token_rotation_ms: compute_quantiles(usages().map(|usage| &usage.token_rotation), 1e6),
             token_hold_us: compute_quantiles(usages().map(|usage| &usage.token_hold), 1e3),
@@ -97,6 +103,9 @@ impl Resources {
             max_daemon_rss_mib: convert_to_mib(
                 daemons.iter().map(|daemon| daemon.memory.peak_rss_kib).max().unwrap_or(0),
             ),
+            max_daemon_cpu_cores: daemons.iter().map(|daemon| daemon.cpu_cores).fold(0.0, f64::max),
+            max_daemon_sent_mbit_s: compute_max_mbit_s("network.sent_bytes"),
+            max_daemon_received_mbit_s: compute_max_mbit_s("network.received_bytes"),
             roles: Roles {
                 ring_member: summarize_role(&daemons, Role::RingMember),
                 leaf: summarize_role(&daemons, Role::Leaf),

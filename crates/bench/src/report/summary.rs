@@ -97,6 +97,11 @@ impl Report {
             resources.host_cpu_cores,
             resources.steal_cpu_cores
         )?;
+        writeln!(
+            output,
+            "highest mean of one daemon: {:.2} cores, {:.1} Mbit/s sent, {:.1} Mbit/s received",
+            resources.max_daemon_cpu_cores, resources.max_daemon_sent_mbit_s, resources.max_daemon_received_mbit_s
+        )?;
         if let [first, .., last] = &resources.resource_series[..] {
             writeln!(
                 output,
@@ -145,6 +150,12 @@ impl Report {
         write_rows(output, &self.failures, |failure| format!("failure: {failure}"))?;
         let checked = format!("{} deliveries and {} views", self.history.delivery_count, self.history.view_count);
         match self.violation_count {
+            0 if self.refused_count > 0 => writeln!(
+                output,
+                "PASS WITH REFUSALS: no violation in {checked}, but {} sends ({:.2}%) were refused",
+                self.refused_count,
+                100.0 * self.refused_count as f64 / (self.sent_count + self.refused_count) as f64
+            ),
             0 => writeln!(output, "PASS: no violation in {checked}"),
             count => writeln!(output, "FAIL: {count} violations in {checked}, so the figures above are not valid"),
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use nix::sys::signal::Signal;
 use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule};
 
@@ -28,7 +28,9 @@ impl Run<'_> {
 
     pub(super) fn start_fault(&mut self, fault: Fault) -> Result<()> {
         let ring = self.observer.poll_cluster(&self.cluster, self.clock, &self.faults);
-        let ring = self.hosts.combine_values(ring, Option::or)?.unwrap_or_default();
+        let merge = |left: (Option<_>, Option<_>), right: (_, _)| (left.0.or(right.0), left.1.or(right.1));
+        let (ring, last_ring) = self.hosts.combine_values((ring, self.observer.get_last_ring()), merge)?;
+        let ring = ring.or(last_ring).unwrap_or_default();
         let previous =
             self.faults.iter().rev().map(FaultRecord::get_daemon_indices).find(|indices| !indices.is_empty());
         let candidates = Candidates {
@@ -36,8 +38,12 @@ impl Run<'_> {
             excluded: &self.list_affected_daemons(|_| true),
             previous: previous.unwrap_or_default(),
         };
-        let targets = select_targets(&self.plan.workload, &fault, &candidates, &mut self.target_rng)
-            .with_context(|| format!("cannot start the fault with at_s = {}", fault.at_s))?;
+        // The run continues without the fault, so that its report shows why the candidates were too few.
+        let targets = select_targets(&self.plan.workload, &fault, &candidates, &mut self.target_rng);
+        let targets = targets.unwrap_or_else(|error| {
+            self.add_failure(format!("cannot start the fault with at_s = {}: {error}", fault.at_s));
+            Vec::new()
+        });
         let start_ns = self.clock.read_ns();
         let mut record =
             FaultRecord { fault, targets, ring_member_count: 0, start_ns, effective_ns: start_ns, end_ns: None };

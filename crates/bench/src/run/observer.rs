@@ -23,6 +23,7 @@ pub struct Observer {
     /// The current daemon's events before this time are in `log` already.
     source_horizon_ns: u64,
     last_poll_ns: u64,
+    /// The ring that a daemon reported last, also without a quorum.
     ring: Vec<usize>,
 }
 
@@ -43,8 +44,14 @@ impl Observer {
             return None;
         };
         self.record_events(&report, clock.read_ns());
-        self.ring = report.status.ring.iter().filter_map(|name| parse_daemon_name(name)).collect();
+        if !report.status.ring.is_empty() {
+            self.ring = report.status.ring.iter().filter_map(|name| parse_daemon_name(name)).collect();
+        }
         (report.status.state == State::Active).then(|| self.ring.clone())
+    }
+
+    pub fn get_last_ring(&self) -> Option<Vec<usize>> {
+        (!self.ring.is_empty()).then(|| self.ring.clone())
     }
 
     fn record_events(&mut self, report: &StatusReport, now_ns: u64) {

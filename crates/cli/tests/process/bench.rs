@@ -93,7 +93,7 @@ fn report_has_every_key_that_scripts_use() {
     let other_paths = "/refused_count /latency_ms/targeted /token_rotation_ms/p50 /token_rotation_ms/p99 \
         /token_rotation_ms/max /token_hold_us/p50 /token_hold_us/p99 /token_hold_us/max /reformation_count \
         /suspension_count /disconnect_count /daemon_cpu_cores /generator_cpu_cores /max_daemon_rss_mib /formation_ms \
-        /initial_join_ms";
+        /initial_join_ms /max_daemon_sent_mbit_s /max_daemon_received_mbit_s /max_daemon_cpu_cores";
     for path in latency_paths.chain(other_paths.split_whitespace().map(str::to_owned)) {
         assert!(report.pointer(&path).is_some(), "the report lacks {path}");
     }
@@ -174,6 +174,36 @@ fn every_action_runs_and_only_ended_connections_are_disconnects() {
 }
 
 #[test]
+fn fault_targets_a_ring_member_while_there_is_no_quorum() {
+    let bench = Bench::new();
+    let faults = "fault=[
+        { at_s = 0.1, action = 'partition', count = 3, ring_member_count = 1, duration_s = 4.5 },
+        { at_s = 4.2, action = 'pause', target = 'token_holder', duration_s = 0.1 },
+    ]";
+    bench.start_run(&["--set", "duration_s=5", "--set", faults]).wait_for_exit().expect_success();
+    assert_eq!(bench.read_report()["faults"][1]["ring_member_count"], 1);
+}
+
+#[test]
+fn fault_with_too_few_candidates_is_a_failure_in_the_report() {
+    let bench = Bench::new();
+    let faults = "fault=[{ at_s = 0.1, action = 'pause', target = 'token_holder', count = 4, duration_s = 0.1 }]";
+    bench.start_run(&["--set", faults]).wait_for_exit().expect_failure(&["it needs 4 ring members"]);
+    assert_eq!(bench.read_report()["violation_count"], 1);
+}
+
+#[test]
+fn verdict_states_the_refusals() {
+    let bench = Bench::new();
+    // The paused daemon's clients fill their windows.
+    let faults = "fault=[{ at_s = 0, action = 'pause', target = 'leaf', duration_s = 0.8 }]";
+    let payloads = "payload_bytes=[{ min = 500000, max = 500000, weight = 1 }]";
+    let outcome = bench.start_run(&["--set", faults, "--set", payloads, "--set", "client_count=12"]).wait_for_exit();
+    let refused_count = get_count(&bench.read_report()["refused_count"]);
+    assert_contains(&outcome.stdout, &["PASS WITH REFUSALS", &format!("but {refused_count} sends")]);
+}
+
+#[test]
 fn crash_that_is_not_in_the_workload_fails_the_run() {
     let bench = Bench::new();
     let arguments = ["--directory", "run", "--set", "duration_s=4", "--daemon-set", "removal_timeout_ms=2000"];
@@ -240,6 +270,19 @@ fn first_host_reports_on_all_hosts() {
     let [same_host, all] = [&report["latency_ms"]["same_host"], &report["latency_ms"]]
         .map(|set| get_count(&set["agreed"]["sample_count"]));
     assert!(0 < same_host && same_host < all, "{same_host} of {all}");
+    let get_number = |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap();
+    // The run lasts 1 s, and the busiest of its 6 daemons is between the mean and the total.
+    for (max_path, total) in [
+        ("/max_daemon_sent_mbit_s", get_number("/counters/network.sent_bytes") * 8e-6),
+        ("/max_daemon_received_mbit_s", get_number("/counters/network.received_bytes") * 8e-6),
+        ("/max_daemon_cpu_cores", get_number("/daemon_cpu_cores")),
+    ] {
+        assert!(
+            (total / 6.0..total).contains(&get_number(max_path)),
+            "{max_path}: {} of {total}",
+            get_number(max_path)
+        );
+    }
 }
 
 #[test]
