@@ -77,11 +77,11 @@ impl Lifecycle {
                 participant.replica.handle_entry(context, source, header, data)?
             }
             (Datagram::Channel(header, body), Phase::Participating(participant)) => {
-                match (header.kind, participant.replica.get_member_mut()) {
+                match (header.kind, participant.replica.get_upstream_mut()) {
                     (Kind::StreamDown, _) => {
                         participant.handle_stream_datagram(context, &mut self.clients, source, header, body)?
                     }
-                    (Kind::StreamUp, Some(member)) => member.handle_stream_datagram(context, header, body)?,
+                    (Kind::StreamUp, Some(upstream)) => upstream.handle_stream_datagram(context, header, body)?,
                     (Kind::StreamUp, None) => {}
                     _ => participant.replica.handle_transfer(context, source, header, body)?,
                 }

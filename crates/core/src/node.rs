@@ -14,6 +14,7 @@ use crate::discovery::Discovery;
 use crate::host_change::find_mismatch;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
+use crate::replica::Replica;
 use crate::status::{Counters, DaemonStatus, GroupStatus, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
@@ -266,14 +267,14 @@ impl Node {
     }
 
     pub fn get_counters(&self) -> Counters {
-        let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
+        let replica = self.lifecycle.get_participant().map(|participant| &participant.replica);
+        let member = replica.and_then(Replica::get_member);
+        let store = replica.and_then(Replica::get_upstream).map(|upstream| &upstream.machine.store);
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
-            group_table_bytes: member.map_or(0, |member| member.machine.sequencer.group_table_bytes),
+            group_table_bytes: member.map_or(0, |member| member.upstream.machine.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
-            retained_bytes: member.map_or(0, |member| {
-                (member.machine.store.archive.byte_count + member.machine.store.recent_bytes) as u64
-            }),
+            retained_bytes: store.map_or(0, |store| (store.archive.byte_count + store.recent_bytes) as u64),
             ..self.counters.clone()
         }
     }

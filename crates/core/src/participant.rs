@@ -168,7 +168,7 @@ impl Participant {
             }
             (Control::Decided(config), _) => self.replica.handle_decision(context, config),
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
-            (Control::Stopping(report), Some(member)) => member.handle_stop_report(report),
+            (Control::Stopping(report), Some(member)) => member.upstream.handle_stop_report(report),
             // The request keeps its identity, so another member can take it over without evicting an admission.
             (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
                 self.contact = source
@@ -212,9 +212,10 @@ impl Participant {
     /// Answers a searching daemon, if this one is in contact with a working ring.
     pub fn send_referral(&self, context: &mut Context, destination: SocketAddr) {
         let referral = match self.replica.get_member() {
-            Some(member) => member
-                .is_working(context)
-                .then_some(Control::Offer { generation: self.generation, position: member.machine.sequencer.position }),
+            Some(member) => member.is_working(context).then_some(Control::Offer {
+                generation: self.generation,
+                position: member.upstream.machine.sequencer.position,
+            }),
             None => self
                 .get_upstream_address()
                 .filter(|_| context.now - self.heard_at < context.get_suspicion_timeout())
@@ -277,9 +278,9 @@ impl Participant {
     fn exchange_locally(&mut self, context: &mut Context, clients: &mut Clients) {
         let Some(member) = self.replica.get_member_mut() else { return };
         let is_working = member.is_working(context);
-        let Some(number) = member.get_local_channel().map(|channel| channel.number) else { return };
+        let Some(number) = member.upstream.get_local_channel().map(|channel| channel.number) else { return };
         self.follow_attachment(context, clients, self.identity.address, number, true);
-        let channel = self.replica.get_member_mut().and_then(|member| member.get_local_channel());
+        let channel = self.replica.get_member_mut().and_then(|member| member.upstream.get_local_channel());
         if let (Some(channel), Some(uplink)) =
             (channel, self.uplink.as_mut().filter(|uplink| uplink.number == number && self.is_uplink_local))
         {

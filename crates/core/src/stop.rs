@@ -63,8 +63,8 @@ impl Stop {
         }
         if let Some(upstream) = participant.get_upstream_address() {
             context.send_control(upstream, &Control::Stopping(report));
-        } else if let Some(member) = participant.replica.get_member_mut() {
-            member.handle_stop_report(report);
+        } else if let Some(upstream) = participant.replica.get_upstream_mut() {
+            upstream.handle_stop_report(report);
             context.wake_now();
         }
     }

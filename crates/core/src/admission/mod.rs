@@ -110,7 +110,7 @@ impl Admission {
             _ if report_mismatch(context, source, settings) => Verdict::Refuse(RefusalReason::OtherSettings),
             Phase::Participating(participant) => match participant.replica.get_member() {
                 Some(member) if member.is_working(context) => {
-                    let sequencer = &member.machine.sequencer;
+                    let sequencer = &member.upstream.machine.sequencer;
                     self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
                 }
                 _ => Verdict::Wait,

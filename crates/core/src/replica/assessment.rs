@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::record::StateChange;
-use crate::ring::{ChangeKind, Circulation};
+use crate::ring::{ChangeKind, RingConditions};
 use crate::sequencer::Sequencer;
 use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::DaemonStream;
@@ -54,12 +54,12 @@ fn measure_unanswered_time(context: &Context, stream: &DaemonStream) -> Duration
 fn compute_silence_limit(
     context: &Context,
     sequencer: &Sequencer,
-    circulation: &Circulation,
+    conditions: &RingConditions,
     stream: &DaemonStream,
 ) -> Duration {
-    let mut limit = circulation.get_silence_limit(context);
+    let mut limit = conditions.silence_limit;
     // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
-    if circulation.is_link_lossy() {
+    if conditions.is_link_lossy {
         limit *= LOSSY_LINK_FACTOR;
     }
     // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
@@ -72,8 +72,8 @@ fn compute_silence_limit(
 }
 
 /// Whether the daemon answers, but the records that it sends again and again do not arrive.
-pub(super) fn are_records_lost(context: &Context, circulation: &Circulation, stream: &DaemonStream) -> bool {
-    stream.channel.receiver.estimate_gap_age(context) > 8 * circulation.get_silence_limit(context)
+pub(super) fn are_records_lost(context: &Context, conditions: &RingConditions, stream: &DaemonStream) -> bool {
+    stream.channel.receiver.estimate_gap_age(context) > 8 * conditions.silence_limit
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
@@ -81,7 +81,7 @@ pub(super) fn are_records_lost(context: &Context, circulation: &Circulation, str
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
-    circulation: &Circulation,
+    conditions: &RingConditions,
     stream: &DaemonStream,
     lossy_stream_count: usize,
     is_link_busy: bool,
@@ -92,11 +92,11 @@ pub(super) fn assess_active_leaf(
     let lag = stream.get_lag(now).saturating_sub(excused_time);
     let silence =
         measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(excused_time));
-    let silence_limit = compute_silence_limit(context, sequencer, circulation, stream);
+    let silence_limit = compute_silence_limit(context, sequencer, conditions, stream);
     let is_stuck = lag.min(now - stream.progress_at) > 3 * silence_limit
         && sender.acked_offset < sender.sent_offset
         && sender.consumed_offset == sender.acked_offset;
-    let load = circulation.summary.map(|summary| summary.load);
+    let load = conditions.load;
     let are_most_lagging = load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
     // Only this daemon lags and loses datagrams, so its own link is the cause and backpressure would not help it.
     let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
@@ -126,12 +126,12 @@ pub(super) fn assess_active_leaf(
 pub(super) fn assess_suspended_daemon(
     context: &Context,
     sequencer: &Sequencer,
-    circulation: &Circulation,
+    conditions: &RingConditions,
     stream: &mut DaemonStream,
     stall_time: Duration,
 ) -> Assessment {
     let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-    let max_lag = get_normal_lag(context, stream) + (circulation.get_silence_limit(context) - suspicion_timeout) / 2;
+    let max_lag = get_normal_lag(context, stream) + (conditions.silence_limit - suspicion_timeout) / 2;
     // A new upstream must notice lost records well before `are_records_lost` holds, or it would resume the daemon.
     let is_answering =
         stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < get_heartbeat_delay(context) + max_lag)

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use crate::Time;
 use crate::context::Context;
 use crate::record::{ControlRecord, StateChange};
-use crate::ring::{ChangeKind, ChangeRequests, Circulation};
+use crate::ring::{ChangeKind, ChangeRequests, RingConditions};
 use crate::sequencer::{Sequencer, Slot};
 
 #[derive(Default)]
@@ -25,11 +25,11 @@ impl Batcher {
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
-        circulation: &Circulation,
+        conditions: &RingConditions,
         mut requests: ChangeRequests,
     ) -> Vec<ControlRecord> {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-        let token_timeout = circulation.get_token_timeout(context);
+        let token_timeout = conditions.get_token_timeout();
         self.recorded_at.retain(|_, &mut recorded_at| now - recorded_at < token_timeout);
         requests.due.retain(|(_, attachment)| !self.recorded_at.contains_key(&attachment.slot));
         for kind in ChangeKind::ALL {

@@ -1,71 +1,57 @@
 //! A ring member: it connects the token, the log, the sequencer and the streams.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use super::Machine;
+use super::batcher::Batcher;
 use super::leaf_share::LeafShare;
 use super::lease::QuorumLease;
 use super::link_check::LinkCheck;
-use super::monitor::Monitor;
 use super::planner::Planner;
-use crate::channel::Channel;
+use super::upstream::Upstream;
 use crate::context::Context;
-use crate::datagram::{ChannelHeader, Control, Identity, Malformed, RingMessage};
+use crate::datagram::{Control, Identity, RingMessage};
+use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
-use crate::ring::{Circulation, Ring, RingConfig, Token, get_max_entry_bytes};
-use crate::sequencer::{Change, StopReport};
-use crate::stream::{DaemonStream, Streams};
+use crate::ring::{Circulation, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
+use crate::sequencer::Change;
 use crate::{InputDeferral, Time};
 
-/// The records and items that one poll handles, so that the token waits little.
-const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
 /// A member that holds more unapplied or uncommitted entries stops the admission of client records.
 const MAX_LOG_BYTES: usize = 48 << 20;
-/// So does one that retains more items for active daemons.
-const MAX_RECENT_ITEM_BYTES: usize = 96 << 20;
 
 /// The usual size of one visit's control records.
 const CONTROL_RECORD_BYTES: usize = 512;
 
 pub(crate) struct Member {
     pub ring: Ring,
-    pub machine: Machine,
+    pub upstream: Upstream,
     pub(super) planner: Planner,
-    incarnation: u64,
     pub(super) circulation: Circulation,
     pub(super) reformation: Reformation,
-    streams: Streams,
-    monitor: Monitor,
+    batcher: Batcher,
     leaf_share: LeafShare,
     link_check: LinkCheck,
     lease: QuorumLease,
-    has_ack_of_unsent_data: bool,
+
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
-    /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
-    deliverable_times: VecDeque<(u64, Time)>,
 }
 
 impl Member {
-    pub(super) fn new(context: &mut Context, ring: Ring, machine: Machine, real_prepared_at: Time) -> Self {
+    pub(super) fn new(context: &mut Context, ring: Ring, upstream: Upstream, real_prepared_at: Time) -> Self {
         let index = ring.index.expect("the ring lists this daemon");
         Self {
-            incarnation: ring.config.members[index].incarnation,
             circulation: Circulation::new(context.now, &ring, index, None),
             reformation: Reformation::new(context, index),
-            streams: Streams::default(),
-            monitor: Monitor::new(context.now),
+            batcher: Batcher::default(),
             leaf_share: LeafShare::default(),
             link_check: LinkCheck::default(),
             lease: QuorumLease::new(context, real_prepared_at),
-            has_ack_of_unsent_data: false,
+
             planner: Planner::default(),
             pinned_seq: None,
-            deliverable_times: VecDeque::new(),
             ring,
-            machine,
+            upstream,
         }
     }
 
@@ -76,7 +62,7 @@ impl Member {
         self.planner.begin_epoch();
         self.link_check = LinkCheck::default();
         self.lease.begin_epoch();
-        self.machine.sequencer.end_export();
+        self.upstream.machine.sequencer.end_export();
     }
 
     /// Whether the token has moved recently enough for this member to offer its services.
@@ -87,7 +73,7 @@ impl Member {
     /// Whether this incarnation has passed a token, or sent an item, that this process has not. Its log and its votes
     /// are then out of date.
     pub fn is_rolled_back(&self) -> bool {
-        self.has_ack_of_unsent_data || self.ring.known_hop > self.circulation.get_max_hop()
+        self.upstream.has_ack_of_unsent_data || self.ring.known_hop > self.circulation.get_max_hop()
     }
 
     pub(super) fn handle_message(&mut self, context: &mut Context, sender_index: usize, message: RingMessage) {
@@ -112,50 +98,34 @@ impl Member {
         }
     }
 
-    pub fn handle_stream_datagram(
-        &mut self,
-        context: &mut Context,
-        header: &ChannelHeader,
-        body: &[u8],
-    ) -> Result<(), Malformed> {
-        let stream =
-            self.machine.sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot));
-        match stream {
-            Some(stream) if stream.channel.is_addressed_by(header) => {
-                self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
-                stream.channel.handle_datagram(context, header, body)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Returns whether the incarnation is admitted, or is about to be.
     pub fn handle_join(&mut self, identity: Identity) -> bool {
-        if !self.machine.sequencer.can_admit(&identity) {
-            return self.machine.sequencer.find_slot(identity.incarnation).is_some();
+        if !self.upstream.machine.sequencer.can_admit(&identity) {
+            return self.upstream.machine.sequencer.find_slot(identity.incarnation).is_some();
         }
-        self.monitor.request_admission(identity);
+        self.upstream.monitor.request_admission(identity);
         true
-    }
-
-    pub fn handle_stop_report(&mut self, report: StopReport) {
-        if self.machine.sequencer.is_new_stop_report(report) {
-            self.monitor.queue_stop_report(report);
-        }
     }
 
     /// Restarts the backoff before a promotion of `incarnation`.
     pub fn delay_promotion(&mut self, now: Time, incarnation: u64) {
-        if let Some(slot) = self.machine.sequencer.find_slot(incarnation) {
+        if let Some(slot) = self.upstream.machine.sequencer.find_slot(incarnation) {
             self.planner.demotions.record_demotion(now, slot);
         }
     }
 
     pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {
-        let sequencer = &self.machine.sequencer;
+        let sequencer = &self.upstream.machine.sequencer;
         match sequencer.find_slot(incarnation) {
             Some(slot) => {
-                self.monitor.request_reattachment(context, sequencer, &self.circulation, slot, self.incarnation)
+                let conditions = self.circulation.get_conditions(context);
+                self.upstream.monitor.request_reattachment(
+                    context,
+                    sequencer,
+                    &conditions,
+                    slot,
+                    self.upstream.incarnation,
+                )
             }
             // A member that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {
@@ -163,12 +133,6 @@ impl Member {
             }
             None => {}
         }
-    }
-
-    /// The upstream's end of this daemon's own stream.
-    pub fn get_local_channel(&mut self) -> Option<&mut Channel> {
-        let stream = self.streams.find_stream(self.machine.sequencer.find_slot(self.incarnation)?)?;
-        stream.is_local.then_some(&mut stream.channel)
     }
 
     /// Returns the next ring if this member has just decided it.
@@ -183,15 +147,14 @@ impl Member {
             return Some(decision);
         }
         self.apply_entries(context);
-        self.streams.update_positions(context, &self.machine.sequencer, &self.machine.store);
+
         // A member without a working ring stays silent, so that its leaves look for another.
         if self.is_working(context) {
-            self.streams.send_batches(context, self.get_apply_lag(context.now));
-            let is_leader = self.ring.index == Some(0);
-            self.monitor.poll_timers(context, &mut self.machine, &mut self.streams, &self.circulation, is_leader);
+            let conditions = self.circulation.get_conditions(context);
+            self.upstream.serve_streams(context, &conditions, self.ring.index == Some(0));
         }
         if self.ring.index == Some(0) && !self.reformation.is_in_progress() {
-            let plan = self.planner.poll_plan(context, &self.ring, &mut self.machine, &mut self.circulation);
+            let plan = self.planner.poll_plan(context, &self.ring, &mut self.upstream.machine, &mut self.circulation);
             if let Some(plan) = plan {
                 self.reformation.begin_planned(context, &self.ring, plan);
             }
@@ -201,7 +164,7 @@ impl Member {
         if !self.reformation.is_token_stopped() && self.circulation.is_possibly_idle() && self.has_work() {
             self.circulation.request_token(context, &self.ring);
         }
-        if self.streams.as_slice().len() == 1
+        if self.upstream.streams.as_slice().len() == 1
             && !self.reformation.is_in_progress()
             && let Some(idle_time) = self.circulation.get_idle_time(context, &self.ring)
         {
@@ -214,19 +177,15 @@ impl Member {
     /// Addresses `decision` to the next ring in token order, and then to the members that it excludes.
     pub(super) fn announce_decision(&self, now: Time, decision: &RingConfig) -> Broadcast {
         let excluded = self.ring.config.members.iter().filter(|peer| !decision.members.contains(peer));
-        let recipients = decision.members.iter().chain(excluded).filter(|peer| peer.incarnation != self.incarnation);
+        let recipients =
+            decision.members.iter().chain(excluded).filter(|peer| peer.incarnation != self.upstream.incarnation);
         let destinations = recipients.map(|peer| peer.address).collect();
         Broadcast::new(now, decision, Control::Decided(decision.clone()), destinations)
     }
 
-    /// How long the oldest unapplied entry has been deliverable.
-    fn get_apply_lag(&self, now: Time) -> Duration {
-        self.deliverable_times.front().map_or(Duration::ZERO, |&(_, since)| now - since)
-    }
-
     /// No member needs the entries up to this one from this log.
     fn get_stable_seq(&self) -> u64 {
-        self.circulation.summary.map_or(0, |summary| summary.min_progress.0).min(self.machine.applied_seq)
+        self.circulation.summary.map_or(0, |summary| summary.min_progress.0).min(self.upstream.machine.applied_seq)
     }
 
     /// The entries that are kept only for learners do not count.
@@ -237,23 +196,23 @@ impl Member {
 
     /// Whether this member needs the token to keep moving.
     fn has_work(&self) -> bool {
-        let sequencer = &self.machine.sequencer;
-        self.monitor.has_records()
-            || self.streams.has_records()
-            || self.monitor.has_urgent_acks(sequencer, &self.streams)
+        self.upstream.has_control_records() || self.upstream.streams.has_records()
     }
 
     fn visit_token(&mut self, context: &mut Context) {
         if !self.circulation.has_token() {
             return;
         }
-        let Some(budget_bytes) =
-            self.circulation.begin_visit(context, &self.ring, self.has_work(), self.streams.get_record_bytes())
-        else {
+        let Some(budget_bytes) = self.circulation.begin_visit(
+            context,
+            &self.ring,
+            self.has_work(),
+            self.upstream.streams.get_record_bytes(),
+        ) else {
             return;
         };
         let max_entry_bytes = get_max_entry_bytes(context);
-        let expected_bytes = self.streams.get_record_bytes().min(budget_bytes) + CONTROL_RECORD_BYTES;
+        let expected_bytes = self.upstream.streams.get_record_bytes().min(budget_bytes) + CONTROL_RECORD_BYTES;
         let mut entries: Vec<Vec<u8>> = Vec::new();
         let mut add_record = |record: &[u8]| match entries.last_mut() {
             Some(entry) if entry.len() + record.len() <= max_entry_bytes => entry.extend_from_slice(record),
@@ -263,47 +222,68 @@ impl Member {
                 entries.push(entry);
             }
         };
-        let sequencer = &self.machine.sequencer;
-        let is_leader = self.ring.index == Some(0);
-        for record in self.monitor.take_records(context, sequencer, &mut self.streams, &mut self.circulation, is_leader)
-        {
+        let conditions = self.circulation.get_conditions(context);
+        let records = self.take_control_records(context, &conditions);
+        let sequencer = &self.upstream.machine.sequencer;
+        for record in records {
             add_record(&record.encode());
         }
-        if let Some(slot) = sequencer.find_slot(self.incarnation)
+        if let Some(slot) = sequencer.find_slot(self.upstream.incarnation)
             && let Some(record) = self.leaf_share.poll_change(context, sequencer, &mut self.circulation, slot)
         {
             add_record(&record.encode());
         }
         // Until the ring change is applied, the leaves of a former member have no upstream that verifies them.
         if sequencer.ring.epoch == self.ring.config.epoch {
-            self.lease.verify_leaves(context, sequencer, &mut self.streams);
+            self.lease.verify_leaves(context, sequencer, &mut self.upstream.streams);
         }
         let has_lease =
-            self.lease.visit_token(context, &mut self.machine, &self.ring, self.circulation.get_token_mut());
-        let sequencer = &self.machine.sequencer;
+            self.lease.visit_token(context, &mut self.upstream.machine, &self.ring, self.circulation.get_token_mut());
+        let sequencer = &self.upstream.machine.sequencer;
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
-        self.streams.take_records(
+        self.upstream.streams.take_records(
             context,
             sequencer,
             if has_lease { budget_bytes } else { 0 },
             is_bulk_paused,
             add_record,
         );
-        let mut load = self.monitor.measure_load(context, sequencer, &self.streams);
-        load.queueing = self.leaf_share.measure_queueing(&self.streams);
-        self.circulation.is_link_degraded =
-            self.link_check.check_degradation(context, sequencer, &self.streams, &self.circulation, &self.leaf_share);
-        let max_apply_lag = context.get_suspicion_timeout() / 4 + self.circulation.get_rotation_time();
-        let is_applying_late = self.get_apply_lag(context.now) > max_apply_lag;
-        load.is_backlog_full |=
-            is_applying_late || self.is_log_full() || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
-        let is_busy = self.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
+        let mut load = self.upstream.measure_load(context, &conditions);
+        load.queueing = self.leaf_share.measure_queueing(&self.upstream.streams);
+        self.circulation.is_link_degraded = self.link_check.check_degradation(
+            context,
+            sequencer,
+            &self.upstream.streams,
+            &self.circulation,
+            &self.leaf_share,
+        );
+        load.is_backlog_full |= self.is_log_full();
+        let is_busy =
+            self.upstream.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
-        let progress_seq = if self.deliverable_times.is_empty() { self.ring.log.aru } else { self.machine.applied_seq };
+        let progress_seq =
+            if self.upstream.has_unapplied_entries() { self.upstream.machine.applied_seq } else { self.ring.log.aru };
         let learners = self.update_learners();
         let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
         self.ring.send_entries(context, &learners, entry_seqs);
+    }
+
+    /// Adds this member's requests for changes of state to the token. The leader writes those that are due.
+    fn take_control_records(&mut self, context: &Context, conditions: &RingConditions) -> Vec<ControlRecord> {
+        let change_requests = &mut self.circulation.get_token_mut().change_requests;
+        change_requests.merge(self.upstream.assess_daemons(context, conditions));
+        let mut records = self.upstream.take_control_records(context.now);
+        if self.ring.index == Some(0) {
+            let change_requests = std::mem::take(change_requests);
+            records.extend(self.batcher.build_records(
+                context,
+                &self.upstream.machine.sequencer,
+                conditions,
+                change_requests,
+            ));
+        }
+        records
     }
 
     /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
@@ -313,37 +293,21 @@ impl Member {
             (*learners, *pinned_seq) = (self.planner.list_learner_slots(), self.planner.get_pinned_seq());
         }
         self.pinned_seq = *pinned_seq;
-        learners.iter().filter_map(|&slot| Some(self.machine.sequencer.find_daemon(slot)?.identity.address)).collect()
+        learners
+            .iter()
+            .filter_map(|&slot| Some(self.upstream.machine.sequencer.find_daemon(slot)?.identity.address))
+            .collect()
     }
 
     fn apply_entries(&mut self, context: &mut Context) {
-        let now = context.now;
-        self.machine.apply_entries(context, &self.ring, MAX_APPLIED_BYTES_PER_POLL, |item| {
-            self.streams.fan_out_item(now, item)
-        });
-        let (applied_seq, deliverable_seq) = (self.machine.applied_seq, self.ring.get_deliverable_seq());
-        self.deliverable_times.drain(..self.deliverable_times.partition_point(|&(seq, _)| seq <= applied_seq));
-        if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
-            self.deliverable_times.push_back((deliverable_seq, now));
-        }
-        for change in std::mem::take(&mut self.machine.sequencer.effects.changes) {
-            let sequencer = &self.machine.sequencer;
+        for change in self.upstream.apply_entries(context, &self.ring) {
             match change {
-                Change::Attached(slot)
-                    if sequencer.find_daemon(slot).is_some_and(|daemon| daemon.upstream == self.incarnation) =>
-                {
-                    self.streams.insert_stream(DaemonStream::new(now, sequencer, slot));
+                Change::Demoted(slot) => self.planner.demotions.record_demotion(context.now, slot),
+                Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
+                    context.send_control(address, &Control::Removed { incarnation });
                 }
-                Change::Attached(slot) => {
-                    self.streams.remove_stream(slot);
-                }
-                Change::Demoted(slot) => self.planner.demotions.record_demotion(now, slot),
-                Change::Removed { slot, incarnation, address } => {
-                    if self.streams.remove_stream(slot) || self.ring.index == Some(0) {
-                        context.send_control(address, &Control::Removed { incarnation });
-                    }
-                }
-                Change::RingChanged => self.monitor.begin_epoch(now, sequencer, &mut self.streams),
+                Change::RingChanged => self.batcher = Batcher::default(),
+                _ => {}
             }
         }
     }

@@ -13,6 +13,7 @@ mod monitor;
 mod planner;
 mod stalls;
 mod transfer;
+mod upstream;
 
 use std::net::SocketAddr;
 
@@ -32,6 +33,7 @@ use lease::NewVoters;
 pub(crate) use lease::get_max_lease_duration;
 pub(crate) use member::Member;
 use transfer::{Learner, get_first_transfer_number};
+pub(crate) use upstream::Upstream;
 
 /// The result of applying the log: what a snapshot contains.
 pub(crate) struct Machine {
@@ -149,7 +151,12 @@ impl Replica {
         ring.install_config(context.now, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
-        self.stage = Stage::Member(Box::new(Member::new(context, ring, machine, context.get_lease_time())));
+        self.stage = Stage::Member(Box::new(Member::new(
+            context,
+            ring,
+            Upstream::new(context.now, self.incarnation, machine),
+            context.get_lease_time(),
+        )));
     }
 
     pub fn get_member(&self) -> Option<&Member> {
@@ -164,6 +171,14 @@ impl Replica {
             Stage::Member(member) => Some(member),
             _ => None,
         }
+    }
+
+    pub fn get_upstream(&self) -> Option<&Upstream> {
+        self.get_member().map(|member| &member.upstream)
+    }
+
+    pub fn get_upstream_mut(&mut self) -> Option<&mut Upstream> {
+        self.get_member_mut().map(|member| &mut member.upstream)
     }
 
     fn get_ring_mut(&mut self) -> Option<&mut Ring> {
@@ -233,9 +248,12 @@ impl Replica {
                 Stage::Member(member)
             }
             Stage::Learner(mut learner) if is_member => match learner.take_replica() {
-                Some((ring, machine)) => {
-                    Stage::Member(Box::new(Member::new(context, ring, machine, learner.real_loaded_at)))
-                }
+                Some((ring, machine)) => Stage::Member(Box::new(Member::new(
+                    context,
+                    ring,
+                    Upstream::new(context.now, incarnation, machine),
+                    learner.real_loaded_at,
+                ))),
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
                 None => self.end_stage(context.now, Stage::Learner(learner)),
             },
@@ -255,7 +273,7 @@ impl Replica {
     fn end_stage(&mut self, now: Time, stage: Stage) -> Stage {
         match stage {
             Stage::Member(member) => {
-                self.garbage.add_state(Some(member.machine.sequencer), member.machine.store);
+                self.garbage.add_state(Some(member.upstream.machine.sequencer), member.upstream.machine.store);
                 let voter = Voter { reformation: member.reformation, circulation: member.circulation };
                 Stage::Retired { ring: Box::new(member.ring), since: now, voter: Some(Box::new(voter)) }
             }

@@ -1,4 +1,4 @@
-//! Watches the daemons that a ring member serves, and produces the member's control records.
+//! Watches the daemons that an upstream serves, and produces its control records.
 
 use std::time::Duration;
 
@@ -8,13 +8,12 @@ use super::Machine;
 use super::assessment::{
     Assessment, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
 };
-use super::batcher::Batcher;
 use super::stalls::Stalls;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
-use crate::ring::{ChangeRequests, Circulation, Load, Token};
+use crate::ring::{ChangeRequests, Load, RingConditions};
 use crate::sequencer::{Sequencer, Slot, StopReport};
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
@@ -37,7 +36,6 @@ pub(super) struct Monitor {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
     stalls: Stalls,
-    batcher: Batcher,
     tick_at: Time,
     compaction_at: Time,
     /// Whether the archive was over the retention limit when the last compaction began.
@@ -53,7 +51,6 @@ impl Monitor {
         Self {
             requests: Vec::new(),
             stalls: Stalls::default(),
-            batcher: Batcher::default(),
             tick_at: now,
             compaction_at: now,
             was_over_limit: false,
@@ -65,7 +62,6 @@ impl Monitor {
 
     /// The previous epoch may have lost this member's last records.
     pub fn begin_epoch(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) {
-        self.batcher = Batcher::default();
         self.ack_at = now;
         for stream in streams.as_mut_slice() {
             stream.reported_position = sequencer.acked_positions[usize::from(stream.attachment.slot)];
@@ -92,12 +88,12 @@ impl Monitor {
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
-        circulation: &Circulation,
+        conditions: &RingConditions,
         slot: Slot,
         own_incarnation: u64,
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
-        let timeout = context.get_suspicion_timeout() + circulation.get_token_timeout(context);
+        let timeout = context.get_suspicion_timeout() + conditions.get_token_timeout();
         if self.stalls.needs_other_upstream(context, slot, timeout)
             && sequencer.get_daemon(slot).upstream != own_incarnation
             && self.requests.len() < MAX_DAEMON_COUNT
@@ -126,7 +122,7 @@ impl Monitor {
         context: &mut Context,
         machine: &mut Machine,
         streams: &mut Streams,
-        circulation: &Circulation,
+        conditions: &RingConditions,
         is_leader: bool,
     ) {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
@@ -154,7 +150,7 @@ impl Monitor {
         }
         self.stalls.update_progress(now, sequencer);
         if !store.archive.is_compacting() {
-            self.limit_retention(context, sequencer, &mut store.archive, circulation, is_leader);
+            self.limit_retention(context, sequencer, &mut store.archive, conditions, is_leader);
         }
     }
 
@@ -164,18 +160,17 @@ impl Monitor {
         context: &mut Context,
         sequencer: &Sequencer,
         archive: &mut Archive,
-        circulation: &Circulation,
+        conditions: &RingConditions,
         is_leader: bool,
     ) {
         let retention_bytes = context.config.tuning.retention_bytes;
         let is_over_limit = archive.byte_count > retention_bytes;
         if std::mem::take(&mut self.was_over_limit) && is_over_limit && is_leader {
-            self.remove_slowest_daemons(context, sequencer, circulation, archive.byte_count - retention_bytes);
+            self.remove_slowest_daemons(context, sequencer, conditions, archive.byte_count - retention_bytes);
         }
         if archive.byte_count > 0 && context.now >= self.compaction_at {
             let is_near_limit = archive.byte_count > retention_bytes / 4 * 3;
-            self.compaction_at =
-                context.now + circulation.get_token_timeout(context) * if is_near_limit { 1 } else { 5 };
+            self.compaction_at = context.now + conditions.get_token_timeout() * if is_near_limit { 1 } else { 5 };
             self.was_over_limit = is_over_limit;
             archive.begin_compaction(sequencer, is_over_limit);
             context.wake_now();
@@ -186,7 +181,7 @@ impl Monitor {
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
-        circulation: &Circulation,
+        conditions: &RingConditions,
         excess_bytes: usize,
     ) {
         let suspended_slots = sequencer.suspended_daemons.iterate_slots();
@@ -194,7 +189,7 @@ impl Monitor {
             return;
         };
         // It may be healthy, and only have been suspended by an upstream with a bad link.
-        let is_progressing = self.stalls.get_stall_time(context, slowest) < 4 * circulation.get_token_timeout(context);
+        let is_progressing = self.stalls.get_stall_time(context, slowest) < 4 * conditions.get_token_timeout();
         if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
             return;
         }
@@ -208,25 +203,9 @@ impl Monitor {
         self.compaction_at = self.compaction_at.max(context.now + context.get_suspicion_timeout());
     }
 
-    /// Returns the control records for this token visit.
-    pub fn take_records(
-        &mut self,
-        context: &Context,
-        sequencer: &Sequencer,
-        streams: &mut Streams,
-        circulation: &mut Circulation,
-        is_leader: bool,
-    ) -> Vec<ControlRecord> {
-        let now = context.now;
+    /// Returns the requests and acknowledgements to put into the log now.
+    pub fn take_records(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) -> Vec<ControlRecord> {
         let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
-        self.detect_bursts(context, streams, circulation.get_token_mut());
-        let own_requests = self.assess_daemons(context, sequencer, streams, circulation);
-        let change_requests = &mut circulation.get_token_mut().change_requests;
-        change_requests.merge(own_requests);
-        if is_leader {
-            let change_requests = std::mem::take(change_requests);
-            records.extend(self.batcher.build_records(context, sequencer, circulation, change_requests));
-        }
         if now >= self.ack_at || self.has_urgent_acks(sequencer, streams) {
             self.ack_at = now + ACK_INTERVAL;
             let mut acks = Vec::new();
@@ -244,30 +223,34 @@ impl Monitor {
     }
 
     /// A suspended daemon counts too, because its catch-up is the largest burst.
-    fn detect_bursts(&mut self, context: &Context, streams: &Streams, token: &Token) {
+    fn detect_bursts(&mut self, context: &Context, streams: &Streams, conditions: &RingConditions) {
         let has_acked_late = |stream: &DaemonStream| {
             !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
         };
         let timeout_count = match () {
-            _ if token.is_ring_busy() || streams.as_slice().iter().any(has_acked_late) => BACKLOG_BURST_TIMEOUT_COUNT,
-            _ if !token.learners.is_empty() => LEARNER_BURST_TIMEOUT_COUNT,
+            _ if conditions.is_ring_busy || streams.as_slice().iter().any(has_acked_late) => {
+                BACKLOG_BURST_TIMEOUT_COUNT
+            }
+            _ if conditions.has_learners => LEARNER_BURST_TIMEOUT_COUNT,
             _ => return,
         };
         self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
     }
 
-    fn assess_daemons(
+    /// Returns the changes of state that this upstream asks for. It runs each time that the ring has made progress.
+    pub fn assess_daemons(
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
         streams: &mut Streams,
-        circulation: &Circulation,
+        conditions: &RingConditions,
     ) -> ChangeRequests {
         let now = context.now;
+        self.detect_bursts(context, streams, conditions);
         // After a stall of the ring, this member may be the one that was cut off.
         let has_stalled = now - std::mem::replace(&mut self.visited_at, now)
-            > context.get_suspicion_timeout() / 2 + 3 * circulation.get_rotation_time();
-        let token_timeout = circulation.get_token_timeout(context);
+            > context.get_suspicion_timeout() / 2 + 3 * conditions.rotation_time;
+        let token_timeout = conditions.get_token_timeout();
         let has_reported_loss = |stream: &&DaemonStream| {
             stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
         };
@@ -278,12 +261,12 @@ impl Monitor {
                 stream.timers_started_at = now;
             }
             let slot = stream.attachment.slot;
-            stream.are_records_lost = are_records_lost(context, circulation, stream);
+            stream.are_records_lost = are_records_lost(context, conditions, stream);
             let assessment = if sequencer.suspended_daemons.contains(slot) {
                 assess_suspended_daemon(
                     context,
                     sequencer,
-                    circulation,
+                    conditions,
                     stream,
                     self.stalls.get_stall_time(context, slot),
                 )
@@ -295,7 +278,7 @@ impl Monitor {
                 assess_active_leaf(
                     context,
                     sequencer,
-                    circulation,
+                    conditions,
                     stream,
                     lossy_stream_count,
                     now < self.link_busy_until,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::pacer::Pacer;
 use super::window::{MAX_VISIT_BYTES, Window};
-use super::{Load, Ring, Summary, Token, get_fragment_bytes};
+use super::{Load, Ring, RingConditions, Summary, Token, get_fragment_bytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
@@ -68,6 +68,9 @@ pub(crate) struct Circulation {
     pub summary: Option<Summary>,
     /// The load in the latest summary of this epoch or an earlier one.
     load: Load,
+    /// From the token at the last visit.
+    is_ring_busy: bool,
+    has_learners: bool,
     pub is_multicast_disabled: bool,
     /// Whether this member asks the leader to take it off the ring.
     pub is_link_degraded: bool,
@@ -98,6 +101,8 @@ impl Circulation {
             is_requested: false,
             summary: None,
             load: previous.map_or(Load::default(), |previous| previous.load),
+            is_ring_busy: false,
+            has_learners: false,
             is_multicast_disabled: false,
             is_link_degraded: false,
         }
@@ -113,11 +118,18 @@ impl Circulation {
 
     /// The time without progress after which the token counts as lost.
     pub fn get_token_timeout(&self, context: &Context) -> Duration {
-        self.get_silence_limit(context) + 3 * self.get_rotation_time()
+        self.get_conditions(context).get_token_timeout()
     }
 
-    pub fn get_silence_limit(&self, context: &Context) -> Duration {
-        self.load.get_silence_limit(context.get_suspicion_timeout())
+    pub fn get_conditions(&self, context: &Context) -> RingConditions {
+        RingConditions {
+            load: self.summary.map(|summary| summary.load),
+            silence_limit: self.load.get_silence_limit(context.get_suspicion_timeout()),
+            rotation_time: self.get_rotation_time(),
+            is_link_lossy: self.retry_history.count_ones() >= 2,
+            is_ring_busy: self.is_ring_busy,
+            has_learners: self.has_learners,
+        }
     }
 
     /// Whether the successor has left the token unacknowledged for so long that the link is suspect.
@@ -131,11 +143,6 @@ impl Circulation {
         if let Some(sent) = &mut self.sent {
             sent.retry_at = now;
         }
-    }
-
-    /// Whether tokens or repairs often need several attempts, which suggests that this member's own link loses datagrams.
-    pub fn is_link_lossy(&self) -> bool {
-        self.retry_history.count_ones() >= 2
     }
 
     /// How much longer than the path's round trip the successor usually takes to acknowledge the token.
@@ -282,7 +289,9 @@ impl Circulation {
         }
         self.summary = token.summary;
         self.load = token.summary.map_or(self.load, |summary| summary.load);
-        Some(self.window.compute_budget(context, token, member_count, backlog_bytes))
+        let budget_bytes = self.window.compute_budget(context, token, member_count, backlog_bytes);
+        (self.is_ring_busy, self.has_learners) = (token.is_ring_busy(), !token.learners.is_empty());
+        Some(budget_bytes)
     }
 
     /// Numbers `entries`, applies the commit rule, and sends the entries and the token.

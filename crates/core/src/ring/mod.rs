@@ -2,6 +2,7 @@
 
 mod changes;
 mod circulation;
+mod conditions;
 mod config;
 mod log;
 mod loss;
@@ -23,6 +24,7 @@ use crate::round_trip::RoundTrip;
 use crate::status::ReformationReason;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
+pub(crate) use conditions::RingConditions;
 pub(crate) use config::{Peer, RingConfig};
 pub(crate) use log::FragmentSet;
 use log::{Fragment, Log};
