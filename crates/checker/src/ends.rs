@@ -55,6 +55,7 @@ fn find_end_problem(
         End::DrainTimeout => Some(("P10.4", "every open connection must reach the final marker")),
         End::InvalidFrame => Some(("P6.1", "a daemon must send only complete, valid frames")),
         End::ConnectionLost | End::DaemonSilent if has_fault(FaultKind::Kill) => None,
+        End::ConnectionLost | End::Notice(NoticeReason::DaemonRemoved) if has_fault(FaultKind::Restore) => None,
         End::ConnectionLost if info.is_slow_reader => Some(("P6.2", "a slow reader must get its notice")),
         End::ConnectionLost => Some(("P6.1", "it got no notice and its daemon did not crash")),
         End::DaemonSilent => {

@@ -11,6 +11,8 @@ pub enum FaultKind {
     Kill,
     /// The daemons stop gracefully. The fault ends when they restart.
     Stop,
+    /// The daemons lose their state since a memory snapshot. The fault ends when they continue from it.
+    Restore,
     /// The daemons do not run.
     Pause,
     /// No datagram sent during the fault passes between the daemons and the others, in either direction.

@@ -23,6 +23,11 @@ impl Watermark {
     pub fn raise_consumed_position(&mut self, position: u64) {
         self.consumed_position = self.consumed_position.get().max(position).into();
     }
+
+    /// Puts every process of the incarnation behind this watermark, so that it gives notices and starts again.
+    pub fn invalidate_incarnation(&mut self) {
+        self.raise_consumed_position(u64::MAX);
+    }
 }
 
 /// The running checksum of an incarnation's record bodies, before and after one record. It starts at 0.

@@ -33,7 +33,9 @@ pub(crate) struct Connection {
     pub last_sender_id: Option<u64>,
     pub connection_id: u64,
     handle: ConnectionHandle,
-    key: ClientKey,
+    pub key: ClientKey,
+    /// Set from a snapshot of the host until its restore, which discards what the connection has received meanwhile.
+    pub is_unrecorded: bool,
     send_count: u32,
     /// The active daemons according to this connection's views of `$daemons`. Empty while it is not a member.
     active_hosts: Vec<HostIndex>,
@@ -113,6 +115,7 @@ impl Clients {
             connection_id,
             handle: self.recorder.record_open(now.0, options),
             key,
+            is_unrecorded: false,
             send_count: 0,
             active_hosts: Vec::new(),
         });
@@ -234,6 +237,9 @@ impl Clients {
 
     pub fn receive_frame(&mut self, now: Time, host: HostIndex, key: ClientKey, frame: &[u8]) {
         let index = self.get_index(host, key);
+        if self.connections[index].is_unrecorded {
+            return;
+        }
         if self.connections[index].is_at_limit {
             if !self.overflowed.contains(&index) {
                 self.overflowed.push(index);

@@ -199,7 +199,9 @@ impl Cluster {
         self.wakeups.remove(&(process.wake_time, host));
         check_counters(&process.node, &self.hosts[host].config);
         for connection in self.clients.list_open_connections(host) {
-            self.clients.end_connection(self.now, connection, End::ConnectionLost);
+            if !self.clients.connections[connection].is_unrecorded {
+                self.clients.end_connection(self.now, connection, End::ConnectionLost);
+            }
         }
     }
 

@@ -112,6 +112,9 @@ impl Cluster {
             process.node.handle_datagram(local_time, datagram.source_address, &datagram.bytes, &mut output);
         }
         let timeout = process.node.poll_output(local_time, &mut output) - local_time;
+        if process.is_restored && process.node.get_state() == State::Searching {
+            process.node.set_seed(self.rng.u64(..));
+        }
         if self.parameters.defers_input {
             process.update_deferral(now);
         }

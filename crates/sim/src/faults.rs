@@ -41,6 +41,8 @@ pub(crate) struct FaultRecord {
     pub stall: Option<Stall>,
     /// A generation that has lost at least half of its ring members for good with this fault.
     pub lost_generation: Option<u64>,
+    /// Whether a crash ends with the restore of a snapshot instead of a new process.
+    pub is_restore: bool,
     pub start: Time,
     pub end: Option<Time>,
 }
@@ -77,7 +79,15 @@ impl Cluster {
             }
         }
         let hosts = fault.list_faulty_hosts(self.hosts.len());
-        self.faults.push(FaultRecord { fault, hosts, stall: None, lost_generation, start: self.now, end: None });
+        self.faults.push(FaultRecord {
+            fault,
+            hosts,
+            stall: None,
+            lost_generation,
+            is_restore: false,
+            start: self.now,
+            end: None,
+        });
         self.faults[index].stall = self.find_stall(&ring);
         FaultId(index)
     }

@@ -32,6 +32,7 @@ mod reformation_faults;
 mod requests;
 mod simulation;
 mod slow_link_faults;
+mod snapshot;
 mod trace;
 mod transport;
 mod workload;
@@ -45,6 +46,7 @@ pub use network::{
 pub use parameters::{Parameters, get_host_name, parse_host_name};
 pub use random_run::{run_seed, run_seed_with_crowd};
 pub use simulation::{Report, Simulation};
+pub use snapshot::Snapshot;
 pub use trace::TraceLevel;
 pub use transport::Trigger;
 pub use workload::WorkloadParameters;

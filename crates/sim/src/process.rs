@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_core::{Config, InputDeferral, Node, Time};
@@ -25,6 +26,8 @@ pub(crate) struct Process {
     /// Consecutive iterations that had no input or output, and asked to run again at once.
     pub idle_iteration_count: u32,
     pub is_stopping: bool,
+    /// Whether it comes from a snapshot. Only such a process needs [`Node::set_seed`].
+    pub is_restored: bool,
     /// On the simulator's clock.
     pub deferral: InputDeferral,
 }
@@ -43,12 +46,17 @@ impl Process {
             skips_next_read: false,
             idle_iteration_count: 0,
             is_stopping: false,
+            is_restored: false,
             deferral: InputDeferral::default(),
         }
     }
 
     pub fn get_local_time(&self, now: Time) -> Time {
         Time(now.0.wrapping_add(self.clock_offset))
+    }
+
+    pub fn omit_time(&mut self, duration: Duration) {
+        self.clock_offset = self.clock_offset.wrapping_sub(duration.as_nanos() as u64);
     }
 
     /// Reads the result of the `poll_output` call at `now`.

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::SystemTime;
 
 use nix::sys::signal::Signal;
@@ -11,7 +10,7 @@ use nix::unistd::Pid;
 use ordercast::{Connection, Service};
 use ordercast_daemon::admin::{Event, Role, State, StatusReport};
 
-use crate::support::{Process, TIMEOUT, TestCluster, build_command, run_command, wait_until};
+use crate::support::{Process, TIMEOUT, TestCluster, build_command, wait_until};
 
 const HOUR_SECONDS: i64 = 3600;
 
@@ -23,10 +22,7 @@ struct ShiftedClocks {
 impl ShiftedClocks {
     fn new(cluster: &TestCluster) -> Self {
         let directory = cluster.directory.path().to_owned();
-        fs::write(directory.join("clock_offset.c"), include_str!("clock_offset.c")).unwrap();
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "clock_offset.c", "-o", "clock_offset.so"]).current_dir(&directory);
-        run_command(&mut compiler, b"").expect_success();
+        cluster.compile_library("clock_offset", include_str!("clock_offset.c"));
         let clocks = Self { directory };
         clocks.set_offset_hours(0, 0);
         clocks
@@ -114,6 +110,17 @@ fn wall_clock_step_moves_no_timeout() {
 /// have joined another generation meanwhile, so it must order nothing until they have answered again.
 #[test]
 fn ring_of_a_suspended_host_orders_nothing_until_its_leaves_answer() {
+    expire_lease_of_ring(1);
+}
+
+/// A hypervisor can omit a pause from `CLOCK_BOOTTIME`, and correct only the wall clock.
+#[test]
+fn ring_whose_wall_clock_alone_shows_a_pause_orders_nothing_until_its_leaves_answer() {
+    expire_lease_of_ring(0);
+}
+
+/// Advances the wall clock by an hour, and `CLOCK_BOOTTIME` by `boot_time_hours`.
+fn expire_lease_of_ring(boot_time_hours: i64) {
     // The ring takes this long to suspend its silent leaves, and would order the message until then.
     let mut cluster = TestCluster::start(3, &["ring_size=1", "suspicion_timeout_ms=1000", "removal_timeout_ms=60000"]);
     for index in 0..3 {
@@ -133,7 +140,7 @@ fn ring_of_a_suspended_host_orders_nothing_until_its_leaves_answer() {
         daemons[index].send_signal(Signal::SIGSTOP);
         waitpid(Pid::from_raw(daemons[index].child.id() as i32), Some(WaitPidFlag::WUNTRACED)).unwrap();
     }
-    clocks.set_offset_hours(1, 1);
+    clocks.set_offset_hours(1, boot_time_hours);
     connection.send(Service::Agreed, &["g"], b"after").unwrap();
     cluster
         .wait_for_status(member_indices[0], "the loss of the quorum", |report| report.status.state == State::NoQuorum);

@@ -11,5 +11,6 @@ mod identity;
 mod maintenance;
 mod messaging;
 mod monitoring;
+mod snapshots;
 mod stops;
 mod support;

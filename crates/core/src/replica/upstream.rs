@@ -53,7 +53,7 @@ impl Upstream {
         match stream {
             Some(stream) if stream.channel.is_addressed_by(header) => {
                 self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
-                stream.channel.handle_datagram(context, header, body)
+                if self.has_ack_of_unsent_data { Ok(()) } else { stream.channel.handle_datagram(context, header, body) }
             }
             _ => Ok(()),
         }

@@ -286,9 +286,10 @@ impl Streams {
                 let exempt_bytes = (bulk_bytes - bulk_bytes / BULK_TURN_DIVISOR).min(exempt_budget_bytes);
                 exempt_budget_bytes -= exempt_bytes;
                 turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
-                if record.len() <= MAX_RECORD_BYTES
+                if !is_checksum_valid(record) {
+                    channel.watermark.invalidate_incarnation();
+                } else if record.len() <= MAX_RECORD_BYTES
                     && split_frame(record).is_ok_and(|(record_type, _)| record_type != RecordType::Control as u8)
-                    && is_checksum_valid(record)
                 {
                     add_record(record);
                 } else {

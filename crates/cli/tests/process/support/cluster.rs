@@ -62,6 +62,15 @@ impl TestCluster {
         assert!(status.success(), "{}", self.describe_exit(index, status));
     }
 
+    /// Compiles C `source` for `LD_PRELOAD`, and returns the path of `NAME.so`.
+    pub fn compile_library(&self, name: &str, source: &str) -> PathBuf {
+        let library_path = self.directory.path().join(format!("{name}.so"));
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-x", "c", "-", "-o"]).arg(&library_path);
+        run_command(&mut compiler, source.as_bytes()).expect_success();
+        library_path
+    }
+
     pub fn read_config(&self, index: usize) -> ConfigFile {
         toml::from_str(&fs::read_to_string(self.get_config_path(index)).unwrap()).unwrap()
     }

@@ -1,0 +1,63 @@
+//! Ring members resume beside a new generation, after a pause that their monotonic clocks omit. The simulator's check
+//! for two ordering generations decides these tests.
+
+use std::time::Duration;
+
+use ordercast_sim::{Fault, HostIndex, Simulation};
+use ordercast_wire::request::Service;
+
+use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+const PAUSE: Duration = Duration::from_secs(14);
+
+/// Pauses the first `paused_count` ring members until the other daemons order in a new generation, and returns them.
+fn replace_generation(
+    simulation: &mut Simulation,
+    paused_count: usize,
+    is_wall_clock_corrected: bool,
+) -> Vec<HostIndex> {
+    simulation.run_for(2 * SECOND);
+    let paused_hosts = simulation.cluster.list_ring_members()[..paused_count].to_vec();
+    let pause = simulation.cluster.inject_fault(Fault::Pause(paused_hosts.clone()));
+    simulation.run_for(PAUSE - SECOND);
+    let other_host = (0..).find(|host| !paused_hosts.contains(host)).unwrap();
+    let sender = simulation.cluster.connect_client(other_host, "sender").unwrap();
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0, "the new generation does not order");
+    paused_hosts.iter().for_each(|&host| simulation.cluster.omit_pause(host, PAUSE, is_wall_clock_corrected));
+    simulation.cluster.heal_fault(pause);
+    paused_hosts
+}
+
+fn expect_no_ordering(mut simulation: Simulation, hosts: &[HostIndex]) {
+    let senders = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
+    senders.iter().for_each(|&sender| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10)));
+    simulation.run_for(3 * SECOND);
+    assert!(senders.iter().all(|&sender| simulation.cluster.get_unconfirmed_count(sender) == 1));
+    simulation.finish_run();
+}
+
+/// A majority of a ring, and a whole ring, each a minority of the hosts.
+fn form_clusters() -> [(Simulation, usize); 2] {
+    [(Simulation::form_cluster(build_parameters(11)), 5), (Simulation::form_cluster(build_ring_parameters(7, 3)), 3)]
+}
+
+#[test]
+fn wall_clock_expires_the_lease_of_isolated_members() {
+    for (mut simulation, paused_count) in form_clusters() {
+        let hosts = replace_generation(&mut simulation, paused_count, true);
+        simulation.cluster.inject_fault(Fault::Partition(hosts.clone()));
+        expect_no_ordering(simulation, &hosts);
+    }
+}
+
+/// An idle leaf gets a heartbeat every 80 ms. Until one is answered, nothing can tell a whole ring of its pause.
+#[test]
+fn answer_from_the_new_generation_expires_the_lease_without_a_clock() {
+    for (mut simulation, paused_count) in form_clusters() {
+        let hosts = replace_generation(&mut simulation, paused_count, false);
+        simulation.run_for(90 * MILLISECOND);
+        expect_no_ordering(simulation, &hosts);
+    }
+}

@@ -1,0 +1,167 @@
+//! A daemon that is restored from a memory snapshot loses nothing silently, and starts again as a new incarnation.
+
+use std::time::Duration;
+
+use ordercast_core::status::Event;
+use ordercast_sim::{
+    Cluster, ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Simulation, Snapshot, Trigger,
+};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
+
+const HOST_COUNT: usize = 5;
+/// The connections that `build_simulation` opens. Both are members of `g0`.
+const RESTORED_CLIENT: ConnectionIndex = 0;
+const OTHER_CLIENT: ConnectionIndex = 1;
+/// Before the cluster has noticed, after the suspension, and after the removal.
+const DOWNTIMES: [Duration; 3] = [Duration::ZERO, SECOND, Duration::from_secs(12)];
+/// Indexes into the three ring members, followed by the leaves.
+const LEADER: usize = 0;
+const MEMBER: usize = 2;
+const LEAF: usize = 3;
+
+fn select_host(cluster: &Cluster, role_index: usize) -> HostIndex {
+    let ring = cluster.list_ring_members();
+    let leaves = (0..HOST_COUNT).filter(|host| !ring.contains(host));
+    ring.iter().copied().chain(leaves).nth(role_index).unwrap()
+}
+
+fn build_simulation(ring_size: usize, role_index: usize) -> (Simulation, HostIndex) {
+    let mut parameters = build_ring_parameters(HOST_COUNT, ring_size);
+    parameters.settings.commit_copies = ring_size.div_ceil(2);
+    let mut simulation = Simulation::form_cluster(parameters);
+    let [host, other_host] = [role_index, HOST_COUNT - 1].map(|index| select_host(&simulation.cluster, index));
+    for (host, expected_index) in [(host, RESTORED_CLIENT), (other_host, OTHER_CLIENT)] {
+        assert_eq!(simulation.cluster.connect_client(host, "client"), Ok(expected_index));
+        simulation.cluster.join_group(expected_index, "g0");
+    }
+    simulation.run_for(2 * SECOND);
+    (simulation, host)
+}
+
+fn take_snapshot(role_index: usize) -> (Simulation, Snapshot, HostIndex) {
+    let (simulation, snapshot) = Simulation::take_snapshot(|| build_simulation(3, role_index));
+    let host = select_host(&simulation.cluster, role_index);
+    (simulation, snapshot, host)
+}
+
+fn send_messages(cluster: &mut Cluster, sender: ConnectionIndex, count: usize) {
+    (0..count).for_each(|_| assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 100)));
+}
+
+/// The history check finds a gap, a lost message and a repeated connection id.
+fn expect_notice_and_new_incarnation(mut simulation: Simulation, host: HostIndex) {
+    simulation.wait_until("the client has a notice", SECOND, |cluster| !cluster.is_open(RESTORED_CLIENT));
+    simulation.wait_until_formed();
+    let sender = simulation.cluster.connect_client(host, "client").unwrap();
+    send_messages(&mut simulation.cluster, sender, 40);
+    assert!(simulation.cluster.is_open(OTHER_CLIENT));
+    simulation.finish_run();
+}
+
+#[test]
+fn restored_daemon_that_has_lost_deliveries_gives_a_notice() {
+    for role_index in [LEADER, MEMBER, LEAF] {
+        for downtime in DOWNTIMES {
+            let (mut simulation, snapshot, host) = take_snapshot(role_index);
+            send_messages(&mut simulation.cluster, OTHER_CLIENT, 20);
+            simulation.run_for(SECOND);
+            simulation.restore_snapshot(snapshot, downtime);
+            send_messages(&mut simulation.cluster, OTHER_CLIENT, 20);
+            expect_notice_and_new_incarnation(simulation, host);
+        }
+    }
+}
+
+/// The restored daemon submits before it has heard from the cluster, and its records have the sizes of the lost ones.
+#[test]
+fn records_of_a_restored_daemon_do_not_continue_those_of_its_lost_past() {
+    for role_index in [LEADER, MEMBER, LEAF] {
+        for downtime in DOWNTIMES {
+            let (mut simulation, snapshot, host) = take_snapshot(role_index);
+            let lost_sender = simulation.cluster.connect_client(host, "absent").unwrap();
+            send_messages(&mut simulation.cluster, lost_sender, 20);
+            simulation.run_for(SECOND);
+            simulation.restore_snapshot(snapshot, downtime);
+            send_messages(&mut simulation.cluster, RESTORED_CLIENT, 40);
+            expect_notice_and_new_incarnation(simulation, host);
+        }
+    }
+}
+
+/// The lost past has acknowledged nothing, and has sent as many records and bytes, so only the checksum differs.
+#[test]
+fn confirmation_of_a_lost_request_confirms_no_other_request() {
+    for downtime in [Duration::ZERO, SECOND] {
+        let (mut simulation, snapshot, host) = take_snapshot(LEAF);
+        let rule = LinkRule::impair_inbound(&[host], Filter::All, BLOCKED);
+        let loss = simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        simulation.cluster.send_unrecorded_message(RESTORED_CLIENT, &[0; 100]);
+        simulation.run_for(10 * MILLISECOND);
+        simulation.restore_snapshot(snapshot, downtime);
+        simulation.cluster.heal_fault(loss);
+        assert!(simulation.cluster.send_message(RESTORED_CLIENT, Service::Agreed, &["unrecorded"], 100));
+        let is_rollback = |event: &Event| *event == Event::StateRollback;
+        assert_eq!(simulation.run_until_trigger(Trigger::Event(is_rollback), SECOND), Some([host; 2]));
+        assert_eq!(simulation.cluster.get_unconfirmed_count(RESTORED_CLIENT), 1);
+        expect_notice_and_new_incarnation(simulation, host);
+    }
+}
+
+/// The upstream has only the first datagram of the lost past's record, and takes the others from the restored daemon.
+#[test]
+fn restored_daemon_does_not_complete_a_partial_record() {
+    let (mut simulation, snapshot, host) = take_snapshot(LEAF);
+    simulation.cluster.join_group(OTHER_CLIENT, "unrecorded");
+    simulation.run_for(SECOND);
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 1 << 20 };
+    let slow_link = simulation.cluster.inject_fault(Fault::SlowLink(vec![host], capacity));
+    simulation.cluster.send_unrecorded_message(RESTORED_CLIENT, &[0; 3000]);
+    simulation.run_for(2 * MILLISECOND);
+    simulation.cluster.heal_fault(slow_link);
+    simulation.restore_snapshot(snapshot, Duration::ZERO);
+    assert!(simulation.cluster.send_message(RESTORED_CLIENT, Service::Agreed, &["unrecorded"], 3000));
+    expect_notice_and_new_incarnation(simulation, host);
+}
+
+/// No other member can show this one a later hop.
+#[test]
+fn restored_ring_of_one_gives_a_notice_when_a_leaf_has_more_items() {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| build_simulation(1, LEADER));
+    let host = select_host(&simulation.cluster, LEADER);
+    send_messages(&mut simulation.cluster, OTHER_CLIENT, 20);
+    simulation.run_for(SECOND);
+    simulation.restore_snapshot(snapshot, SECOND);
+    let is_rollback = |event: &Event| *event == Event::StateRollback;
+    assert_eq!(simulation.run_until_trigger(Trigger::Event(is_rollback), 200 * MILLISECOND), Some([host; 2]));
+    assert!(!simulation.cluster.is_open(RESTORED_CLIENT));
+    simulation.run_for(12 * SECOND);
+    simulation.finish_run();
+}
+
+/// No item and no record has been lost, but the member may have forgotten its votes.
+#[test]
+fn restored_ring_member_that_has_missed_its_own_token_visits_leaves_the_ring() {
+    for role_index in [LEADER, MEMBER] {
+        let (mut simulation, snapshot, host) = take_snapshot(role_index);
+        simulation.run_for(SECOND);
+        simulation.restore_snapshot(snapshot, Duration::ZERO);
+        simulation.wait_until("the client has a notice", 50 * MILLISECOND, |cluster| !cluster.is_open(RESTORED_CLIENT));
+        expect_notice_and_new_incarnation(simulation, host);
+    }
+}
+
+#[test]
+fn restore_without_a_lost_past_is_a_pause() {
+    for role_index in [LEADER, MEMBER, LEAF] {
+        let (mut simulation, snapshot, _) = take_snapshot(role_index);
+        simulation.restore_snapshot(snapshot, SECOND);
+        [RESTORED_CLIENT, OTHER_CLIENT]
+            .into_iter()
+            .for_each(|sender| send_messages(&mut simulation.cluster, sender, 20));
+        simulation.run_for(3 * SECOND);
+        assert!(simulation.cluster.is_open(RESTORED_CLIENT));
+        simulation.finish_run();
+    }
+}
