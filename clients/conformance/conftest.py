@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from support import Client, Cluster
+from support import Client, Cluster, Replica
 
 DIRECTORY = Path(__file__).parent
 
 
 @pytest.fixture(scope="session")
 def executables():
-    """Builds the daemon and the Rust driver, and returns their paths by name."""
+    """Builds the daemon, the Rust driver and the Rust dispatch table, and returns their paths by name."""
     targets = [
         "-p",
         "ordercast-cli",
@@ -23,6 +23,10 @@ def executables():
         "ordercast-conformance",
         "--example",
         "conformance_driver",
+        "-p",
+        "ordercast",
+        "--example",
+        "dispatch_table",
     ]
     command = ["cargo", "build", "--message-format", "json-render-diagnostics", *targets]
     lines = subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, check=True).stdout.splitlines()
@@ -65,7 +69,7 @@ def connect_client(executables, implementation):
     """Returns a function that starts a driver, by default of the implementation under test, and connects it."""
     clients = []
 
-    def start_driver(socket_path, implementation=implementation, **options):
+    def start_driver(socket_path, implementation=implementation, command="connect", **options):
         language, variant = implementation.split("-", 1)
         program = (
             [executables["conformance_driver"]]
@@ -73,9 +77,27 @@ def connect_client(executables, implementation):
             else [sys.executable, DIRECTORY / "python_driver.py"]
         )
         clients.append(Client([*program, variant]))
-        clients[-1].connect(socket_path, **options)
+        clients[-1].connect(socket_path, command=command, **options)
         return clients[-1]
 
     yield start_driver
     for client in clients:
         client.kill_process()
+
+
+@pytest.fixture(params=["rust", "python"])
+def start_replica(executables, request):
+    """Returns a function that starts the dispatch table example, by default in the language under test."""
+    programs = {
+        "rust": [executables["dispatch_table"]],
+        "python": [sys.executable, DIRECTORY.parent / "python/examples/dispatch_table.py"],
+    }
+    replicas = []
+
+    def start_process(socket_path, replica_count, language=request.param):
+        replicas.append(Replica([*programs[language], str(replica_count), socket_path]))
+        return replicas[-1]
+
+    yield start_process
+    for replica in replicas:
+        replica.kill_process()

@@ -8,11 +8,22 @@ import inspect
 import json
 import sys
 from enum import Enum
+from functools import partial
+from time import perf_counter
 from typing import Any
 
 import ordercast
 
-EVENT_TYPES = {ordercast.Message: "message", ordercast.View: "view", ordercast.JoinRefused: "join_refused"}
+EVENT_TYPES = {
+    ordercast.Message: "message",
+    ordercast.View: "view",
+    ordercast.JoinRefused: "join_refused",
+    ordercast.Connected: "connected",
+    ordercast.ConnectionLost: "connection_lost",
+    ordercast.ConnectFailed: "connect_failed",
+    ordercast.Elected: "elected",
+    ordercast.Deposed: "deposed",
+}
 ERROR_NAMES: dict[type[Exception], str] = {
     ordercast.RefusedError: "refused",
     ordercast.DisconnectedError: "disconnected",
@@ -20,6 +31,7 @@ ERROR_NAMES: dict[type[Exception], str] = {
     ordercast.DaemonLostError: "daemon_lost",
     ordercast.DaemonSilentError: "daemon_silent",
     ordercast.ClosingError: "closing",
+    ordercast.NotConnectedError: "not_connected",
     ordercast.ConnectError: "connect",
     TimeoutError: "timeout",
     ValueError: "invalid_argument",
@@ -29,17 +41,39 @@ ERROR_NAMES: dict[type[Exception], str] = {
 def convert_to_json(value: object) -> object:
     if isinstance(value, ordercast.Member):
         return {**value._asdict(), "direct_address": value.direct_address}
-    if isinstance(value, ordercast.Event):
-        fields = {name: convert_to_json(field) for name, field in value._asdict().items()}
+    if isinstance(value, ordercast.ReconnectingEvent):
+        fields = {name: convert_to_json(getattr(value, name)) for name in value.__match_args__}
         return {"type": EVENT_TYPES[type(value)], **fields}
-    if isinstance(value, list | tuple):
+    if isinstance(value, Exception):
+        return format_error(value)
+    if isinstance(value, list | tuple | range):
         return [convert_to_json(element) for element in value]
     if isinstance(value, Enum):
         return value.name.lower()
     return value.hex() if isinstance(value, bytes) else value
 
 
-async def run_commands(connect: Any) -> None:
+def format_error(error: Exception) -> dict[str, object]:
+    reason = convert_to_json(getattr(error, "reason", None))
+    return {"error": ERROR_NAMES.get(type(error), "other"), "reason": reason, "message": str(error)}
+
+
+async def resolve_result(result: Any) -> Any:
+    return await result if inspect.isawaitable(result) else result
+
+
+async def time_exchange(connection: Any, group: str, payload_bytes: int, batch_size: int, batch_count: int) -> float:
+    """Returns the seconds that it takes to send each batch to a joined group and to receive it."""
+    is_async = inspect.iscoroutinefunction(connection.send)
+    calls = [partial(connection.send, group, bytes(payload_bytes), timeout=None), connection.receive]
+    start_time = perf_counter()
+    for call in calls * batch_count:
+        for _ in range(batch_size):
+            _result = await call() if is_async else call()
+    return perf_counter() - start_time
+
+
+async def run_commands(connect: Any, reconnecting_class: Any) -> None:
     connection = None
     for line in sys.stdin:
         arguments = json.loads(line)
@@ -48,17 +82,23 @@ async def run_commands(connect: Any) -> None:
             arguments["payload"] = bytes.fromhex(arguments["payload"])
             arguments["service"] = ordercast.Service[arguments["service"].upper()]
         try:
-            result = (connect if command == "connect" else getattr(connection, command))(**arguments)
-            if inspect.isawaitable(result):
-                result = await result
             if command == "connect":
-                connection, result = result, result.member
-            reply = {"result": convert_to_json(result)}
+                connection = await resolve_result(connect(**arguments))
+                result = connection.member
+            elif command == "open":
+                connection, result = reconnecting_class(**arguments), None
+            elif command == "time_exchange":
+                result = await time_exchange(connection, **arguments)
+            else:
+                result = await resolve_result(getattr(connection, command)(**arguments))
+            reply: dict[str, object] = {"result": convert_to_json(result)}
         except (ordercast.OrdercastError, TimeoutError, ValueError) as error:
-            reason = convert_to_json(getattr(error, "reason", None))
-            reply = {"error": ERROR_NAMES.get(type(error), "other"), "reason": reason, "message": str(error)}
+            reply = format_error(error)
         print(json.dumps(reply), flush=True)
 
 
 if __name__ == "__main__":
-    asyncio.run(run_commands({"blocking": ordercast.connect, "asyncio": ordercast.connect_async}[sys.argv[1]]))
+    if sys.argv[1] == "asyncio":
+        asyncio.run(run_commands(ordercast.connect_async, ordercast.AsyncReconnectingConnection))
+    else:
+        asyncio.run(run_commands(ordercast.connect, ordercast.ReconnectingConnection))

@@ -5,9 +5,20 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import ExitStack, contextmanager
+import threading
+import time
+from contextlib import ExitStack, contextmanager, suppress
 
 TIMEOUT = 60
+
+
+def wait_until(condition):
+    """Returns the first true value of `condition`."""
+    deadline = time.monotonic() + TIMEOUT
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT} s"
+        time.sleep(0.005)
+    return value
 
 
 class Cluster:
@@ -46,10 +57,17 @@ class Cluster:
             for index in indices:
                 self.processes[index].send_signal(signal.SIGCONT)
 
+    def kill_daemon(self, index):
+        self.processes[index].kill()
+        self.processes[index].wait()
+
+    def restart_daemon(self, index):
+        self.kill_daemon(index)
+        self.processes[index] = subprocess.Popen(self.processes[index].args)
+
     def kill_daemons(self):
-        for process in self.processes:
-            process.kill()
-            process.wait()
+        for index in range(len(self.processes)):
+            self.kill_daemon(index)
 
 
 class ClientError(Exception):
@@ -72,16 +90,16 @@ class Client:
             raise ClientError(reply)
         return reply["result"]
 
-    def connect(self, socket_path, name=None, receive_own_messages=True, receive_limit_bytes=None):
+    def connect(self, socket_path, name=None, receive_own_messages=True, receive_limit_bytes=None, command="connect"):
         options = {
             "name": name,
             "receive_own_messages": receive_own_messages,
             "receive_limit_bytes": receive_limit_bytes,
         }
-        self.member = self.run_command("connect", socket_path=socket_path, **options)
+        self.member = self.run_command(command, socket_path=socket_path, **options)
 
     def send(self, groups, payload, service="agreed", timeout=TIMEOUT):
-        self.run_command("send", groups=groups, payload=payload.hex(), service=service, timeout=timeout)
+        return self.run_command("send", groups=groups, payload=payload.hex(), service=service, timeout=timeout)
 
     def flush(self, timeout=TIMEOUT):
         self.run_command("flush", timeout=timeout)
@@ -102,6 +120,12 @@ class Client:
         while (event := self.receive())["type"] != "message":
             pass
         return event["payload"]
+
+    def receive_type(self, event_type):
+        """Returns the next event of `event_type`, skipping the others."""
+        while (event := self.receive())["type"] != event_type:
+            pass
+        return event
 
     def receive_until_error(self):
         """Returns the payloads of the remaining messages, and the error after them."""
@@ -126,3 +150,50 @@ class Client:
         self.process.wait()
         self.process.stdin.close()
         self.process.stdout.close()
+
+
+class Candidate:
+    """Joins an election on a reconnecting client, and receives in a thread until the client is killed."""
+
+    def __init__(self, client, lease):
+        self.client = client
+        # The type, the token and the arrival time of each `elected` and `deposed` event.
+        self.transitions = []
+        client.run_command("join_election", name="dispatch", lease=lease)
+        threading.Thread(target=self.record_transitions, daemon=True).start()
+
+    def record_transitions(self):
+        with suppress(ValueError, OSError):
+            while True:
+                if "token" in (event := self.client.receive(10 * TIMEOUT)):
+                    self.transitions.append((event["type"], event["token"], time.monotonic()))
+
+    def get_token(self):
+        return next((token for kind, token, _ in self.transitions[-1:] if kind == "elected"), None)
+
+
+class Replica:
+    """A process of the dispatch table example, and the lines that it has printed."""
+
+    def __init__(self, command):
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        self.lines = []
+        threading.Thread(target=self.record_lines, daemon=True).start()
+
+    def record_lines(self):
+        with self.process.stdout as lines:
+            for line in lines:
+                self.lines.append(line.rstrip("\n").split(" ", 1))
+
+    def list_values(self, keyword):
+        return [value for first_word, value in self.lines if first_word == keyword]
+
+    def is_leader(self):
+        return len(self.list_values("elected")) > len(self.list_values("deposed"))
+
+    def is_synchronized(self):
+        return [word for word, _ in self.lines if word in ("synchronized", "disconnected:")][-1:] == ["synchronized"]
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()

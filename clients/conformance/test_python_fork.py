@@ -125,6 +125,22 @@ def test_close_disconnects_while_child_lives(start_cluster, fork):
         assert [observer.receive(TIMEOUT).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]
 
 
+def test_child_cannot_reconnect(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+
+    def use_connection():
+        for call in (connection.receive, lambda: connection.join("g"), lambda: connection.get_fencing_token("e")):
+            with pytest.raises(ordercast.InheritedConnectionError):
+                call()
+        connection.close()
+
+    with ordercast.ReconnectingConnection(socket_path) as connection:
+        connection.join("g")
+        for expected_type in (ordercast.Connected, ordercast.View):
+            run_in_child(os.fork, use_connection)
+            assert isinstance(connection.receive(TIMEOUT), expected_type)
+
+
 def test_exit_disconnects_while_child_lives(start_cluster):
     (socket_path,) = start_cluster().socket_paths
 

@@ -295,3 +295,52 @@ def test_default_socket_path_follows_precedence(monkeypatch, tmp_path):
     assert ordercast.get_default_socket_path() == str(system_path)
     monkeypatch.setenv("ORDERCAST_SOCKET", "explicit.sock")
     assert ordercast.get_default_socket_path() == "explicit.sock"
+
+
+def test_full_socket_buffer_refuses_only_if_daemon_does_not_read(daemon, monkeypatch):
+    def send_messages():
+        for _ in range(5000):
+            connection.send("g", b"")
+
+    with daemon.connect_client() as connection:
+        with monkeypatch.context() as patch:
+            patch.setattr("ordercast._channel._BLOCKED_WRITE_TIMEOUT", TIMEOUT)
+            sent = daemon.executor.submit(send_messages)
+            assert not futures.wait([sent], timeout=0.1).done
+            assert {daemon.read_frame() for _ in range(5000)} == {encode_frame(SEND, b"\0\1\1g")}
+            sent.result(TIMEOUT)
+        with pytest.raises(ordercast.RefusedError):
+            send_messages()
+
+
+def test_members_are_ordered_by_connection_id(daemon):
+    members = [Member(connection_id, "c@d0") for connection_id in (9, 7, 8)]
+    snapshot = b"".join(map(encode_member, members))
+    with daemon.connect_client() as connection:
+        daemon.socket.sendall(encode_frame(VIEW, struct.pack("<QQB", 1, 9, 0) + encode_name("g") + bytes(4) + snapshot))
+        connection.receive()
+        assert [member.connection_id for member in connection.get_members("g")] == [7, 8, 9]
+
+
+def test_unknown_sends_exclude_confirmed_and_incomplete_ones(daemon):
+    daemon.executor.submit(daemon.accept_client, encode_welcome())
+    with ordercast.ReconnectingConnection(daemon.path) as connection:
+        assert isinstance(connection.receive(TIMEOUT), ordercast.Connected)
+        assert [connection.send("g", b"") for _ in range(3)] == [0, 1, 2]
+        incomplete_send = daemon.executor.submit(connection.send, "g", bytes(ordercast.MAX_PAYLOAD_BYTES))
+        for _ in range(3):
+            daemon.read_frame()
+        daemon.socket.recv(1)
+        daemon.socket.sendall(encode_credit(SEND_COST_BYTES))
+        daemon.socket.close()
+        assert connection.receive(TIMEOUT).unknown_sends == range(1, 3)
+        assert isinstance(incomplete_send.exception(TIMEOUT), ordercast.NotConnectedError)
+
+
+def test_close_ends_receive_of_another_thread_during_reconnection(tmp_path):
+    with futures.ThreadPoolExecutor() as executor:
+        with ordercast.ReconnectingConnection(tmp_path / "s") as connection:
+            assert isinstance(connection.receive(TIMEOUT), ordercast.ConnectFailed)
+            received = executor.submit(connection.receive, TIMEOUT)
+            assert not futures.wait([received], timeout=0.1).done
+        assert isinstance(received.exception(TIMEOUT / 2), ordercast.ClosedError)

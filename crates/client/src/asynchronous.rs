@@ -5,9 +5,7 @@ use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::Path;
 use std::time::Duration;
 
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
-
+use crate::registration::Registration;
 use crate::{ConnectOptions, Connection, Error, Event, EventRef, Result, Service, example};
 
 /// A [`Connection`] whose waiting methods are `async`.
@@ -16,19 +14,9 @@ use crate::{ConnectOptions, Connection, Error, Event, EventRef, Result, Service,
 /// `tokio::time::timeout` for a timeout.
 #[derive(Debug)]
 pub struct AsyncConnection {
-    /// `None` only during the drop, which deregisters it before `connection` closes the descriptor.
-    descriptor: Option<AsyncFd<RawFd>>,
+    /// Declared first, so that it is deregistered before `connection` closes the descriptor.
+    registration: Registration<RawFd>,
     connection: Connection,
-}
-
-impl Drop for AsyncConnection {
-    fn drop(&mut self) {
-        let descriptor = self.descriptor.take();
-        if self.connection.require_owner().is_err() {
-            // A child shares the runtime's epoll instance, so a deregistration would end the parent's wake-ups.
-            std::mem::forget(descriptor);
-        }
-    }
 }
 
 impl AsyncConnection {
@@ -43,10 +31,9 @@ let connection = AsyncConnection::connect(socket_path, ConnectOptions::new().nam
         let mut connection = handshake.await.map_err(io::Error::other)??;
         let poller = connection.open_poller()?.as_fd().as_raw_fd();
         #[allow(unsafe_code)]
-        // SAFETY: A connection keeps its poller open until it is dropped, and `drop` deregisters the poller first.
-        let descriptor = unsafe { AsyncFd::register_with_interest(poller, Interest::READABLE) };
-        let descriptor = Some(descriptor.map_err(io::Error::from)?);
-        Ok(Self { descriptor, connection })
+        // SAFETY: A connection keeps its poller open until it is dropped, and the field order drops it last.
+        let registration = unsafe { Registration::new(poller) }?;
+        Ok(Self { registration, connection })
     }
 
     /// Returns the connection, for its name, its id and the members of its groups.
@@ -146,7 +133,7 @@ assert!(matches!(connection.receive_ref().await?, EventRef::View(view) if view.g
         // A connection that is always ready must still let the thread's other tasks run.
         tokio::task::coop::consume_budget().await;
         while !condition(&mut self.connection)? {
-            self.descriptor.as_ref().expect("only drop takes the descriptor").readable().await?.clear_ready();
+            self.registration.wait_for_edge().await?;
             self.connection.consume_edges(Some(Duration::ZERO))?;
         }
         Ok(())

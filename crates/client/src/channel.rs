@@ -75,7 +75,7 @@ impl Channel {
     /// Precedes every access to the socket, the queues or the poller, all of which a child shares with its parent.
     #[inline]
     pub fn require_owner(&self) -> Result<()> {
-        if self.stream.is_inherited() { Err(Error::InheritedConnection) } else { Ok(()) }
+        self.stream.owner.require_owner()
     }
 
     pub fn get_wakeup(&self) -> &Wakeup {

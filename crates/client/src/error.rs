@@ -36,6 +36,9 @@ pub enum Error {
     /// The request was not accepted. Receive the remaining events to obtain the error that ends the connection.
     #[error("the connection is closing and accepts no more requests")]
     Closing,
+    /// A [`ReconnectingConnection`](crate::ReconnectingConnection) has no open connection. A request was not accepted.
+    #[error("there is no connection to the daemon: receive until the next Connected event")]
+    NotConnected,
     /// The daemon's notice. The connection has ended, and its events have no gap.
     #[error("the daemon ended the connection: {0}")]
     Disconnected(NoticeReason),

@@ -19,6 +19,8 @@ use std::{io, ptr};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
+use crate::{Error, Result};
+
 struct Registry {
     /// Holds this process's token. It is zero in a child, until the child connects.
     token_word: Option<&'static AtomicU64>,
@@ -34,12 +36,43 @@ thread_local! {
     static FORK_GUARD: Cell<Option<ManuallyDrop<MutexGuard<'static, Registry>>>> = const { Cell::new(None) };
 }
 
+/// Identifies the process that created it.
+#[derive(Debug)]
+pub struct ProcessToken {
+    token_word: &'static AtomicU64,
+    token: u64,
+}
+
+impl ProcessToken {
+    pub fn new() -> io::Result<Self> {
+        install_fork_handlers()?;
+        let mut registry = lock_registry();
+        let token_word = registry.token_word.map_or_else(map_token_word, Ok)?;
+        registry.token_word = Some(token_word);
+        if token_word.load(Relaxed) == 0 {
+            registry.last_token += 1;
+            token_word.store(registry.last_token, Relaxed);
+        }
+        Ok(Self { token_word, token: registry.last_token })
+    }
+
+    /// Whether an ancestor of this process created the token. It costs one load and no system call.
+    #[inline]
+    pub fn is_inherited(&self) -> bool {
+        self.token_word.load(Relaxed) != self.token
+    }
+
+    #[inline]
+    pub fn require_owner(&self) -> Result<()> {
+        if self.is_inherited() { Err(Error::InheritedConnection) } else { Ok(()) }
+    }
+}
+
 /// A socket that only the process that created it can use or keep open.
 #[derive(Debug)]
 pub struct ProcessSocket {
     stream: UnixStream,
-    token_word: &'static AtomicU64,
-    token: u64,
+    pub owner: ProcessToken,
 }
 
 impl ProcessSocket {
@@ -50,23 +83,11 @@ impl ProcessSocket {
 
     /// Calls `create_stream` under the lock, so that no `fork` separates the creation from the registration.
     pub fn register_socket(create_stream: impl FnOnce() -> io::Result<UnixStream>) -> io::Result<Self> {
-        install_fork_handlers()?;
+        let owner = ProcessToken::new()?;
         let mut registry = lock_registry();
-        let token_word = registry.token_word.map_or_else(map_token_word, Ok)?;
-        registry.token_word = Some(token_word);
-        if token_word.load(Relaxed) == 0 {
-            registry.last_token += 1;
-            token_word.store(registry.last_token, Relaxed);
-        }
         let stream = create_stream()?;
         registry.sockets.insert(stream.as_raw_fd());
-        Ok(Self { stream, token_word, token: registry.last_token })
-    }
-
-    /// Whether an ancestor of this process created the socket. It costs one load and no system call.
-    #[inline]
-    pub fn is_inherited(&self) -> bool {
-        self.token_word.load(Relaxed) != self.token
+        Ok(Self { stream, owner })
     }
 }
 
@@ -80,7 +101,7 @@ impl Deref for ProcessSocket {
 
 impl Drop for ProcessSocket {
     fn drop(&mut self) {
-        if !self.is_inherited() {
+        if !self.owner.is_inherited() {
             // A child that ran no fork handler still has a copy, so `close` alone would not disconnect.
             let _ = self.stream.shutdown(Shutdown::Both);
         }

@@ -3,7 +3,8 @@
 //! A [`Connection`] to the local daemon sends messages to groups and receives one ordered stream of [`Event`]s. It can
 //! block, or expose a descriptor to an event loop. The `tokio` feature adds `AsyncConnection`.
 //!
-//! A connection never reconnects: after its last event, every receive returns the error that ended it.
+//! A `Connection` never reconnects: after its last event, every receive returns the error that ended it.
+//! A [`ReconnectingConnection`] reconnects, reports what was missed, and takes part in leader elections.
 //!
 #![doc = example!(r#"
 use ordercast::{Connection, Event, Service};
@@ -27,6 +28,9 @@ mod handshake;
 mod liveness;
 mod options;
 mod poller;
+mod reconnecting;
+#[cfg(feature = "tokio")]
+mod registration;
 mod socket;
 mod views;
 
@@ -44,3 +48,6 @@ pub use ordercast_wire::handshake::{RejectReason, Transport};
 pub use ordercast_wire::limits;
 pub use ordercast_wire::request::Service;
 pub use ordercast_wire::session::{EventRef, JoinRefusal};
+#[cfg(feature = "tokio")]
+pub use reconnecting::AsyncReconnectingConnection;
+pub use reconnecting::{DEFAULT_LEASE, ReconnectingConnection, ReconnectingEvent};

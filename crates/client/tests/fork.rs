@@ -11,7 +11,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use daemon::TestDaemon;
-use ordercast::{AsyncConnection, ConnectOptions, Connection, Error, Event, Service, Transport, ViewCause};
+use ordercast::{
+    AsyncConnection, ConnectOptions, Connection, Error, Event, ReconnectingConnection, Service, Transport, ViewCause,
+};
 use rustix::process::{Pid, WaitOptions, waitpid};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -141,6 +143,22 @@ fn check_child_drop_keeps_tokio_registration(options: &ConnectOptions) {
     });
 }
 
+fn check_child_cannot_reconnect(options: &ConnectOptions) {
+    let daemon = TestDaemon::start("");
+    let mut connection = ReconnectingConnection::new(&daemon.socket_path, options.clone()).unwrap();
+    connection.join_election("e", Duration::from_secs(1)).unwrap();
+    for _ in 0..2 {
+        wait_for_success(start_child(ForkMethod::Library, || {
+            assert!(matches!(connection.try_receive(), Err(Error::InheritedConnection)));
+            assert!(matches!(connection.join("g"), Err(Error::InheritedConnection)));
+            assert_eq!(connection.get_fencing_token("e"), None);
+        }));
+        while connection.get_fencing_token("e").is_none() {
+            connection.receive(Some(TIMEOUT)).unwrap();
+        }
+    }
+}
+
 #[test]
 fn child_neither_uses_nor_keeps_inherited_connection() {
     for transport in [Transport::SharedMemory, Transport::Socket] {
@@ -149,6 +167,7 @@ fn child_neither_uses_nor_keeps_inherited_connection() {
             check_child_cannot_use_connection(&options, method);
             check_drop_disconnects_while_child_lives(&options, method);
         }
+        check_child_cannot_reconnect(&options);
         check_exit_disconnects_while_child_lives(&options);
         check_child_drop_keeps_tokio_registration(&options);
     }

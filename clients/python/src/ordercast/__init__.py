@@ -1,6 +1,7 @@
 """Client library for Ordercast: ordered, reliable group messaging.
 
 `connect` returns a blocking `Connection`, and `connect_async` an `AsyncConnection`. Neither ever reconnects.
+`ReconnectingConnection` and `AsyncReconnectingConnection` do, report what was missed, and take part in elections.
 """
 
 from ._asyncio import AsyncConnection, connect_async
@@ -16,6 +17,7 @@ from ._errors import (
     DaemonSilentError,
     DisconnectedError,
     InheritedConnectionError,
+    NotConnectedError,
     OrdercastError,
     ProtocolError,
     ReceiveBufferFullError,
@@ -23,44 +25,62 @@ from ._errors import (
     RejectedError,
 )
 from ._events import (
+    Connected,
+    ConnectFailed,
+    ConnectionLost,
+    Deposed,
+    Elected,
     Event,
     JoinRefusal,
     JoinRefused,
     Member,
     Message,
     NoticeReason,
+    ReconnectingEvent,
     Refusal,
     RejectReason,
     Service,
     View,
     ViewCause,
 )
+from ._reconnecting import AsyncReconnectingConnection, ReconnectingConnection
+from ._reconnector import DEFAULT_LEASE
 
 __all__ = [
     "DAEMON_GROUP",
+    "DEFAULT_LEASE",
     "MAX_CLIENT_NAME_BYTES",
     "MAX_GROUPS_PER_SEND",
     "MAX_GROUP_NAME_BYTES",
     "MAX_PAYLOAD_BYTES",
     "AsyncConnection",
+    "AsyncReconnectingConnection",
     "ClosedError",
     "ClosingError",
     "ConnectError",
+    "ConnectFailed",
+    "Connected",
     "Connection",
     "ConnectionEndedError",
+    "ConnectionLost",
     "DaemonLostError",
     "DaemonSilentError",
+    "Deposed",
     "DisconnectedError",
+    "Elected",
     "Event",
     "InheritedConnectionError",
     "JoinRefusal",
     "JoinRefused",
     "Member",
     "Message",
+    "NotConnectedError",
     "NoticeReason",
     "OrdercastError",
     "ProtocolError",
     "ReceiveBufferFullError",
+    "ReconnectingConnection",
+    "ReconnectingEvent",
     "Refusal",
     "RefusedError",
     "RejectReason",

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from . import _codec
 from ._channel import Channel, Operation, Payload, SocketPath
 from ._events import Event, Member, Service
+from ._schedulers import TaskScheduler
 
 
 class AsyncConnection(Channel):
@@ -17,8 +18,7 @@ class AsyncConnection(Channel):
 
     def __init__(self) -> None:
         super().__init__()
-        self._loop = asyncio.get_running_loop()
-        self._waiters: list[asyncio.Future[None]] = []
+        self._scheduler = TaskScheduler()
 
     async def send(
         self,
@@ -85,32 +85,10 @@ class AsyncConnection(Channel):
 
     async def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()
-        for wait in operation:
-            waiter = self._loop.create_future()
-            self._waiters.append(waiter)
-            if wait.needs_read:
-                self._loop.add_reader(self._socket, self._wake_waiters)
-            if wait.needs_write:
-                self._loop.add_writer(self._socket, self._wake_waiters)
-            timer = self._loop.call_later(wait.timeout, self._wake_waiters)
-            try:
-                await waiter
-            finally:
-                timer.cancel()
-                if waiter in self._waiters:
-                    self._wake_waiters()
-            self._socket.require_owner()
+        await self._scheduler.run_operation(operation)
 
     def _wake_waiters(self) -> None:
-        """The socket is registered with the event loop only while `_waiters` is not empty."""
-        # A child shares the epoll instance of the event loop, so it must not remove the registration.
-        if self._waiters and not self._socket.is_inherited():
-            self._loop.remove_reader(self._socket)
-            self._loop.remove_writer(self._socket)
-            waiters, self._waiters = self._waiters, []
-            for waiter in waiters:
-                if not waiter.done():
-                    waiter.set_result(None)
+        self._scheduler.wake_waiters()
 
 
 async def connect_async(

@@ -1,14 +1,11 @@
 """The blocking connection."""
 
-import os
-import select
-import threading
 from collections.abc import Iterable, Iterator
-from io import FileIO
 
 from . import _codec
-from ._channel import Channel, Operation, Payload, SocketPath, Wait
+from ._channel import Channel, Operation, Payload, SocketPath
 from ._events import Event, Member, Service
+from ._schedulers import ThreadScheduler
 
 
 class Connection(Channel):
@@ -20,10 +17,8 @@ class Connection(Channel):
 
     def __init__(self) -> None:
         super().__init__()
-        self._lock = threading.Lock()
-        # Each waiting thread polls its own eventfd too, because another thread can read the bytes that it waits for.
-        self._waiting_signals: list[FileIO] = []
-        self._idle_signals: list[FileIO] = []
+        self._scheduler = ThreadScheduler()
+        self._lock = self._scheduler.lock
 
     def send(
         self,
@@ -56,18 +51,18 @@ class Connection(Channel):
         self._socket.require_owner()
         with self._lock:
             if not self._session.events:
-                self._run_locked_operation(self._wait_for_event(timeout))
+                self._scheduler.run_operation(self._wait_for_event(timeout))
             return self._session.take_event()
 
     def receive_batch(self, timeout: float | None = None) -> list[Event]:
         """Like `receive`, but returns all decoded events: at least one."""
         self._socket.require_owner()
         with self._lock:
-            self._run_locked_operation(self._wait_for_event(timeout))
+            self._scheduler.run_operation(self._wait_for_event(timeout))
             return self._session.take_events()
 
     def get_members(self, group: str) -> list[Member] | None:
-        """Returns the members of `group` as of the last received event, or `None` if this connection is not one."""
+        """Returns the members of `group` by connection id, as of the last received event. A non-member gets `None`."""
         self._socket.require_owner()
         with self._lock:
             return self._session.get_members(group)
@@ -94,42 +89,10 @@ class Connection(Channel):
     def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()
         with self._lock:
-            self._run_locked_operation(operation)
-
-    def _run_locked_operation(self, operation: Operation) -> None:
-        for wait in operation:
-            self._wait_unlocked(wait)
-            self._socket.require_owner()
-
-    def _wait_unlocked(self, wait: Wait) -> None:
-        signal = (
-            self._idle_signals.pop() if self._idle_signals else FileIO(os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK))
-        )
-        poller = select.poll()
-        poller.register(signal, select.POLLIN)
-        if wait.needs_read or wait.needs_write:
-            poller.register(self._socket, select.POLLIN * wait.needs_read | select.POLLOUT * wait.needs_write)
-        self._waiting_signals.append(signal)
-        try:
-            self._lock.release()
-            poller.poll(wait.timeout * 1000)
-        finally:
-            self._lock.acquire()
-            if signal in self._waiting_signals:
-                self._waiting_signals.remove(signal)
-            else:
-                os.eventfd_read(signal.fileno())
-            self._idle_signals.append(signal)
-            self._close_unused_signals()
+            self._scheduler.run_operation(operation)
 
     def _wake_waiters(self) -> None:
-        while self._waiting_signals:
-            os.eventfd_write(self._waiting_signals.pop().fileno(), 1)
-        self._close_unused_signals()
-
-    def _close_unused_signals(self) -> None:
-        while self._session.end_error is not None and self._idle_signals:
-            self._idle_signals.pop().close()
+        self._scheduler.wake_waiters(is_ended=self._session.end_error is not None)
 
 
 def connect(

@@ -31,6 +31,9 @@ _SYSTEM_SOCKET_PATH: Final = "/run/ordercast/ordercast.sock"
 _CONNECT_RETRY_INTERVAL: Final = 0.01
 # A client that only sends reads this often, in order to learn of a full or silent daemon.
 _SENDER_READ_INTERVAL: Final = 0.001
+# The socket's buffer is much smaller than the send window, and a running daemon empties it at once. So a full buffer
+# refuses a request only after the socket has taken no byte for this long.
+_BLOCKED_WRITE_TIMEOUT: Final = 0.2
 _MAX_WAIT_DURATION: Final = 3600.0
 
 Payload: TypeAlias = bytes | bytearray | memoryview
@@ -40,6 +43,7 @@ SocketPath: TypeAlias = str | os.PathLike[str]
 class Wait(NamedTuple):
     """Resume when the socket is ready as requested, on `_wake_waiters`, or after `timeout` seconds."""
 
+    socket: ProcessSocket
     needs_read: bool
     needs_write: bool
     timeout: float
@@ -59,7 +63,7 @@ def get_default_socket_path() -> str:
     return _SYSTEM_SOCKET_PATH
 
 
-def _get_deadline(timeout: float | None) -> float:
+def get_deadline(timeout: float | None) -> float:
     if timeout is None:
         return math.inf
     if not timeout >= 0:
@@ -79,6 +83,7 @@ class Channel:
         self._partial_frame = b""
         self._unwritten = memoryview(b"")
         self._written_frame_count = 0
+        self._write_blocked_time: float | None = None
         self._is_write_closed = False
         self._flush_requested_bytes = 0
         self._refused_count = 0
@@ -95,7 +100,7 @@ class Channel:
 
     def _connect(self, path: SocketPath | None, hello: bytes, timeout: float | None) -> Operation:
         path = get_default_socket_path() if path is None else os.fspath(path)
-        deadline = _get_deadline(timeout)
+        deadline = get_deadline(timeout)
         timeout_error = TimeoutError(f"the daemon at {path!r} did not answer within timeout={timeout} s")
         while True:
             try:
@@ -105,7 +110,7 @@ class Channel:
                 # The listener's backlog is full, and no readiness event reports its end.
                 if monotonic() >= deadline:
                     raise timeout_error from None
-                yield Wait(False, False, _CONNECT_RETRY_INTERVAL)
+                yield Wait(self._socket, False, False, _CONNECT_RETRY_INTERVAL)
             except OSError as error:
                 raise ConnectError(f"cannot connect to a daemon at {path!r}: {error}") from error
         # A failed write is not an error yet, because a REJECT can be readable.
@@ -114,7 +119,7 @@ class Channel:
             raise timeout_error
 
     def _wait_for_event(self, timeout: float | None) -> Operation:
-        if not (yield from self._wait_until(self._session.events.__len__, _get_deadline(timeout))):
+        if not (yield from self._wait_until(self._session.events.__len__, get_deadline(timeout))):
             raise TimeoutError(f"no event arrived within timeout={timeout} s")
 
     def _submit_message(
@@ -123,8 +128,11 @@ class Channel:
         frame = _codec.encode_send(service, groups if isinstance(groups, str) else tuple(groups), payload)
         return self._submit_request(frame, timeout)
 
-    def _submit_request(self, frame: bytes, timeout: float | None) -> Operation:
-        session, deadline = self._session, _get_deadline(timeout)
+    def _submit_request(
+        self, frame: bytes, timeout: float | None, on_write: Callable[[], None] | None = None
+    ) -> Operation:
+        """Calls `on_write` as soon as the socket has taken the first byte, even if the operation is then abandoned."""
+        session, deadline = self._session, get_deadline(timeout)
         if monotonic() - self._last_read_attempt_time > _SENDER_READ_INTERVAL:
             self._poll_socket()
         while True:
@@ -136,10 +144,17 @@ class Channel:
             if self._poll_socket() or self._is_write_closed:
                 continue
             self._require_buffer_space()
-            if monotonic() >= deadline:
+            refusal_time = deadline
+            if refusal is None:
+                if self._write_blocked_time is None:
+                    self._write_blocked_time = monotonic()
+                refusal_time = max(deadline, self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT)
+            if monotonic() >= refusal_time:
                 self._refused_count += 1
                 raise RefusedError(refusal or Refusal.SEND_WINDOW_FULL)
-            yield self._create_wait(deadline, needs_write=refusal is None)
+            yield self._create_wait(refusal_time, needs_write=refusal is None)
+        if on_write is not None:
+            on_write()
         # A partly written frame cannot be withdrawn, so only the daemon's silence timeout bounds this wait.
         expected_count = self._written_frame_count + bool(self._unwritten)
         while self._written_frame_count < expected_count:
@@ -149,7 +164,7 @@ class Channel:
                 yield self._create_wait(math.inf)
 
     def _flush(self, timeout: float | None) -> Operation:
-        session, deadline = self._session, _get_deadline(timeout)
+        session, deadline = self._session, get_deadline(timeout)
         timeout_error = TimeoutError(f"the requests were not ordered within timeout={timeout} s")
         partial_count = self._written_frame_count + bool(self._unwritten)
         if not (
@@ -203,7 +218,9 @@ class Channel:
     def _create_wait(self, deadline: float, needs_write: bool = False) -> Wait:
         deadline = min(deadline, self._last_progress_time + self._session.silence_timeout)
         timeout = min(max(deadline - monotonic(), 0.0), _MAX_WAIT_DURATION)
-        return Wait(not self._session.is_receive_buffer_full(), needs_write or bool(self._unwritten), timeout)
+        return Wait(
+            self._socket, not self._session.is_receive_buffer_full(), needs_write or bool(self._unwritten), timeout
+        )
 
     def _poll_socket(self) -> bool:
         """Writes and reads once, without waiting. Returns whether the state changed."""
@@ -252,6 +269,7 @@ class Channel:
         """Writes from `unwritten`, a suffix of `frame`. Returns whether the state changed."""
         try:
             written_bytes = self._socket.send(unwritten, socket.MSG_NOSIGNAL)
+            self._write_blocked_time = None
             if written_bytes < len(unwritten):
                 self._partial_frame, self._unwritten = frame, memoryview(unwritten)[written_bytes:]
                 self._last_progress_time = monotonic()

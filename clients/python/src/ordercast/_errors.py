@@ -42,6 +42,10 @@ class ClosingError(OrdercastError):
     """The request was not sent, because the connection is ending. Receive until the `ConnectionEndedError`."""
 
 
+class NotConnectedError(OrdercastError):
+    """A reconnecting connection has no open connection. A request was not sent. Receive until `Connected`."""
+
+
 class ConnectionEndedError(OrdercastError):
     """The connection has ended. The outcome of each request after the last completed flush is unknown."""
 

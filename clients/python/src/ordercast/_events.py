@@ -1,5 +1,6 @@
 """The events of a connection, and the protocol's enumerations."""
 
+from dataclasses import dataclass
 from enum import Enum
 from typing import NamedTuple, TypeAlias
 
@@ -115,3 +116,43 @@ class JoinRefused(NamedTuple):
 
 
 Event: TypeAlias = Message | View | JoinRefused
+
+
+class Connected(NamedTuple):
+    """A reconnecting connection has a new connection. Each group starts again with the connection's own join view."""
+
+    member: Member
+
+
+class ConnectionLost(NamedTuple):
+    """The connection has ended. The application misses each group's events from here until its next own join view."""
+
+    cause: Exception
+    unknown_sends: range
+    """The ids of the sends with an unknown outcome. A prefix of them is delivered. Every earlier send is ordered."""
+
+
+class ConnectFailed(NamedTuple):
+    """An attempt to connect failed, for another reason than the previous attempt. The attempts continue."""
+
+    cause: Exception
+
+
+# As named tuples, `Elected` and `Deposed` would compare equal.
+@dataclass(frozen=True)
+class Elected:
+    """This connection leads `election`. `token` exceeds the fencing token of every earlier term."""
+
+    election: str
+    token: int
+
+
+@dataclass(frozen=True)
+class Deposed:
+    """The term with `token` has ended."""
+
+    election: str
+    token: int
+
+
+ReconnectingEvent: TypeAlias = Event | Connected | ConnectionLost | ConnectFailed | Elected | Deposed

@@ -16,6 +16,11 @@ _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
 
 
+def get_cost_bytes(frame: bytes) -> int:
+    """Returns what the request in `frame` takes of the send window."""
+    return _REQUEST_OVERHEAD_BYTES + len(frame) - HEADER.size
+
+
 class Session:
     """Turns the daemon's bytes into events, and keeps the flow control state and the current views."""
 
@@ -74,7 +79,7 @@ class Session:
 
     def get_members(self, group: str) -> list[Member] | None:
         members = self._groups.get(group)
-        return None if members is None else list(members.values())
+        return None if members is None else sorted(members.values())
 
     def get_refusal(self, frame: bytes) -> Refusal | None:
         """Returns why the request in `frame` must not be written now."""
@@ -87,7 +92,7 @@ class Session:
     def handle_written_frame(self, frame: bytes) -> None:
         """Counts a frame whose last byte is in the socket."""
         if _codec.SEND <= frame[LENGTH_BYTES] <= _codec.LEAVE:
-            self.sent_bytes += _REQUEST_OVERHEAD_BYTES + len(frame) - HEADER.size
+            self.sent_bytes += get_cost_bytes(frame)
 
     def _handle_frames(self, data: bytes) -> int:
         """Handles the complete frames of `data`, and returns their total size."""

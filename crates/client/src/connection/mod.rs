@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ordercast_wire::handshake::Welcome;
 
+pub(crate) use self::send::check_joinable_group;
 use crate::channel::Channel;
 use crate::poller::Poller;
 use crate::views::Views;
@@ -166,7 +167,11 @@ assert!(connection.try_receive_ref()?.is_none());
         }
     }
 
-    pub(crate) fn require_owner(&self) -> Result<()> {
+    pub(crate) fn is_open(&self) -> bool {
+        self.require_owner().is_ok() && self.channel.get_ending().is_none()
+    }
+
+    fn require_owner(&self) -> Result<()> {
         self.channel.require_owner()
     }
 

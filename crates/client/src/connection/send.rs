@@ -69,9 +69,7 @@ connection.join("depot/7")?;
 assert!(matches!(connection.receive(None)?, Event::View(view) if view.snapshot.len() == 1));
 "#)]
     pub fn join(&mut self, group: &str) -> Result<()> {
-        if group.starts_with(DIRECT_ADDRESS_PREFIX) {
-            return Err(Error::InvalidArgument(format!("cannot join {group:?}: '@' starts a direct address")));
-        }
+        check_joinable_group(group)?;
         self.change_membership(group, Request::Join(group))
     }
 
@@ -156,6 +154,15 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         self.channel.prefetch_requests();
     }
 
+    pub(crate) fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    #[inline]
+    pub(crate) fn get_confirmed_bytes(&self) -> u64 {
+        self.channel.get_credit().confirmed_bytes
+    }
+
     fn change_membership(&mut self, group: &str, request: Request) -> Result<()> {
         check_group_name(group)?;
         self.frame_head.clear();
@@ -201,7 +208,7 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
 
     #[inline]
     fn get_unordered_bytes(&self) -> u64 {
-        self.sent_bytes.saturating_sub(self.channel.get_credit().confirmed_bytes)
+        self.sent_bytes.saturating_sub(self.get_confirmed_bytes())
     }
 }
 
@@ -213,6 +220,13 @@ fn check_destination(group: &str) -> Result<()> {
         return Err(Error::InvalidArgument(message));
     }
     Ok(())
+}
+
+pub fn check_joinable_group(group: &str) -> Result<()> {
+    if group.starts_with(DIRECT_ADDRESS_PREFIX) {
+        return Err(Error::InvalidArgument(format!("cannot join {group:?}: '@' starts a direct address")));
+    }
+    check_group_name(group)
 }
 
 fn check_group_name(group: &str) -> Result<()> {

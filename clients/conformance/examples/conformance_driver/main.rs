@@ -2,10 +2,13 @@
 //!
 //! Usage: `conformance_driver [tokio-]socket|[tokio-]shared-memory`
 
+mod reconnecting;
+
 use std::io::{self, BufRead};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ordercast::{AsyncConnection, ConnectOptions, Connection, Error, Event, Member, Service, Transport};
+use reconnecting::ReconnectingClient;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
@@ -13,12 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 #[derive(Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
 enum Command {
-    Connect {
-        socket_path: String,
-        name: Option<String>,
-        receive_own_messages: bool,
-        receive_limit_bytes: Option<usize>,
-    },
+    Connect(Endpoint),
+    Open(Endpoint),
     Send {
         groups: Vec<String>,
         #[serde(with = "hex")]
@@ -41,7 +40,63 @@ enum Command {
     GetMembers {
         group: String,
     },
+    JoinElection {
+        name: String,
+        lease: f64,
+    },
+    LeaveElection {
+        name: String,
+    },
+    GetFencingToken {
+        name: String,
+    },
+    TimeExchange(Exchange),
     Close,
+}
+
+#[derive(Deserialize)]
+struct Endpoint {
+    socket_path: String,
+    name: Option<String>,
+    receive_own_messages: bool,
+    receive_limit_bytes: Option<usize>,
+}
+
+impl Endpoint {
+    fn build_options(&self, transport: Transport) -> ConnectOptions {
+        let mut options = ConnectOptions::new().transport(transport).receive_own_messages(self.receive_own_messages);
+        if let Some(name) = &self.name {
+            options = options.name(name);
+        }
+        if let Some(limit_bytes) = self.receive_limit_bytes {
+            options = options.receive_limit_bytes(limit_bytes);
+        }
+        options
+    }
+}
+
+#[derive(Deserialize)]
+struct Exchange {
+    group: String,
+    payload_bytes: usize,
+    batch_size: usize,
+    batch_count: usize,
+}
+
+/// Returns the seconds that it takes to send each batch to a joined group and to receive it.
+fn time_exchange<C, S, R>(
+    client: &mut C,
+    exchange: Exchange,
+    send_message: impl Fn(&mut C, &[String], &[u8], Duration) -> Result<S, Error>,
+    receive_event: impl Fn(&mut C, Duration) -> Result<R, Error>,
+) -> Result<Value, Error> {
+    let (groups, payload, timeout) = ([exchange.group], vec![0; exchange.payload_bytes], Duration::from_secs(60));
+    let start = Instant::now();
+    for _ in 0..exchange.batch_count {
+        (0..exchange.batch_size).try_for_each(|_| send_message(client, &groups, &payload, timeout).map(drop))?;
+        (0..exchange.batch_size).try_for_each(|_| receive_event(client, timeout).map(drop))?;
+    }
+    Ok(start.elapsed().as_secs_f64().into())
 }
 
 fn format_members<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<Value> {
@@ -86,6 +141,7 @@ fn format_error(error: Error) -> Value {
         Error::DaemonLost => ("daemon_lost", Value::Null),
         Error::DaemonSilent => ("daemon_silent", Value::Null),
         Error::Closing => ("closing", Value::Null),
+        Error::NotConnected => ("not_connected", Value::Null),
         Error::Connect { .. } => ("connect", Value::Null),
         Error::InvalidArgument(_) => ("invalid_argument", Value::Null),
         _ => ("other", Value::Null),
@@ -174,15 +230,9 @@ fn run_command<'a>(
     transport: Transport,
     command: Command,
 ) -> Result<Value, Error> {
-    if let Command::Connect { socket_path, name, receive_own_messages, receive_limit_bytes } = command {
-        let mut options = ConnectOptions::new().transport(transport).receive_own_messages(receive_own_messages);
-        if let Some(name) = name {
-            options = options.name(&name);
-        }
-        if let Some(limit_bytes) = receive_limit_bytes {
-            options = options.receive_limit_bytes(limit_bytes);
-        }
-        let connection = slot.insert(Client::connect_client(runtime, &socket_path, options)?).get_connection();
+    if let Command::Connect(endpoint) = command {
+        let options = endpoint.build_options(transport);
+        let connection = slot.insert(Client::connect_client(runtime, &endpoint.socket_path, options)?).get_connection();
         let (connection_id, name) = (connection.get_connection_id(), connection.get_name());
         let direct_address = connection.get_direct_address();
         return Ok(
@@ -203,7 +253,16 @@ fn run_command<'a>(
         Command::GetMembers { group } => {
             return Ok(json!(client.get_connection().get_members(&group).map(format_members)));
         }
-        Command::Connect { .. } | Command::Close => *slot = None,
+        Command::TimeExchange(exchange) => {
+            return time_exchange(
+                client,
+                exchange,
+                |client, groups, payload, timeout| client.send_message(Service::Agreed, groups, payload, timeout),
+                Client::receive_event,
+            );
+        }
+        Command::Close => *slot = None,
+        _ => return Err(Error::InvalidArgument("only a reconnecting connection has this command".into())),
     }
     Ok(Value::Null)
 }
@@ -219,9 +278,17 @@ fn main() -> io::Result<()> {
         "shared-memory" => Transport::SharedMemory,
         other => return Err(io::Error::other(format!("the transport is {other:?}, expected socket or shared-memory"))),
     };
-    let mut client = None;
+    let (mut client, mut reconnecting_client) = (None, None);
     for line in io::stdin().lock().lines() {
-        let result = run_command(&mut client, runtime.as_ref(), transport, serde_json::from_str(&line?)?);
+        let result = match (serde_json::from_str(&line?)?, &mut reconnecting_client) {
+            (Command::Open(endpoint), slot) => {
+                ReconnectingClient::new(runtime.as_ref(), &endpoint.socket_path, endpoint.build_options(transport))
+                    .map(|new_client| *slot = Some(new_client))
+                    .map(Value::from)
+            }
+            (command, Some(reconnecting_client)) => reconnecting_client.run_command(command),
+            (command, None) => run_command(&mut client, runtime.as_ref(), transport, command),
+        };
         println!("{}", result.map_or_else(format_error, |result| json!({"result": result})));
     }
     Ok(())

@@ -1,0 +1,129 @@
+"""The replicated dispatch table example in each language."""
+
+import json
+import signal
+import threading
+from contextlib import contextmanager
+
+import ordercast
+
+from support import TIMEOUT, wait_until
+
+GROUP = "dispatch/table"
+
+
+def send_commands(socket_path, commands):
+    with ordercast.connect(socket_path, receive_limit_bytes=64 << 20) as connection:
+        for command in commands:
+            connection.send(GROUP, command.encode(), timeout=TIMEOUT)
+        connection.flush(TIMEOUT)
+
+
+def add_rows(socket_path, indices):
+    send_commands(socket_path, (f"set load-{index} 1 truck-{index}" for index in indices))
+    return {f"load-{index} 1 truck-{index}" for index in indices}
+
+
+def read_rows(socket_path, replica):
+    wait_until(replica.is_synchronized)
+    table_count = len(replica.list_values("table"))
+    send_commands(socket_path, ["print"])
+    return set(json.loads(wait_until(lambda: replica.list_values("table")[table_count:])[0]).split(","))
+
+
+@contextmanager
+def update_continuously(socket_path, expected_rows):
+    """Raises one row's version, so that a replica that misses one update rejects all later ones."""
+    is_stopped = threading.Event()
+
+    def send_updates():
+        version = 0
+        while not is_stopped.wait(0.002) or not version:
+            version += 1
+            send_commands(socket_path, [f"set counter {version} truck"])
+        expected_rows.add(f"counter {version} truck")
+
+    thread = threading.Thread(target=send_updates)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
+def test_leader_replies_and_resent_command_has_no_effect(start_cluster, start_replica):
+    (socket_path,) = start_cluster().socket_paths
+    replica = start_replica(socket_path, 1)
+
+    def request_reply(command):
+        while True:
+            connection.send(GROUP, command, timeout=TIMEOUT)
+            connection.send(GROUP, b"set \xff 1 x", timeout=TIMEOUT)
+            try:
+                return connection.receive(1).payload.decode().rsplit(" ", 1)
+            except TimeoutError:
+                wait_until(replica.is_leader)
+
+    wait_until(replica.is_leader)
+    with ordercast.connect(socket_path) as connection:
+        replies = [request_reply(command) for command in (b"set a 1 t1", b"set a 1 t2", b"set a 2 t3", b"set a 1 t1")]
+    assert [row for row, _ in replies] == ["a 1 t1", "a 1 t1", "a 2 t3", "a 2 t3"]
+    wait_until(lambda: replies[-1][1] in replica.list_values("elected"))
+
+
+def test_joiner_gets_every_update_when_donor_is_killed(start_cluster, start_replica):
+    paths = start_cluster(3, "[limits]\nsend_buffer_bytes = 65536").socket_paths
+    replicas = [start_replica(paths[0], 2), start_replica(paths[1], 2, "rust")]
+    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    expected_rows = add_rows(paths[2], range(50_000))
+    donation_counts = {replica: len(replica.list_values("donating")) for replica in replicas}
+    with update_continuously(paths[2], expected_rows):
+        joiner = start_replica(paths[2], 2)
+        donor, *_ = wait_until(
+            lambda: [replica for replica in replicas if len(replica.list_values("donating")) > donation_counts[replica]]
+        )
+        donor.kill_process()
+        wait_until(joiner.is_synchronized)
+    assert read_rows(paths[2], joiner) == expected_rows
+
+
+def test_joiner_discards_rows_of_donor_that_crashes_midway(start_cluster, start_replica):
+    (socket_path,) = start_cluster().socket_paths
+    replica = start_replica(socket_path, 1)
+    wait_until(replica.is_synchronized)
+    expected_rows = add_rows(socket_path, range(2500))
+    replica.process.send_signal(signal.SIGSTOP)
+    with update_continuously(socket_path, expected_rows):
+        with ordercast.ReconnectingConnection(socket_path) as donor:
+            donor.join(GROUP)
+            donor.join_election(GROUP)
+            next(event for event in donor if isinstance(event, ordercast.Elected))
+            joiner = start_replica(socket_path, 1)
+            request = next(event for event in donor if getattr(event, "payload", b"").startswith(b"request"))
+            donor.send(request.sender.direct_address, b"rows %d\nincomplete 1 truck" % request.position, timeout=None)
+            donor.flush(TIMEOUT)
+        replica.process.send_signal(signal.SIGCONT)
+        wait_until(joiner.is_synchronized)
+    assert read_rows(socket_path, joiner) == expected_rows
+
+
+def test_most_recent_table_survives_restart_of_every_daemon(start_cluster, start_replica):
+    cluster = start_cluster(3)
+    paths = cluster.socket_paths
+    languages = [{}, {}, {"language": "python"}]
+    replicas = [start_replica(path, 3, **language) for path, language in zip(paths, languages, strict=True)]
+    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    expected_rows = add_rows(paths[1], range(10))
+    # After the restart, the first replica has an old table and the third an empty one.
+    cluster.kill_daemon(0)
+    expected_rows |= add_rows(paths[1], range(10, 20))
+    assert read_rows(paths[1], replicas[1]) == expected_rows
+    replicas[2].kill_process()
+    cluster.kill_daemons()
+    wait_until(lambda: not any(replica.is_synchronized() for replica in replicas[:2]))
+    replicas[2] = start_replica(paths[2], 3, "python")
+    for index in range(3):
+        cluster.restart_daemon(index)
+    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    assert [read_rows(paths[0], replica) for replica in replicas] == [expected_rows] * 3

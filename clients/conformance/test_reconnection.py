@@ -1,0 +1,117 @@
+"""The reconnecting connection of each client."""
+
+import pytest
+
+from support import TIMEOUT, ClientError
+
+
+def open_member(connect_client, socket_path, groups, **options):
+    client = connect_client(socket_path, command="open", **options)
+    for group in groups:
+        client.run_command("join", group=group)
+    client.member = client.receive_type("connected")["member"]
+    return client
+
+
+def test_crash_reports_gap_and_unknown_sends_then_rejoins(start_cluster, connect_client):
+    cluster = start_cluster(3)
+    observer = connect_client(cluster.socket_paths[1])
+    observer.join_group("g")
+    client = open_member(connect_client, cluster.socket_paths[0], ["g", "left"], name="c")
+    client.run_command("leave", group="left")
+    ordered_id = client.send(["g"], b"ordered")
+    client.flush()
+    assert client.receive_payload() == b"ordered"
+    with cluster.pause_daemons(0):
+        unknown_ids = [client.send(["g"], b"lost") for _ in range(3)]
+        cluster.kill_daemon(0)
+    loss = client.receive_type("connection_lost")
+    assert (loss["cause"]["error"], loss["unknown_sends"]) == ("daemon_lost", unknown_ids)
+    assert [ordered_id, *unknown_ids] == [0, 1, 2, 3]
+    for request in (lambda: client.send(["g"], b"rejected"), client.flush):
+        with pytest.raises(ClientError, match="not_connected"):
+            request()
+    assert client.receive()["type"] == "connect_failed"
+
+    client.run_command("join", group="added")
+    cluster.restart_daemon(0)
+    member = client.receive_type("connected")["member"]
+    assert member["name"] == "c@d0"
+    assert member["connection_id"] != client.member["connection_id"]
+    assert client.send(["g", "left"], b"resumed") == 4
+    *views, message = (client.receive_event() for _ in range(3))
+    assert sorted(view["group"] for view in views if member in view["snapshot"]) == ["added", "g"]
+    assert message["payload"] == b"resumed"
+    assert [observer.receive_payload() for _ in range(2)] == [b"ordered", b"resumed"]
+
+
+def test_slow_reader_gets_prefix_then_gap_event(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    client = open_member(connect_client, socket_path, ["g"], name="c", receive_limit_bytes=64 << 10)
+    client.receive_type("view")
+    sender = connect_client(socket_path)
+    sender.join_group("g")
+    for index in range(200):
+        sender.send(["g"], bytes([index]) * 20_000)
+    while sender.receive().get("cause") != "slow_reader":
+        pass
+    indices = []
+    while (event := client.receive())["type"] != "connection_lost":
+        indices += event.get("payload", b"")[:1]
+    assert indices == list(range(len(indices)))
+    assert (event["cause"]["reason"], event["unknown_sends"]) == ("slow_reader", [])
+    with pytest.raises(ClientError, match="not_connected"):
+        client.send(["g"], b"")
+    assert [client.receive()["type"] for _ in range(2)] == ["connected", "view"]
+
+
+def test_send_follows_more_rejoins_than_the_window_holds(start_cluster, connect_client):
+    cluster = start_cluster(settings="[limits]\nsend_buffer_bytes = 16384")
+    groups = [f"g{index:03}" for index in range(500)]
+    client = open_member(connect_client, cluster.socket_paths[0], groups)
+    assert sorted(client.receive()["group"] for _ in groups) == groups
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    client.send([groups[-1]], b"last")
+    client.flush()
+    assert sorted(client.receive()["group"] for _ in groups) == groups
+    assert client.receive()["payload"] == b"last"
+
+
+def test_refused_join_is_reported_once(start_cluster, connect_client):
+    cluster = start_cluster(settings="[limits]\nmax_membership_count = 1")
+    client = open_member(connect_client, cluster.socket_paths[0], ["a", "b"])
+    assert client.receive_type("join_refused")["group"] == "b"
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    client.send(["a"], b"last")
+    assert [client.receive()["type"] for _ in range(2)] == ["view", "message"]
+
+
+def test_handshake_with_paused_daemon_outlasts_receive_timeouts(start_cluster, connect_client):
+    cluster = start_cluster()
+    with cluster.pause_daemons(0):
+        client = connect_client(cluster.socket_paths[0], command="open")
+        for _ in range(3):
+            with pytest.raises(ClientError, match="timeout"):
+                client.receive(0.01)
+    assert client.receive(TIMEOUT)["type"] == "connected"
+
+
+def test_repeated_failure_is_one_event(tmp_path, connect_client):
+    client = connect_client(str(tmp_path / "s"), command="open")
+    assert client.receive()["cause"]["error"] == "connect"
+    with pytest.raises(ClientError, match="timeout"):
+        client.receive(0.2)
+
+
+def test_invalid_arguments_are_errors_without_a_connection(tmp_path, connect_client):
+    client = connect_client(str(tmp_path / "s"), command="open", receive_own_messages=False)
+    for group in ("", "@1@d0", "x" * 256, "g#election"):
+        with pytest.raises(ClientError, match="invalid_argument"):
+            client.run_command("join", group=group)
+    for lease, parameter in ((0.001, "lease"), (1, "receive_own_messages")):
+        with pytest.raises(ClientError, match=parameter):
+            client.run_command("join_election", name="e", lease=lease)
+    with pytest.raises(ClientError, match="invalid_argument"):
+        connect_client(str(tmp_path / "s"), command="open", name="a@b").receive()

@@ -1,0 +1,116 @@
+"""One candidate's state in a leader election. It does no I/O and reads no clock.
+
+A candidate sends lease messages to the election's group, one at a time. A claim succeeds if no other sender's lease
+message arrives from one lease before its send until its own delivery. A renewal extends the term if it arrives before
+the expiry. docs/failover.md has the rules, which the Rust library shares.
+"""
+
+import math
+import struct
+from collections.abc import Callable
+from typing import Final
+
+from ._events import Deposed, Elected, Message, View, ViewCause
+
+GROUP_SUFFIX: Final = "#election"
+_MESSAGE_FIELDS: Final = struct.Struct("<QI")
+_MAX_TOKEN: Final = (1 << 63) - 1
+_RENEWALS_PER_LEASE: Final = 6
+# The last tenth allows for clock drift, and lets the application stop before a successor starts.
+_TERM_FRACTION: Final = 0.9
+
+
+class Election:
+    """Times are in seconds. `report_event` receives the start and the end of each term."""
+
+    def __init__(self, name: str, lease: float, report_event: Callable[[Elected | Deposed], None]) -> None:
+        self._name, self._lease, self._report_event = name, lease, report_event
+        self._highest_token = 0
+        # Infinite outside the candidate's own join and leave views.
+        self._next_send_time = math.inf
+        # By connection id, the time until which another candidate may be the leader.
+        self._rival_expiry_times: dict[int, float] = {}
+        # The send time of the lease message that has not yet arrived. Minus infinity once it can no longer succeed.
+        self._pending_send_time: float | None = None
+        self._token: int | None = None
+        self._expiry_time = math.inf
+
+    def get_token(self, now: float) -> int | None:
+        return self._token if now < self._expiry_time else None
+
+    def get_deadline(self) -> float:
+        """Returns when `handle_time` next has work."""
+        return min(self._get_send_time(), self._expiry_time)
+
+    def withdraw_candidacy(self, now: float) -> None:
+        """Ends the candidacy on the current connection."""
+        self._end_term(now)
+        self._next_send_time, self._pending_send_time = math.inf, None
+
+    def handle_time(self, now: float, wall_clock_us: int, send_message: Callable[[bytes], bool]) -> None:
+        """Ends an expired term, and sends a message that is due. `send_message` returns whether it was accepted."""
+        if now >= self._expiry_time:
+            self._end_term(now)
+        if now >= self._get_send_time():
+            token = max(wall_clock_us, self._highest_token + 1) if self._token is None else self._token
+            if send_message(_MESSAGE_FIELDS.pack(token, round(self._lease * 1000))):
+                self._pending_send_time = now
+            self._next_send_time = now + self._lease / _RENEWALS_PER_LEASE
+
+    def handle_view(self, view: View, own_id: int, now: float) -> None:
+        if view.snapshot:
+            # A term that was renewed before the join, even in another generation, ends within one lease.
+            self._next_send_time = now + self._lease
+        elif view.cause in (ViewCause.LEAVE, ViewCause.DISCONNECT):
+            # These members have ended their terms themselves. After any other removal, they may not know of it yet.
+            for member in view.changed:
+                self._rival_expiry_times.pop(member.connection_id, None)
+                if member.connection_id == own_id:
+                    self._next_send_time = math.inf
+                    self._invalidate_pending()
+
+    def handle_message(self, message: Message, own_id: int, now: float) -> None:
+        """`now` must have been read after the message was received."""
+        if len(message.payload) < _MESSAGE_FIELDS.size:
+            return
+        token, sender_lease_ms = _MESSAGE_FIELDS.unpack_from(message.payload)
+        if token > _MAX_TOKEN:
+            return
+        self._highest_token = max(self._highest_token, token)
+        if now >= self._expiry_time:
+            self._end_term(now)
+        if message.sender.connection_id != own_id:
+            self._rival_expiry_times = {key: time for key, time in self._rival_expiry_times.items() if time > now}
+            self._rival_expiry_times[message.sender.connection_id] = now + sender_lease_ms / 1000
+            if self._token is None:
+                self._invalidate_pending()
+        elif self._pending_send_time is not None:
+            expiry_time, self._pending_send_time = self._pending_send_time + self._lease * _TERM_FRACTION, None
+            if now >= expiry_time:
+                self._delay_claim(now)
+                return
+            if self._token is None:
+                self._report_event(Elected(self._name, token))
+            self._token, self._expiry_time = token, expiry_time
+
+    def _get_send_time(self) -> float:
+        if self._pending_send_time is not None:
+            return math.inf
+        if self._token is not None:
+            return self._next_send_time
+        return max([self._next_send_time, *self._rival_expiry_times.values()])
+
+    def _end_term(self, now: float) -> None:
+        if self._token is not None:
+            self._report_event(Deposed(self._name, self._token))
+            self._token, self._expiry_time = None, math.inf
+            self._invalidate_pending()
+            self._delay_claim(now)
+
+    def _delay_claim(self, now: float) -> None:
+        """Each lease message delays the rivals by one lease, so a slow candidate must not retry at once."""
+        self._next_send_time = max(self._next_send_time, now + self._lease)
+
+    def _invalidate_pending(self) -> None:
+        if self._pending_send_time is not None:
+            self._pending_send_time = -math.inf

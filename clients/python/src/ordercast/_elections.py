@@ -1,0 +1,74 @@
+"""The elections of one connection: their groups and clocks."""
+
+import math
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+from ._election import GROUP_SUFFIX, Election
+from ._events import Deposed, Elected, Event, Message, View
+
+# A scan visits every election, so deadlines that are this close share one.
+_MIN_SCAN_INTERVAL: Final = 0.002
+
+
+def _read_clock() -> float:
+    """Reads a monotonic clock that includes the time of a system suspension, during which a lease also expires."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Elections:
+    def __init__(self, report_event: Callable[[Elected | Deposed], None]) -> None:
+        self._report_event = report_event
+        self._by_group: dict[str, Election] = {}
+        # No election's deadline is earlier.
+        self._deadline = math.inf
+        self._scan_time = 0.0
+
+    def add_election(self, name: str, lease: float) -> None:
+        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event))
+
+    def remove_election(self, group: str) -> None:
+        if election := self._by_group.pop(group, None):
+            election.withdraw_candidacy(_read_clock())
+
+    def withdraw_candidacies(self) -> None:
+        for election in self._by_group.values():
+            election.withdraw_candidacy(_read_clock())
+        self._deadline = math.inf
+
+    def get_token(self, name: str) -> int | None:
+        election = self._by_group.get(name + GROUP_SUFFIX)
+        return None if election is None else election.get_token(_read_clock())
+
+    def get_scan_delay(self) -> float:
+        if self._deadline == math.inf:
+            return math.inf
+        return max(self._deadline, self._scan_time + _MIN_SCAN_INTERVAL) - _read_clock()
+
+    def scan_elections(self, send_message: Callable[[str, bytes], bool]) -> None:
+        """Ends the expired terms, and sends the claims and renewals that are due."""
+        now, wall_clock_us = _read_clock(), time.time_ns() // 1000
+        for group, election in self._by_group.items():
+            election.handle_time(now, wall_clock_us, partial(send_message, group))
+        self._deadline = min(map(Election.get_deadline, self._by_group.values()), default=math.inf)
+        self._scan_time = _read_clock()
+
+    def handle_event(self, event: Event, own_id: int) -> bool:
+        """Returns whether `event` belongs to an election, and so not to the application."""
+        if type(event) is Message and len(event.groups) == 1:
+            group = event.groups[0]
+        elif type(event) is View:
+            group = event.group
+        else:
+            return False
+        if not group.endswith(GROUP_SUFFIX):
+            return False
+        if election := self._by_group.get(group):
+            if isinstance(event, View):
+                election.handle_view(event, own_id, _read_clock())
+            else:
+                election.handle_message(event, own_id, _read_clock())
+            self._deadline = min(self._deadline, election.get_deadline())
+        return True

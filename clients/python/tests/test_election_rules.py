@@ -1,0 +1,63 @@
+"""The schedules of an election that real daemons rarely produce, in virtual time."""
+
+import pytest
+
+from ordercast import Deposed, Elected, Member, Message, Service, View, ViewCause
+from ordercast._election import Election
+
+OWN, RIVAL = Member(1, "own@d0"), Member(2, "rival@d1")
+
+
+class Candidate:
+    """Has a lease of 1 s, joins at time 0, and sends its claim at time 1."""
+
+    def __init__(self):
+        self.events, self.payloads = [], []
+        self.election = Election("e", 1, self.events.append)
+        self.election.handle_view(View(0, 0, ViewCause.JOIN, "", (OWN,), (OWN, RIVAL)), OWN.connection_id, 0)
+        assert not self.try_send(0.99)
+        assert self.try_send(1)
+
+    def try_send(self, now):
+        payload_count = len(self.payloads)
+        self.election.handle_time(now, 100, lambda payload: self.payloads.append(payload) is None)
+        return len(self.payloads) > payload_count
+
+    def deliver_message(self, sender, now):
+        self.election.handle_message(Message(0, sender, Service.AGREED, (), self.payloads[-1]), OWN.connection_id, now)
+
+
+def test_claim_after_message_of_rival_fails():
+    candidate = Candidate()
+    candidate.deliver_message(RIVAL, 1.1)
+    candidate.deliver_message(OWN, 1.1)
+    assert not candidate.try_send(2.05)
+    assert candidate.try_send(2.15)
+    candidate.deliver_message(OWN, 2.2)
+    assert candidate.events == [Elected("e", 101)]
+
+
+def test_late_claim_fails():
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 1.95)
+    assert (candidate.events, candidate.try_send(2.9)) == ([], False)
+
+
+@pytest.mark.parametrize(("delivery_time", "expected_token"), [(1.85, 100), (1.95, None)])
+def test_renewal_counts_only_before_the_expiry(delivery_time, expected_token):
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 1.1)
+    assert candidate.try_send(1.5)
+    candidate.deliver_message(RIVAL, 1.6)
+    candidate.deliver_message(OWN, delivery_time)
+    assert (candidate.election.get_token(2.35), candidate.election.get_token(2.45)) == (expected_token, None)
+    assert candidate.events == [Elected("e", 100)] + [Deposed("e", 100)] * (expected_token is None)
+
+
+@pytest.mark.parametrize("cause", [cause for cause in ViewCause if cause is not ViewCause.JOIN])
+def test_only_leave_and_disconnect_end_the_lease_of_a_rival(cause):
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 2)
+    candidate.deliver_message(RIVAL, 3)
+    candidate.election.handle_view(View(0, 0, cause, "", (RIVAL,), ()), OWN.connection_id, 3.1)
+    assert candidate.try_send(3.1) == (cause in (ViewCause.LEAVE, ViewCause.DISCONNECT))

@@ -1,0 +1,73 @@
+//! A reconnecting connection for tokio tasks.
+
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::registration::Registration;
+use crate::{ConnectOptions, Error, ReconnectingConnection, ReconnectingEvent, Result, Service, example};
+
+/// A [`ReconnectingConnection`] whose waiting methods are `async` and cancellation safe.
+///
+#[doc = example!(async r#"
+let mut connection = AsyncReconnectingConnection::new(socket_path, ConnectOptions::new())?;
+connection.get_inner().join_election("dispatch", DEFAULT_LEASE)?;
+while !matches!(connection.receive().await?, ReconnectingEvent::Elected { .. }) {}
+"#)]
+#[derive(Debug)]
+pub struct AsyncReconnectingConnection {
+    /// Has its own copy of the descriptor, because `get_inner` allows the replacement of `inner`.
+    registration: Registration<OwnedFd>,
+    inner: ReconnectingConnection,
+}
+
+impl AsyncReconnectingConnection {
+    /// Like [`ReconnectingConnection::new`]. It needs a tokio runtime.
+    pub fn new(socket_path: impl Into<PathBuf>, options: ConnectOptions) -> Result<Self> {
+        let inner = ReconnectingConnection::new(socket_path, options)?;
+        #[allow(unsafe_code)]
+        // SAFETY: The registration owns the descriptor.
+        let registration = unsafe { Registration::new(inner.get_descriptor().try_clone_to_owned()?) }?;
+        Ok(Self { registration, inner })
+    }
+
+    /// Returns the connection, for the methods that do not wait, such as `join` and `get_fencing_token`.
+    pub fn get_inner(&mut self) -> &mut ReconnectingConnection {
+        &mut self.inner
+    }
+
+    /// Like [`ReconnectingConnection::receive`].
+    pub async fn receive(&mut self) -> Result<ReconnectingEvent> {
+        tokio::task::coop::consume_budget().await;
+        loop {
+            if let Some(event) = self.inner.try_receive()? {
+                return Ok(event);
+            }
+            self.registration.wait_for_edge().await?;
+        }
+    }
+
+    /// Like [`ReconnectingConnection::send_blocking`].
+    pub async fn send(&mut self, service: Service, groups: &[impl AsRef<str>], payload: &[u8]) -> Result<u64> {
+        tokio::task::coop::consume_budget().await;
+        loop {
+            match self.inner.send(service, groups, payload) {
+                Err(Error::Refused(_)) => self.wait_for_credit().await?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`ReconnectingConnection::flush`].
+    pub async fn flush(&mut self) -> Result<()> {
+        while !self.inner.is_flushed()? {
+            self.wait_for_credit().await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_credit(&mut self) -> Result<()> {
+        self.registration.wait_for_edge().await?;
+        self.inner.connection.as_mut().ok_or(Error::NotConnected)?.consume_edges(Some(Duration::ZERO))
+    }
+}

@@ -1,0 +1,101 @@
+//! Connection attempts with exponential backoff, and one descriptor that outlives each connection.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
+
+use crate::poller::convert_duration;
+use crate::{ConnectOptions, Connection, Result};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub struct Connector {
+    socket_path: PathBuf,
+    pub options: ConnectOptions,
+    epoll: OwnedFd,
+    /// Without a connection, it expires when the retry delay or the attempt ends.
+    timer: Arc<OwnedFd>,
+    /// The handshake blocks for as long as the daemon is paused, so a thread performs it.
+    attempt: Option<JoinHandle<Result<Connection>>>,
+    retry_delay: Duration,
+}
+
+impl Connector {
+    pub fn new(socket_path: PathBuf, options: ConnectOptions) -> io::Result<Self> {
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
+        epoll::add(&epoll, &timer, EventData::new_u64(0), EventFlags::IN)?;
+        set_timer(&timer, Some(Duration::ZERO));
+        Ok(Self { socket_path, options, epoll, timer: Arc::new(timer), attempt: None, retry_delay: MIN_RETRY_DELAY })
+    }
+
+    /// Returns the result of an attempt that has ended. Only call it while there is no connection.
+    pub fn poll_attempt(&mut self) -> Option<Result<Connection>> {
+        rustix::io::read(&*self.timer, &mut [0; 8]).ok()?;
+        let result = match self.attempt.take() {
+            Some(attempt) => self.finish_attempt(attempt),
+            None => Err(self.start_attempt().err()?.into()),
+        };
+        match result {
+            Ok(_) => self.retry_delay = MIN_RETRY_DELAY,
+            Err(_) => self.schedule_attempt(),
+        }
+        Some(result)
+    }
+
+    pub fn discard_connection(&mut self, mut connection: Connection) {
+        // A child of `fork` can have a copy of the descriptor, so closing it does not deregister it.
+        if let Ok(descriptor) = connection.get_descriptor() {
+            let _ = epoll::delete(&self.epoll, descriptor);
+        }
+        self.schedule_attempt();
+    }
+
+    /// Makes the descriptor readable after `delay`, and not before. Only call it while there is a connection.
+    pub fn set_wakeup_delay(&self, delay: Option<Duration>) {
+        set_timer(&self.timer, delay);
+    }
+
+    fn schedule_attempt(&mut self) {
+        set_timer(&self.timer, Some(self.retry_delay));
+        self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);
+    }
+
+    fn start_attempt(&mut self) -> io::Result<()> {
+        let (socket_path, options, timer) = (self.socket_path.clone(), self.options.clone(), self.timer.clone());
+        self.attempt = Some(thread::Builder::new().name("ordercast-connect".into()).spawn(move || {
+            let result = options.connect(socket_path);
+            set_timer(&timer, Some(Duration::ZERO));
+            result
+        })?);
+        Ok(())
+    }
+
+    fn finish_attempt(&self, attempt: JoinHandle<Result<Connection>>) -> Result<Connection> {
+        let mut connection = attempt.join().expect("the handshake does not panic")?;
+        let descriptor = connection.get_descriptor()?;
+        epoll::add(&self.epoll, descriptor, EventData::new_u64(0), EventFlags::IN).map_err(io::Error::from)?;
+        Ok(connection)
+    }
+}
+
+impl AsFd for Connector {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
+fn set_timer(timer: &OwnedFd, delay: Option<Duration>) {
+    // A value of zero disarms the timer.
+    let it_value = convert_duration(delay.map_or(Duration::ZERO, |delay| delay.max(Duration::from_nanos(1))));
+    let setting = Itimerspec { it_interval: convert_duration(Duration::ZERO), it_value };
+    timerfd_settime(timer, TimerfdTimerFlags::empty(), &setting).expect("the descriptor and the setting are valid");
+}

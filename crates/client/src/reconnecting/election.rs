@@ -1,0 +1,159 @@
+//! One candidate's state in a leader election. It does no I/O and reads no clock.
+//!
+//! A candidate sends *lease messages* to the election's group, one at a time. The first is its claim, which succeeds
+//! if no other sender's lease message arrives from one lease before the send until the claim's own delivery. Later
+//! ones renew the term, if they arrive before it expires. A term expires less than one lease after the send of its
+//! last delivered message, so a rival's claim either follows the expiry or is ordered after a renewal, and fails.
+//!
+//! `docs/failover.md` specifies the message. clients/python has the same rules in `_election.py`.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use crate::{View, ViewCause};
+
+const MESSAGE_BYTES: usize = 12;
+/// Tokens fit in a signed 64-bit integer, such as a database column.
+const MAX_TOKEN: u64 = i64::MAX as u64;
+const RENEWALS_PER_LEASE: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transition {
+    Elected(u64),
+    Deposed(u64),
+}
+
+/// The lease message that this candidate has sent and not yet received.
+#[derive(Clone, Copy, Debug)]
+struct PendingMessage {
+    sent_at: Duration,
+    is_valid: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Term {
+    token: u64,
+    expires_at: Duration,
+}
+
+#[derive(Debug)]
+pub struct Election {
+    lease: Duration,
+    highest_token: u64,
+    /// The earliest time of the next lease message. `None` outside the candidate's own join and leave views.
+    next_send_at: Option<Duration>,
+    /// By connection id, the time until which another candidate may be the leader.
+    rival_expiries: HashMap<u64, Duration>,
+    pending: Option<PendingMessage>,
+    term: Option<Term>,
+}
+
+impl Election {
+    pub fn new(lease: Duration) -> Self {
+        Self { lease, highest_token: 0, next_send_at: None, rival_expiries: HashMap::new(), pending: None, term: None }
+    }
+
+    pub fn get_token(&self, now: Duration) -> Option<u64> {
+        self.term.filter(|term| now < term.expires_at).map(|term| term.token)
+    }
+
+    /// Returns when [`Election::expire_term`] or [`Election::send_if_due`] next has work.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.get_send_time().into_iter().chain(self.term.map(|term| term.expires_at)).min()
+    }
+
+    pub fn expire_term(&mut self, now: Duration) -> Option<Transition> {
+        self.term.filter(|term| now >= term.expires_at).and_then(|_| self.end_term(now))
+    }
+
+    /// Ends the candidacy on the current connection.
+    pub fn withdraw_candidacy(&mut self, now: Duration) -> Option<Transition> {
+        let transition = self.end_term(now);
+        (self.next_send_at, self.pending) = (None, None);
+        transition
+    }
+
+    /// `send_message` returns whether the payload was accepted. `now` must have been read before this call.
+    pub fn send_if_due(&mut self, now: Duration, wall_clock_us: u64, send_message: impl FnOnce(&[u8]) -> bool) {
+        if self.get_send_time().is_none_or(|send_time| now < send_time) {
+            return;
+        }
+        let token = self.term.map_or(wall_clock_us.max(self.highest_token + 1), |term| term.token);
+        if send_message(&[&token.to_le_bytes()[..], &(self.lease.as_millis() as u32).to_le_bytes()].concat()) {
+            self.pending = Some(PendingMessage { sent_at: now, is_valid: true });
+        }
+        self.next_send_at = Some(now + self.lease / RENEWALS_PER_LEASE);
+    }
+
+    pub fn handle_view(&mut self, view: &View, own_id: u64, now: Duration) {
+        if !view.snapshot.is_empty() {
+            // A term that was renewed before the join, even in another generation, ends within one lease.
+            self.next_send_at = Some(now + self.lease);
+        } else if matches!(view.cause, ViewCause::Leave | ViewCause::Disconnect) {
+            // These members have ended their terms themselves. After any other removal, they may not know of it yet.
+            for member in &view.changed {
+                self.rival_expiries.remove(&member.connection_id);
+                if member.connection_id == own_id {
+                    self.next_send_at = None;
+                    self.invalidate_pending();
+                }
+            }
+        }
+    }
+
+    /// `now` must have been read after the message was received.
+    pub fn handle_message(&mut self, payload: &[u8], sender_id: u64, own_id: u64, now: Duration) -> Option<Transition> {
+        let (token, sender_lease) = decode_message(payload)?;
+        self.highest_token = self.highest_token.max(token);
+        let expiry = self.expire_term(now);
+        if sender_id != own_id {
+            self.rival_expiries.retain(|_, expires_at| *expires_at > now);
+            self.rival_expiries.insert(sender_id, now + sender_lease);
+            if self.term.is_none() {
+                self.invalidate_pending();
+            }
+            return expiry;
+        }
+        let Some(pending) = self.pending.take() else { return expiry };
+        // The last tenth allows for clock drift, and lets the application stop before a successor starts.
+        let expires_at = pending.sent_at + self.lease * 9 / 10;
+        if !pending.is_valid || now >= expires_at {
+            self.delay_claim(now);
+            return expiry;
+        }
+        self.term.replace(Term { token, expires_at }).is_none().then_some(Transition::Elected(token))
+    }
+
+    fn get_send_time(&self) -> Option<Duration> {
+        let next_send_at = self.next_send_at.filter(|_| self.pending.is_none())?;
+        let rival_expiries = self.rival_expiries.values().filter(|_| self.term.is_none());
+        Some(rival_expiries.copied().fold(next_send_at, Duration::max))
+    }
+
+    fn end_term(&mut self, now: Duration) -> Option<Transition> {
+        let term = self.term.take()?;
+        self.invalidate_pending();
+        self.delay_claim(now);
+        Some(Transition::Deposed(term.token))
+    }
+
+    /// Each lease message delays the rivals by one lease, so a slow candidate that retried at once would block them.
+    fn delay_claim(&mut self, now: Duration) {
+        self.next_send_at = self.next_send_at.map(|_| now + self.lease);
+    }
+
+    fn invalidate_pending(&mut self) {
+        if let Some(pending) = &mut self.pending {
+            pending.is_valid = false;
+        }
+    }
+}
+
+fn decode_message(payload: &[u8]) -> Option<(u64, Duration)> {
+    let (token, lease_ms) = payload.get(..MESSAGE_BYTES)?.split_first_chunk()?;
+    let (token, lease_ms) = (u64::from_le_bytes(*token), u32::from_le_bytes(lease_ms.try_into().ok()?));
+    (token <= MAX_TOKEN).then_some((token, Duration::from_millis(lease_ms.into())))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,111 @@
+//! Runs candidates in virtual time, with stalls in each of the three steps: submission, delivery and execution.
+
+use std::collections::VecDeque;
+
+use super::*;
+use crate::Member;
+
+const LEASE_MS: u64 = 300;
+
+enum Item {
+    Message(Vec<u8>),
+    View(ViewCause),
+}
+
+struct Candidate {
+    election: Election,
+    connection_id: u64,
+    clock_offset_ms: u64,
+    outbox: VecDeque<Item>,
+    /// `None` until the join is ordered.
+    log_index: Option<usize>,
+    stalled_until_ms: [u64; 3],
+}
+
+impl Candidate {
+    fn new(connection_id: u64, clock_offset_ms: u64) -> Self {
+        let (election, outbox) = (Election::new(Duration::from_millis(LEASE_MS)), [Item::View(ViewCause::Join)].into());
+        Self { election, connection_id, clock_offset_ms, outbox, log_index: None, stalled_until_ms: [0; 3] }
+    }
+
+    fn run_step(&mut self, now_ms: u64, log: &mut Vec<(u64, Item)>) -> Vec<Transition> {
+        let (now, own_id) = (Duration::from_millis(now_ms), self.connection_id);
+        let [can_submit, can_receive, can_run] = self.stalled_until_ms.map(|end_ms| now_ms >= end_ms);
+        if can_submit && !self.outbox.is_empty() {
+            self.log_index.get_or_insert(log.len());
+            log.extend(self.outbox.drain(..).map(|item| (own_id, item)));
+        }
+        if !can_run {
+            return Vec::new();
+        }
+        let mut transitions = Vec::from_iter(self.election.expire_term(now));
+        for (sender_id, item) in &log[self.log_index.filter(|_| can_receive).unwrap_or(log.len())..] {
+            self.log_index = Some(log.len());
+            match *item {
+                Item::Message(ref payload) => {
+                    transitions.extend(self.election.handle_message(payload, *sender_id, own_id, now));
+                }
+                Item::View(cause) => {
+                    let changed = vec![Member { connection_id: *sender_id, is_suspended: false, name: String::new() }];
+                    let snapshot = if *sender_id == own_id { changed.clone() } else { Vec::new() };
+                    let view = View { position: 0, generation: 0, cause, group: String::new(), changed, snapshot };
+                    self.election.handle_view(&view, own_id, now);
+                }
+            }
+        }
+        self.election.send_if_due(now, (now_ms + self.clock_offset_ms) * 1000, |payload| {
+            self.outbox.push_back(Item::Message(payload.to_vec()));
+            true
+        });
+        transitions
+    }
+}
+
+#[test]
+fn terms_never_overlap_and_tokens_increase() {
+    let mut term_count = 0;
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut candidates: Vec<_> = (0..1 + seed % 4).map(|id| Candidate::new(id, random.u64(..LEASE_MS))).collect();
+        let (mut log, mut last_token) = (Vec::new(), 0);
+        for now_ms in 0..40_000 {
+            let index = random.usize(..candidates.len());
+            match random.u32(..if now_ms < 35_000 { 1500 } else { 1 }) {
+                1..=6 => candidates[index].stalled_until_ms[random.usize(..3)] = now_ms + random.u64(..3 * LEASE_MS),
+                7 => {
+                    let cause = random.choice([ViewCause::Disconnect, ViewCause::DaemonFailed]).unwrap();
+                    log.push((candidates[index].connection_id, Item::View(cause)));
+                    candidates[index] = Candidate::new(10 + now_ms, random.u64(..LEASE_MS));
+                }
+                _ => {}
+            }
+            for transition in candidates.iter_mut().flat_map(|candidate| candidate.run_step(now_ms, &mut log)) {
+                assert!(now_ms < 38_000, "seed {seed}: {transition:?} at {now_ms} ms, without a fault");
+                if let Transition::Elected(token) = transition {
+                    assert!(token > last_token, "seed {seed}: token {token} follows {last_token}");
+                    (last_token, term_count) = (token, term_count + 1);
+                }
+            }
+            let now = Duration::from_millis(now_ms);
+            let leader_count = candidates.iter().filter_map(|candidate| candidate.election.get_token(now)).count();
+            assert!(leader_count == 1 || leader_count == 0 && now_ms < 38_000, "seed {seed}: {leader_count} leaders");
+        }
+    }
+    assert!(term_count > 2000, "only {term_count} terms");
+}
+
+#[test]
+fn successor_of_a_paused_leader_starts_within_one_lease_despite_clock_skew() {
+    for pause_ms in 1000..1060 {
+        let mut candidates = [Candidate::new(0, 3_600_000), Candidate::new(1, 0), Candidate::new(2, 0)];
+        let (mut log, mut transitions) = (Vec::new(), Vec::new());
+        for now_ms in 0..pause_ms + LEASE_MS + 5 {
+            if now_ms == pause_ms {
+                candidates[0].stalled_until_ms = [u64::MAX, u64::MAX, 0];
+            }
+            transitions.extend(candidates.iter_mut().flat_map(|candidate| candidate.run_step(now_ms, &mut log)));
+        }
+        use Transition::{Deposed, Elected};
+        assert!(matches!(transitions[..], [Elected(old), Deposed(_), Elected(new)] if new > old), "{transitions:?}");
+    }
+}

@@ -1,0 +1,103 @@
+//! The elections of one connection: their groups, clocks and events.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use super::ReconnectingEvent;
+use super::election::{Election, Transition};
+use crate::{Connection, Event, Service};
+
+/// An election's group is its name followed by this suffix.
+pub const GROUP_SUFFIX: &str = "#election";
+/// A scan visits every election, so deadlines that are this close share one.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Reads a monotonic clock that includes the time of a system suspension, during which a lease also expires.
+pub fn read_clock() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since the boot is positive")
+}
+
+#[derive(Debug, Default)]
+pub struct Elections {
+    by_group: HashMap<String, Election>,
+    /// No election's deadline is earlier.
+    deadline: Option<Duration>,
+    scanned_at: Duration,
+    /// The events that the application has not received: at most two per term.
+    pub events: VecDeque<ReconnectingEvent>,
+}
+
+impl Elections {
+    pub fn add_election(&mut self, group: String, lease: Duration) {
+        self.by_group.entry(group).or_insert_with(|| Election::new(lease));
+    }
+
+    pub fn remove_election(&mut self, group: &str) {
+        let transition = self.by_group.remove(group).and_then(|mut election| election.withdraw_candidacy(read_clock()));
+        self.events.extend(create_event(group, transition));
+    }
+
+    pub fn withdraw_candidacies(&mut self) {
+        for (group, election) in &mut self.by_group {
+            self.events.extend(create_event(group, election.withdraw_candidacy(read_clock())));
+        }
+        self.deadline = None;
+    }
+
+    pub fn get_token(&self, group: &str) -> Option<u64> {
+        self.by_group.get(group)?.get_token(read_clock())
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.max(self.scanned_at + MIN_SCAN_INTERVAL))
+    }
+
+    /// Ends the expired terms, and sends the claims and renewals that are due.
+    pub fn scan_if_due(&mut self, connection: &mut Connection) {
+        if self.get_deadline().is_none_or(|deadline| read_clock() < deadline) {
+            return;
+        }
+        let wall_clock_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let now = read_clock();
+        for (group, election) in &mut self.by_group {
+            self.events.extend(create_event(group, election.expire_term(now)));
+            // The next receive reports the end of the connection.
+            let send_message = |payload: &[u8]| connection.send(Service::Agreed, &[group], payload).is_ok();
+            election.send_if_due(now, wall_clock_us, send_message);
+        }
+        (self.deadline, self.scanned_at) = (self.by_group.values().filter_map(Election::get_deadline).min(), now);
+    }
+
+    /// Returns whether `event` belongs to an election, and so not to the application.
+    pub fn handle_event(&mut self, event: &Event, own_id: u64) -> bool {
+        let group = match event {
+            Event::Message(message) if message.groups.len() == 1 => &message.groups[0],
+            Event::View(view) => &view.group,
+            _ => return false,
+        };
+        if !group.ends_with(GROUP_SUFFIX) {
+            return false;
+        }
+        let Some(election) = self.by_group.get_mut(group) else { return true };
+        if let Event::Message(message) = event {
+            let transition =
+                election.handle_message(&message.payload, message.sender.connection_id, own_id, read_clock());
+            self.events.extend(create_event(group, transition));
+        } else if let Event::View(view) = event {
+            election.handle_view(view, own_id, read_clock());
+        }
+        self.deadline = self.deadline.into_iter().chain(election.get_deadline()).min();
+        true
+    }
+}
+
+fn create_event(group: &str, transition: Option<Transition>) -> Option<ReconnectingEvent> {
+    let transition = transition?;
+    let election = group.strip_suffix(GROUP_SUFFIX)?.to_owned();
+    Some(match transition {
+        Transition::Elected(token) => ReconnectingEvent::Elected { election, token },
+        Transition::Deposed(token) => ReconnectingEvent::Deposed { election, token },
+    })
+}

@@ -1,0 +1,204 @@
+//! A connection that reconnects and rejoins, reports each gap, and takes part in leader elections.
+
+#[cfg(feature = "tokio")]
+mod asynchronous;
+mod connector;
+mod election;
+mod elections;
+mod requests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+#[cfg(feature = "tokio")]
+pub use asynchronous::AsyncReconnectingConnection;
+use connector::Connector;
+use elections::{Elections, read_clock};
+pub use requests::DEFAULT_LEASE;
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
+
+use crate::fork::ProcessToken;
+use crate::poller::convert_duration;
+use crate::{ConnectOptions, Connection, Error, Event, Member, RejectReason, Result, example};
+
+/// An item of a [`ReconnectingConnection`]'s event stream.
+#[derive(Debug)]
+#[non_exhaustive]
+pub enum ReconnectingEvent {
+    /// A new connection is open, as `member`. Each group starts again with the connection's own join view.
+    Connected { member: Member },
+    /// The next event of the current connection.
+    Received(Event),
+    /// The connection has ended. The application misses each group's events from here until its next own join view.
+    /// Of the sends with an id in `unknown_sends`, a prefix is delivered. Every earlier send is ordered.
+    ConnectionLost { cause: Error, unknown_sends: Range<u64> },
+    /// An attempt to connect failed, for another reason than the previous attempt. The attempts continue.
+    ConnectFailed { cause: Error },
+    /// This connection leads `election`. `token` exceeds the fencing token of every earlier term.
+    Elected { election: String, token: u64 },
+    /// The term with `token` has ended. The connection remains a candidate, unless it has left the election.
+    Deposed { election: String, token: u64 },
+}
+
+/// A connection that reconnects and rejoins its groups during its receive calls. It never resends a message.
+///
+#[doc = example!(r#"
+let mut connection = ReconnectingConnection::new(socket_path, ConnectOptions::new())?;
+connection.join("depot/7")?;
+loop {
+    match connection.receive(None)? {
+        ReconnectingEvent::Connected { .. } => _ = connection.send(Service::Agreed, &["depot/7"], b"ready")?,
+        ReconnectingEvent::ConnectionLost { cause, unknown_sends } => println!("{cause}: {unknown_sends:?}"),
+        ReconnectingEvent::Received(Event::Message(_)) => break,
+        _ => {}
+    }
+}
+"#)]
+#[derive(Debug)]
+pub struct ReconnectingConnection {
+    owner: ProcessToken,
+    connector: Connector,
+    connection: Option<Connection>,
+    /// The text of the last `ConnectFailed` event since the last connection.
+    reported_failure: Option<String>,
+    /// Whether the connector's timer is set for an election, or has expired for one.
+    is_wakeup_set: bool,
+    groups: BTreeSet<String>,
+    /// The groups that the current connection has yet to join.
+    pending_joins: Vec<String>,
+    next_send_id: u64,
+    /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
+    /// The send window bounds their number.
+    unconfirmed_offsets: VecDeque<u64>,
+    elections: Elections,
+}
+
+impl ReconnectingConnection {
+    /// Returns at once, without a connection. The daemon need not be running.
+    pub fn new(socket_path: impl Into<PathBuf>, options: ConnectOptions) -> Result<Self> {
+        Ok(Self {
+            owner: ProcessToken::new()?,
+            connector: Connector::new(socket_path.into(), options)?,
+            connection: None,
+            reported_failure: None,
+            is_wakeup_set: false,
+            groups: BTreeSet::new(),
+            pending_joins: Vec::new(),
+            next_send_id: 0,
+            unconfirmed_offsets: VecDeque::new(),
+            elections: Elections::default(),
+        })
+    }
+
+    /// Returns the current connection, for its name, its id and the members of its groups.
+    pub fn get_connection(&self) -> Option<&Connection> {
+        self.connection.as_ref()
+    }
+
+    /// Returns a descriptor for `poll`, `select` or `epoll`, which is the same for all connections.
+    /// When it is readable, call [`ReconnectingConnection::try_receive`] until that returns `None`.
+    pub fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.connector.as_fd()
+    }
+
+    /// Waits for the next event, for at most `timeout`.
+    ///
+    /// # Errors
+    /// [`Error::Timeout`], or an error that no retry can resolve, such as an invalid client name.
+    pub fn receive(&mut self, timeout: Option<Duration>) -> Result<ReconnectingEvent> {
+        let mut start = None;
+        loop {
+            if let Some(event) = self.try_receive()? {
+                return Ok(event);
+            }
+            let elapsed = start.get_or_insert_with(Instant::now).elapsed();
+            let remaining_time = timeout.map(|timeout| timeout.saturating_sub(elapsed));
+            if remaining_time == Some(Duration::ZERO) {
+                return Err(Error::Timeout);
+            }
+            let mut descriptors = [PollFd::new(&self.connector, PollFlags::IN)];
+            match rustix::event::poll(&mut descriptors, remaining_time.map(convert_duration).as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(io::Error::from(error).into()),
+            }
+        }
+    }
+
+    /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
+    pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
+        self.owner.require_owner()?;
+        loop {
+            if let Some(connection) = &mut self.connection {
+                self.elections.scan_if_due(connection);
+            }
+            if let Some(event) = self.elections.events.pop_front() {
+                return Ok(Some(event));
+            }
+            let Some(connection) = &mut self.connection else { return self.poll_connector() };
+            let own_id = connection.get_connection_id();
+            match connection.try_receive() {
+                Ok(Some(event)) if self.elections.handle_event(&event, own_id) => {}
+                Ok(Some(event)) => {
+                    if let Event::JoinRefused { group, .. } = &event {
+                        self.groups.remove(group);
+                        self.elections.remove_election(group);
+                    }
+                    return Ok(Some(ReconnectingEvent::Received(event)));
+                }
+                Ok(None) => {
+                    // After a refusal the descriptor signals when to retry, and after any other error the ending.
+                    let _ = self.submit_pending_joins();
+                    self.set_wakeup(self.elections.get_deadline());
+                    return Ok(None);
+                }
+                Err(cause) => self.record_loss(cause),
+            }
+        }
+    }
+
+    fn set_wakeup(&mut self, deadline: Option<Duration>) {
+        if self.connection.is_some() && (deadline.is_some() || self.is_wakeup_set) {
+            self.connector.set_wakeup_delay(deadline.map(|deadline| deadline.saturating_sub(read_clock())));
+            self.is_wakeup_set = deadline.is_some();
+        }
+    }
+
+    fn record_loss(&mut self, cause: Error) {
+        self.discard_confirmed_offsets();
+        let unknown_sends = self.next_send_id - self.unconfirmed_offsets.len() as u64..self.next_send_id;
+        self.unconfirmed_offsets.clear();
+        self.elections.withdraw_candidacies();
+        self.elections.events.push_back(ReconnectingEvent::ConnectionLost { cause, unknown_sends });
+        if let Some(connection) = self.connection.take() {
+            self.connector.discard_connection(connection);
+        }
+    }
+
+    fn poll_connector(&mut self) -> Result<Option<ReconnectingEvent>> {
+        match self.connector.poll_attempt() {
+            None => Ok(None),
+            Some(Ok(connection)) => {
+                let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
+                (self.connection, self.reported_failure) = (Some(connection), None);
+                self.pending_joins = self.groups.iter().rev().cloned().collect();
+                let _ = self.submit_pending_joins();
+                Ok(Some(ReconnectingEvent::Connected { member: Member { connection_id, is_suspended: false, name } }))
+            }
+            Some(Err(
+                error @ (Error::InvalidArgument(_)
+                | Error::Rejected {
+                    reason: RejectReason::UnsupportedVersion | RejectReason::InvalidName, ..
+                }),
+            )) => Err(error),
+            Some(Err(cause)) => {
+                let previous_failure = self.reported_failure.replace(cause.to_string());
+                Ok((previous_failure != self.reported_failure).then_some(ReconnectingEvent::ConnectFailed { cause }))
+            }
+        }
+    }
+}

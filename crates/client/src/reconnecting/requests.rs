@@ -1,0 +1,171 @@
+//! The requests of a reconnecting connection.
+
+use std::time::{Duration, Instant};
+
+use super::elections::GROUP_SUFFIX;
+use crate::connection::check_joinable_group;
+use crate::{Connection, Error, ReconnectingConnection, Result, Service, example};
+
+/// A lease that outlasts a reformation of the ring at the default `suspicion_timeout`, and fails over within 0.5 s.
+pub const DEFAULT_LEASE: Duration = Duration::from_millis(300);
+const MIN_LEASE: Duration = Duration::from_millis(50);
+const MAX_LEASE: Duration = Duration::from_secs(3600);
+
+impl ReconnectingConnection {
+    /// Like [`Connection::send`]. Returns the send's id, which counts from 0 across all connections.
+    ///
+    /// From the end of a connection until the next `Connected` event, it returns [`Error::NotConnected`].
+    pub fn send(&mut self, service: Service, groups: &[impl AsRef<str>], payload: &[u8]) -> Result<u64> {
+        let sent_bytes = self.run_request(|connection| {
+            connection.send(service, groups, payload)?;
+            Ok(connection.get_sent_bytes())
+        })?;
+        self.discard_confirmed_offsets();
+        self.unconfirmed_offsets.push_back(sent_bytes);
+        self.next_send_id += 1;
+        Ok(self.next_send_id - 1)
+    }
+
+    /// Like [`Connection::send_blocking`], with the result of [`ReconnectingConnection::send`].
+    pub fn send_blocking(
+        &mut self,
+        service: Service,
+        groups: &[impl AsRef<str>],
+        payload: &[u8],
+        timeout: Option<Duration>,
+    ) -> Result<u64> {
+        self.retry_refusals(timeout, |this| this.send(service, groups, payload))
+    }
+
+    /// Like [`Connection::is_flushed`], for the requests of the current connection.
+    pub fn is_flushed(&mut self) -> Result<bool> {
+        match self.run_request(Connection::is_flushed) {
+            Err(Error::Refused(_)) => Ok(false),
+            result => result,
+        }
+    }
+
+    /// Like [`Connection::flush`], for the requests of the current connection.
+    pub fn flush(&mut self, timeout: Option<Duration>) -> Result<()> {
+        self.retry_refusals(timeout, |this| this.run_request(|connection| connection.flush(timeout)))
+    }
+
+    /// Joins `group` on the current connection, if there is one, and on every later one, until the daemon refuses that.
+    pub fn join(&mut self, group: &str) -> Result<()> {
+        self.change_membership(check_application_group(group)?, true)
+    }
+
+    /// Leaves `group`, and does not join it on later connections.
+    pub fn leave(&mut self, group: &str) -> Result<()> {
+        self.change_membership(check_application_group(group)?, false)
+    }
+
+    /// Becomes a candidate in the election `name`, whose candidates must all pass the same `lease`.
+    ///
+    /// Only receive calls renew the lease, so a leader that stops receiving is replaced.
+    ///
+    #[doc = example!(r#"
+let mut connection = ReconnectingConnection::new(socket_path, ConnectOptions::new())?;
+connection.join_election("dispatch", DEFAULT_LEASE)?;
+while connection.get_fencing_token("dispatch").is_none() {
+    connection.receive(None)?;
+}
+"#)]
+    pub fn join_election(&mut self, name: &str, lease: Duration) -> Result<()> {
+        if !(MIN_LEASE..=MAX_LEASE).contains(&lease) {
+            return Err(Error::InvalidArgument(format!("lease is {lease:?}, expected {MIN_LEASE:?} to {MAX_LEASE:?}")));
+        }
+        if !self.connector.options.receives_own_messages {
+            return Err(Error::InvalidArgument("receive_own_messages is false, but an election needs true".into()));
+        }
+        let group = format!("{name}{GROUP_SUFFIX}");
+        self.change_membership(&group, true)?;
+        self.elections.add_election(group, lease);
+        Ok(())
+    }
+
+    /// Ends the candidacy and any term in the election `name`. A successor need not wait for the lease.
+    pub fn leave_election(&mut self, name: &str) -> Result<()> {
+        let group = format!("{name}{GROUP_SUFFIX}");
+        self.change_membership(&group, false)?;
+        self.elections.remove_election(&group);
+        // The descriptor must signal the `Deposed` event.
+        self.set_wakeup(Some(Duration::ZERO));
+        Ok(())
+    }
+
+    /// Returns the fencing token if this connection leads the election `name` now. It reads the clock, so it is
+    /// correct even if the `Deposed` event has not been received.
+    pub fn get_fencing_token(&self, name: &str) -> Option<u64> {
+        self.connection.as_ref().filter(|connection| connection.is_open())?;
+        self.elections.get_token(&format!("{name}{GROUP_SUFFIX}"))
+    }
+
+    pub(super) fn discard_confirmed_offsets(&mut self) {
+        let confirmed_bytes = self.connection.as_ref().map_or(0, Connection::get_confirmed_bytes);
+        while self.unconfirmed_offsets.front().is_some_and(|&offset| offset <= confirmed_bytes) {
+            self.unconfirmed_offsets.pop_front();
+        }
+    }
+
+    pub(super) fn submit_pending_joins(&mut self) -> Result<&mut Connection> {
+        self.owner.require_owner()?;
+        let connection = self.connection.as_mut().ok_or(Error::NotConnected)?;
+        while let Some(group) = self.pending_joins.last() {
+            connection.join(group)?;
+            self.pending_joins.pop();
+        }
+        Ok(connection)
+    }
+
+    fn change_membership(&mut self, group: &str, is_join: bool) -> Result<()> {
+        check_joinable_group(group)?;
+        match self.run_request(|connection| if is_join { connection.join(group) } else { connection.leave(group) }) {
+            Ok(()) | Err(Error::NotConnected) if is_join => self.groups.insert(group.to_owned()),
+            Ok(()) | Err(Error::NotConnected) => self.groups.remove(group),
+            Err(error) => return Err(error),
+        };
+        Ok(())
+    }
+
+    /// Runs `request` after the pending joins, so that a send follows the joins that the application made before it.
+    fn run_request<T>(&mut self, request: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+        self.submit_pending_joins().and_then(request).map_err(replace_ending)
+    }
+
+    fn retry_refusals<T>(
+        &mut self,
+        timeout: Option<Duration>,
+        mut submit: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut first_refusal_at = None;
+        loop {
+            match submit(self) {
+                Err(Error::Refused(_)) => {}
+                result => return result,
+            }
+            let elapsed = first_refusal_at.get_or_insert_with(Instant::now).elapsed();
+            let connection = self.connection.as_mut().ok_or(Error::NotConnected)?;
+            connection
+                .wait_until_sendable(timeout.map(|timeout| timeout.saturating_sub(elapsed)))
+                .map_err(replace_ending)?;
+        }
+    }
+}
+
+/// The `ConnectionLost` event has the cause, in its position in the stream.
+fn replace_ending(error: Error) -> Error {
+    match error {
+        Error::Closing | Error::Disconnected(_) | Error::DaemonLost | Error::DaemonSilent | Error::Protocol(_) => {
+            Error::NotConnected
+        }
+        error => error,
+    }
+}
+
+fn check_application_group(group: &str) -> Result<&str> {
+    if group.ends_with(GROUP_SUFFIX) {
+        return Err(Error::InvalidArgument(format!("group {group:?} ends with {GROUP_SUFFIX:?}, which is reserved")));
+    }
+    Ok(group)
+}
