@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs `ordercast bench` for the given data sets, and replaces their CSV files. `plot.py` draws them."""
+"""Runs `ordercast bench` for the given data sets, and replaces their CSV files. `plot.py` draws them.
+
+The data sets of other systems need a binary from `cargo build --release --features ordercast-cli/peers`.
+"""
 
 import argparse
 import csv

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use crate::cluster::command::DaemonArgs;
 use crate::generator::protocol::Transport;
 use crate::overrides::Override;
-use crate::peer::Peer;
 use crate::process::CpuList;
 
 #[derive(Debug, clap::Args)]
@@ -23,9 +22,10 @@ pub struct BenchArgs {
     #[command(flatten)]
     pub(crate) daemon: DaemonArgs,
     /// Run the workload on another system, which must be installed. It needs root
+    #[cfg(feature = "peers")]
     #[arg(long, value_enum, value_name = "NAME")]
     #[arg(conflicts_with_all = ["merge", "hosts", "ring_size", "transport", "generator_wake_interval_us"])]
-    pub(crate) peer: Option<Peer>,
+    pub(crate) peer: Option<crate::peer::Peer>,
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub(crate) report: Option<PathBuf>,

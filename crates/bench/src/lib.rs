@@ -18,6 +18,7 @@ mod names;
 mod overrides;
 mod parallel;
 mod payload;
+#[cfg(feature = "peers")]
 mod peer;
 mod plan;
 mod process;
@@ -84,6 +85,7 @@ pub fn run_bench(args: BenchArgs) -> Result<ExitCode> {
 
 fn run_in_directory(args: &BenchArgs, plan: &Plan, directory: PathBuf) -> Result<ExitCode> {
     raise_descriptor_limit()?;
+    #[cfg(feature = "peers")]
     if let Some(peer) = args.peer {
         let report = peer::run_peer(peer, args, plan, &directory)?;
         return write_report(args, &report, report.violation_count);

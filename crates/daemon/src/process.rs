@@ -30,11 +30,13 @@ const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Result<()> {
     // While the configuration loads, a reload stays pending, and a stop signal ends the process at once.
     SigSet::from(Signal::SIGHUP).thread_block()?;
+    // A client's queue that exceeds RLIMIT_FSIZE then fails with EFBIG, instead of ending the process.
+    SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let config = source.load_config()?;
     let stop_signals = Signal::SIGTERM | Signal::SIGINT;
     stop_signals.thread_block()?;
     let _log_guard = start_logging(config.file.log_level)?;
-    raise_descriptor_limit();
+    raise_resource_limits();
     let (mut event_loop, _http_server, remote) = bind_daemon(source, config)?;
 
     let controller = event_loop.get_controller();
@@ -211,10 +213,12 @@ fn unshare_descriptor_table() {
     }
 }
 
-/// A client needs up to 3 descriptors, and the usual soft limit is 1,024.
-fn raise_descriptor_limit() {
-    let resource = Resource::RLIMIT_NOFILE;
-    if let Err(error) = getrlimit(resource).and_then(|(_, hard_limit)| setrlimit(resource, hard_limit, hard_limit)) {
-        tracing::warn!(%error, "cannot raise the descriptor limit");
+/// A client needs up to 3 descriptors, and the usual soft limit is 1,024. Its queues count as files.
+fn raise_resource_limits() {
+    for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_FSIZE] {
+        if let Err(error) = getrlimit(resource).and_then(|(_, hard_limit)| setrlimit(resource, hard_limit, hard_limit))
+        {
+            tracing::warn!(?resource, %error, "cannot raise a resource limit");
+        }
     }
 }

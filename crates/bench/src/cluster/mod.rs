@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::thread;
@@ -20,6 +20,7 @@ use nix::fcntl::{Flock, FlockArg};
 use nix::sys::signal::Signal;
 use ordercast_daemon::{Config, ConfigSource, generate_key};
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
+use rustix::process::geteuid;
 
 use self::options::KEY_FILE_NAME;
 pub use self::options::{ClusterOptions, Placement, format_daemon_name, parse_daemon_name};
@@ -54,7 +55,11 @@ impl LocalCluster {
         );
         raise_descriptor_limit()?;
         fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {directory:?}"))?;
-        let _directory_lock = Flock::lock(File::open(directory)?, FlockArg::LockExclusiveNonblock)
+        let directory_file = File::open(directory)?;
+        // Its owner could replace the configuration files and the key, or redirect the logs with symbolic links.
+        let owner_id = directory_file.metadata()?.uid();
+        ensure!(owner_id == geteuid().as_raw(), "the directory {directory:?} belongs to another user, uid {owner_id}");
+        let _directory_lock = Flock::lock(directory_file, FlockArg::LockExclusiveNonblock)
             .map_err(|_| anyhow!("another cluster is running in the directory {directory:?}"))?;
         let _ports = reserve_ports(if options.placement.is_some() { 0 } else { daemon_count })?;
         let placement = match &options.placement {

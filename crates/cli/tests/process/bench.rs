@@ -111,6 +111,7 @@ fn each_eligible_recipient_gives_one_sample() {
 }
 
 /// Returns the report of a run on `peer` with packet loss, or `None` if this machine cannot run it.
+#[cfg(feature = "peers")]
 fn run_peer(peer: &str, program: &str) -> Option<Value> {
     let can_run = |program: &str, arguments: &[&str]| {
         Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
@@ -134,6 +135,7 @@ fn run_peer(peer: &str, program: &str) -> Option<Value> {
     Some(bench.read_report())
 }
 
+#[cfg(feature = "peers")]
 #[test]
 fn installed_peers_deliver_the_same_schedule() {
     let peers = [("corosync", "corosync"), ("jetstream", "nats-server"), ("nats", "nats-server")];
@@ -145,6 +147,7 @@ fn installed_peers_deliver_the_same_schedule() {
     }
 }
 
+#[cfg(feature = "peers")]
 #[test]
 fn peer_refuses_a_workload_that_it_cannot_run() {
     let bench = Bench::new();

@@ -14,3 +14,4 @@ mod monitoring;
 mod snapshots;
 mod stops;
 mod support;
+mod system_limits;
