@@ -53,5 +53,8 @@ impl MemberList {
             }
         }
         self.0.drain(write_offset..kept_start);
+        if (1..self.0.capacity() / 4).contains(&self.0.len()) {
+            self.0.shrink_to_fit();
+        }
     }
 }

@@ -177,6 +177,13 @@ impl Node {
         self.lifecycle.clients.is_send_buffer_full(self.config.tuning.send_buffer_bytes)
     }
 
+    /// For a caller that treats its connections separately. Returns `None` while the send buffer has space for all of
+    /// them, and otherwise the unordered bytes that each may have. Closed connections have `waiting_bytes` left to submit.
+    #[inline]
+    pub fn get_fair_share(&self, waiting_bytes: usize) -> Option<usize> {
+        self.lifecycle.clients.get_fair_share(self.config.tuning.send_buffer_bytes, waiting_bytes)
+    }
+
     /// Starts a graceful stop. The caller has submitted every accepted request. It continues while it makes progress,
     /// and ends in `end_client` for every connection and `State::Stopped`.
     pub fn begin_stop(&mut self) {

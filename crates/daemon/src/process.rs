@@ -213,7 +213,7 @@ fn unshare_descriptor_table() {
     }
 }
 
-/// A client needs up to 3 descriptors, and the usual soft limit is 1,024. Its queues count as files.
+/// A client needs up to 4 descriptors, and the usual soft limit is 1,024. Its queues count as files.
 fn raise_resource_limits() {
     for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_FSIZE] {
         if let Err(error) = getrlimit(resource).and_then(|(_, hard_limit)| setrlimit(resource, hard_limit, hard_limit))

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use ordercast_wire::DecodeError;
 use ordercast_wire::event::NoticeReason;
-use ordercast_wire::session::Credit;
+use ordercast_wire::session::{Credit, get_frame_cost_bytes};
 
 use crate::fragments::EventReceiver;
 use crate::queue::{QueueError, QueueReader, QueueWriter};
@@ -21,6 +21,8 @@ pub struct ClientChannel {
     status: StatusReader,
     event_wakeup: Wakeup,
     request_wakeup: Wakeup,
+    /// The total cost of the queued requests.
+    sent_bytes: u64,
 }
 
 impl ClientChannel {
@@ -33,6 +35,7 @@ impl ClientChannel {
             status: StatusReader::new(status_file)?,
             event_wakeup: event_wakeup.into(),
             request_wakeup: request_wakeup.into(),
+            sent_bytes: 0,
         })
     }
 
@@ -52,6 +55,7 @@ impl ClientChannel {
         if self.requests.publish()? {
             self.request_wakeup.signal();
         }
+        self.sent_bytes += get_frame_cost_bytes(head.len() + tail.len()) as u64;
         Ok(())
     }
 
@@ -89,10 +93,9 @@ impl ClientChannel {
 
     #[inline]
     pub fn get_credit(&self) -> Credit {
-        Credit {
-            confirmed_bytes: self.requests.get_word(word::CONFIRMED_BYTES).load(SeqCst),
-            is_daemon_full: self.status.is_daemon_full(),
-        }
+        let confirmed_bytes = self.requests.get_word(word::CONFIRMED_BYTES).load(SeqCst);
+        let is_daemon_full = self.status.is_daemon_full(self.sent_bytes.saturating_sub(confirmed_bytes));
+        Credit { confirmed_bytes, is_daemon_full }
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The daemon's side of one connection.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -7,6 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::session::MAX_REQUEST_FRAME_BYTES;
 
+use crate::closed::open_own_description;
 use crate::queue::{QueueReader, QueueWriter, create_queue_file};
 use crate::{StatusPage, Wakeup, word};
 
@@ -29,8 +31,10 @@ impl DaemonChannel {
     pub fn new(receive_limit_bytes: usize, send_window_bytes: usize) -> io::Result<Self> {
         let event_file = create_queue_file("ordercast-events", receive_limit_bytes + SPARE_BYTES)?;
         let request_file = create_queue_file("ordercast-requests", send_window_bytes + SPARE_BYTES)?;
+        let own_file = open_own_description(&event_file)?;
+        let queue = QueueWriter::new(own_file.as_ref().map_or(event_file.as_fd(), AsFd::as_fd))?;
         Ok(Self {
-            events: EventSender { queue: QueueWriter::new(&event_file)?, wakeup: Wakeup::new()? },
+            events: EventSender { queue, wakeup: Wakeup::new()?, own_file },
             requests: RequestReceiver { queue: QueueReader::new(&request_file)?, wakeup: Wakeup::new()? },
             event_file,
             request_file,
@@ -54,6 +58,7 @@ impl DaemonChannel {
 pub struct EventSender {
     pub queue: QueueWriter,
     pub wakeup: Wakeup,
+    pub(crate) own_file: Option<File>,
 }
 
 impl EventSender {

@@ -19,6 +19,16 @@ impl EventSender {
         frame_bytes > RETAINED_DATA_BYTES && self.queue.get_word(word::ACCEPTS_FRAGMENTS).load(Relaxed) != 0
     }
 
+    /// Whether a frame of `frame_bytes` needs more than the retained pages even in an empty queue.
+    pub fn needs_whole_frame(&self, frame_bytes: usize) -> bool {
+        frame_bytes > RETAINED_DATA_BYTES && !self.can_fragment(frame_bytes)
+    }
+
+    /// Whether the next frame of `frame_bytes`, or a fragment of it, fits in the pages that are never released.
+    pub fn has_retained_space(&mut self, frame_bytes: usize, is_fragment: bool) -> bool {
+        self.queue.has_retained_space(if is_fragment { RETAINED_DATA_BYTES } else { frame_bytes })
+    }
+
     /// Pushes the fragment of `frame` at `offset`, and returns the size of its body. `limit_bytes` applies once, at
     /// the first fragment, to the whole frame.
     pub fn push_fragment(&mut self, frame: &[u8], offset: usize, limit_bytes: usize) -> Result<usize, QueueError> {

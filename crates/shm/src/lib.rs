@@ -5,6 +5,7 @@
 //! copies a request out of the queue before decoding it.
 
 mod client;
+mod closed;
 mod daemon;
 mod fragments;
 mod mapping;
@@ -14,6 +15,7 @@ mod status;
 mod wakeup;
 
 pub use client::ClientChannel;
+pub use closed::ClosedEventQueue;
 pub use daemon::{DESCRIPTOR_COUNT, DaemonChannel, EventSender, RequestReceiver};
 pub use prefetch::prefetch_value;
 pub use status::StatusPage;

@@ -159,6 +159,12 @@ impl QueueWriter {
         self.resident_bytes
     }
 
+    /// Whether pushing `frame_bytes` would leave [`QueueWriter::get_resident_bytes`] unchanged.
+    pub(crate) fn has_retained_space(&mut self, frame_bytes: usize) -> bool {
+        let offset = if self.get_queued_bytes() == 0 { 0 } else { self.get_write_offset() };
+        offset + frame_bytes <= RETAINED_DATA_BYTES
+    }
+
     /// Frees the pages that hold no queued frame.
     pub fn release_unused_pages(&mut self) {
         if self.resident_bytes == 0 {
@@ -283,6 +289,26 @@ impl QueueReader {
         let (offset, frame_bytes) = self.advance(max_frame_bytes)?;
         self.mapping.copy_to(offset, frame_bytes, output);
         Ok(())
+    }
+
+    /// Returns the size that the next frame states. [`QueueReader::poll_frame`] must have returned true.
+    pub fn peek_frame_size(&mut self) -> Result<usize, QueueError> {
+        let offset = self.locate_header()?;
+        Ok(u32::from_le_bytes(self.mapping.read_prefix(offset)) as usize + LENGTH_BYTES)
+    }
+
+    /// Frees the pages of a closed queue that hold no unread frame. Returns an estimate of the memory of the others.
+    pub fn release_read_pages(&mut self) -> usize {
+        let capacity = self.mapping.get_capacity();
+        let unread_bytes = self.written_bytes.wrapping_sub(self.read_bytes).min(capacity as u64) as usize;
+        // The data restarts at offset 0 among the unread frames.
+        if unread_bytes > 0 && self.read_bytes < self.rewind_bytes {
+            return capacity;
+        }
+        let offset = if self.read_bytes == self.rewind_bytes { 0 } else { self.read_offset };
+        self.mapping.release(0..offset);
+        self.mapping.release(offset + unread_bytes..capacity);
+        unread_bytes
     }
 
     /// Releases all earlier frames, and borrows the next one from a trusted writer.

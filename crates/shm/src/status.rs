@@ -2,7 +2,8 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::fence;
 
 use nix::fcntl::SealFlag;
 
@@ -10,6 +11,8 @@ use crate::mapping::{self, Mapping};
 
 const HEARTBEAT_COUNT: usize = 0;
 const IS_DAEMON_FULL: usize = 1;
+/// While `IS_DAEMON_FULL` is set, a connection with fewer unconfirmed bytes may still send.
+const FAIR_SHARE_BYTES: usize = 2;
 
 /// The daemon's side. A seal prevents every other writable mapping.
 #[derive(Debug)]
@@ -30,12 +33,21 @@ impl StatusPage {
         self.mapping.get_word(HEARTBEAT_COUNT).fetch_add(1, Relaxed);
     }
 
+    /// `None` means that the send buffer has space for every connection.
     #[inline]
-    pub fn set_daemon_full(&self, is_daemon_full: bool) {
-        let word = self.mapping.get_word(IS_DAEMON_FULL);
+    pub fn set_fair_share(&self, share_bytes: Option<usize>) {
+        if let Some(share_bytes) = share_bytes {
+            self.update_word(FAIR_SHARE_BYTES, share_bytes as u64);
+        }
+        self.update_word(IS_DAEMON_FULL, share_bytes.is_some().into());
+    }
+
+    #[inline]
+    fn update_word(&self, index: usize, value: u64) {
+        let word = self.mapping.get_word(index);
         // A store of the same value would invalidate the line in every sender's cache.
-        if word.load(Relaxed) != u64::from(is_daemon_full) {
-            word.store(is_daemon_full.into(), SeqCst);
+        if word.load(Relaxed) != value {
+            word.store(value, SeqCst);
         }
     }
 }
@@ -65,8 +77,14 @@ impl StatusReader {
         self.0.get_word(HEARTBEAT_COUNT).load(Relaxed)
     }
 
+    /// Whether a connection with `unconfirmed_bytes` must refuse sends.
     #[inline]
-    pub fn is_daemon_full(&self) -> bool {
-        self.0.get_word(IS_DAEMON_FULL).load(Relaxed) != 0
+    pub fn is_daemon_full(&self, unconfirmed_bytes: u64) -> bool {
+        if self.0.get_word(IS_DAEMON_FULL).load(Relaxed) == 0 {
+            return false;
+        }
+        // The daemon stores the share first.
+        fence(Acquire);
+        unconfirmed_bytes >= self.0.get_word(FAIR_SHARE_BYTES).load(Relaxed)
     }
 }

@@ -124,7 +124,7 @@ pub fn write_join_refusal(output: &mut Vec<u8>, group: &str, reason: JoinRefusal
 pub struct Credit {
     /// Total cost of the connection's requests that are ordered or refused.
     pub confirmed_bytes: u64,
-    /// Whether the client must refuse sends, because the daemon's send buffer is full.
+    /// Whether the client must refuse sends, because the daemon's send buffer has no space for this connection.
     pub is_daemon_full: bool,
 }
 

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Delivery;
 use super::congestion::Congestion;
+use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use crate::context::Context;
@@ -82,6 +83,15 @@ impl Connection {
     }
 }
 
+/// No limit counts unused capacity, so a connection must not keep that of a past burst.
+#[inline]
+fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
+    const RETAINED_COUNT: usize = 128;
+    if queue.capacity() > RETAINED_COUNT && queue.len() < queue.capacity() / 8 {
+        queue.shrink_to(RETAINED_COUNT.max(2 * queue.len()));
+    }
+}
+
 pub(crate) struct Clients {
     pub origin: Origin,
     pub congestion: Congestion,
@@ -104,6 +114,8 @@ pub(crate) struct Clients {
     /// The requests that were unordered when a notice ended their connections, since the daemon started.
     pub discarded_request_count: usize,
     pending_join_count: usize,
+    /// The connections with such a request.
+    sender_count: usize,
 }
 
 impl Clients {
@@ -123,6 +135,7 @@ impl Clients {
             pending_request_count: 0,
             discarded_request_count: 0,
             pending_join_count: 0,
+            sender_count: 0,
         }
     }
 
@@ -135,6 +148,12 @@ impl Clients {
 
     pub fn is_send_buffer_full(&self, send_buffer_bytes: usize) -> bool {
         self.pending_bytes > self.congestion.get_limit(send_buffer_bytes)
+    }
+
+    #[inline]
+    pub fn get_fair_share(&self, send_buffer_bytes: usize, waiting_bytes: usize) -> Option<usize> {
+        let demand = Demand { pending_bytes: self.pending_bytes, waiting_bytes, sender_count: self.sender_count };
+        compute_fair_share(&self.congestion, send_buffer_bytes, demand)
     }
 
     /// Decides without a lookup, because most items concern other daemons' connections.
@@ -222,6 +241,7 @@ impl Clients {
         let dense_groups = delivery.map(|delivery| &delivery.dense_groups);
         let charge = self.group_windows.compute_charge(request, connection.change_count, dense_groups);
         connection.change_count += u32::from(record_type != RecordType::Message);
+        self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
         if connection.held.is_empty() && self.group_windows.admit_request(header.charge, connection_id) {
             connection.submit_record(&mut self.origin, header, parts);
@@ -244,9 +264,7 @@ impl Clients {
         {
             connection.submit_record(&mut self.origin, header, [&body, &[], &[]]);
         }
-        if connection.held.is_empty() {
-            connection.held.shrink_to_fit();
-        }
+        shrink_if_sparse(&mut connection.held);
     }
 
     /// Returns the id of the connection.
@@ -321,6 +339,8 @@ impl Clients {
             return self.submit_disconnects_if_due();
         }
         self.pending_request_count -= 1;
+        self.sender_count -= usize::from(!connection.has_unordered_requests());
+        shrink_if_sparse(&mut connection.submitted);
         connection.change_count -= u32::from(request.record_type != RecordType::Message);
         self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
         if let Some(client) = connection.client {

@@ -23,7 +23,13 @@ impl Congestion {
             return send_buffer_bytes;
         }
         // One large message is no overload, although a safe one can take that long to reach every daemon.
-        send_buffer_bytes.min(send_buffer_bytes / CONGESTED_BUFFER_DIVISOR + self.large_costs.last().unwrap_or(&0))
+        send_buffer_bytes.min(send_buffer_bytes / CONGESTED_BUFFER_DIVISOR + self.get_largest_cost())
+    }
+
+    /// Returns 0 unless an unordered request is above [`MAX_BODY_BYTES`].
+    #[inline]
+    pub fn get_largest_cost(&self) -> usize {
+        self.large_costs.last().copied().unwrap_or(0)
     }
 
     #[inline]

@@ -141,6 +141,9 @@ impl Groups {
             // Both lists are in join order.
             let mut removed_ids = local_ids.iter().peekable();
             group.recipients.retain(|recipient| removed_ids.next_if_eq(&&recipient.connection_id).is_none());
+            if group.recipients.len() < group.recipients.capacity() / 4 {
+                group.recipients.shrink_to_fit();
+            }
         }
         for connection_id in local_ids {
             if view.cause == ViewCause::Join {
@@ -158,6 +161,8 @@ impl Groups {
                 self.membership_count -= usize::from(names.remove(view.group.as_bytes()));
                 if names.is_empty() {
                     self.names_by_connection.remove(&connection_id);
+                } else if names.len() < names.capacity() / 8 {
+                    names.shrink_to_fit();
                 }
             }
         }

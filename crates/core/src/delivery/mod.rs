@@ -2,6 +2,7 @@
 
 mod clients;
 mod congestion;
+mod fair_share;
 mod group_windows;
 mod groups;
 mod origin;

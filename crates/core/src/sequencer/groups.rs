@@ -193,6 +193,9 @@ impl Sequencer {
         });
         drop(members);
         let member_count = member_slots.len();
+        if (1..member_slots.capacity() / 4).contains(&member_count) {
+            member_slots.shrink_to_fit();
+        }
         group.membership.members.apply_change(cause, &changed);
         let destinations = group.daemons.clone();
         if member_count == 0 {

@@ -9,14 +9,16 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use ordercast_core::Time;
 use ordercast_wire::buffer::ReadOutcome;
 use ordercast_wire::event::{NoticeReason, ViewCause};
+use rustix::io::ioctl_fionread;
 
 use super::credit::RequestCredit;
 use super::deferred::DeferredFrames;
 use super::input::{Input, InputError};
 use super::output::Output;
+use super::request_budget::RequestCharge;
 
-/// Most bytes that one turn reads from a socket.
-const READ_BYTES: usize = 64 << 10;
+/// No library can refuse requests faster than one per this many nanoseconds.
+const MIN_REFUSAL_INTERVAL_NS: u128 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -54,6 +56,7 @@ pub struct Connection {
     pub is_removal_queued: bool,
     pub is_turn_queued: bool,
     pub is_blocked_turn_queued: bool,
+    pub is_read_wait_queued: bool,
     /// Whether the next request waits for a confirmation, because the client ignores its send window.
     pub is_throttled: bool,
     /// Whether the socket may have unread bytes, or an unread end.
@@ -65,6 +68,7 @@ pub struct Connection {
     pub credit: RequestCredit,
     pub sent_count: u64,
     pub input: Input,
+    pub request_charge: RequestCharge,
     pub phase: Phase,
     pub stream: UnixStream,
     /// When any phase but `Session` times out.
@@ -73,10 +77,13 @@ pub struct Connection {
     pub timer: Time,
     pub name: String,
     pub connection_id: u64,
+    accepted_at: Time,
+    /// The highest plausible count that the client has reported.
+    refused_count: u64,
 }
 
 impl Connection {
-    pub fn new(stream: UnixStream, deadline: Time) -> Self {
+    pub fn new(stream: UnixStream, now: Time, deadline: Time) -> Self {
         Self {
             output: Output::Socket(Box::default()),
             receive_limit_bytes: 0,
@@ -93,6 +100,7 @@ impl Connection {
             is_removal_queued: false,
             is_turn_queued: false,
             is_blocked_turn_queued: false,
+            is_read_wait_queued: false,
             is_throttled: false,
             is_socket_readable: true,
             is_input_closed: false,
@@ -100,12 +108,15 @@ impl Connection {
             credit: RequestCredit::default(),
             sent_count: 0,
             input: Input::Socket(Default::default()),
+            request_charge: RequestCharge::default(),
             phase: Phase::Handshake,
             stream,
             deadline,
             timer: Time::NEVER,
             name: String::new(),
             connection_id: 0,
+            accepted_at: now,
+            refused_count: 0,
         }
     }
 
@@ -123,23 +134,31 @@ impl Connection {
         self.deferred_notice.is_some() || self.output.has_unsent_notice()
     }
 
-    pub fn get_refused_count(&self) -> u64 {
-        match &self.input {
+    /// Ignores a report that would lower or saturate the daemon's counter, on which alerts depend.
+    pub fn update_refused_count(&mut self, now: Time) -> u64 {
+        let reported_count = match &self.input {
             Input::Socket(input) => input.refused_count,
             Input::Queue(requests) => requests.get_refused_count(),
+        };
+        if u128::from(reported_count) <= (now - self.accepted_at).as_nanos() / MIN_REFUSAL_INTERVAL_NS {
+            self.refused_count = self.refused_count.max(reported_count);
+        }
+        self.refused_count
+    }
+
+    /// Returns the memory of the requests that remain in a closed input, after freeing that of the others.
+    #[cold]
+    pub fn measure_closed_input(&mut self) -> usize {
+        match &mut self.input {
+            Input::Socket(input) => input.buffer.get_size() + ioctl_fionread(&self.stream).unwrap_or(0) as usize,
+            Input::Queue(requests) => requests.queue.release_read_pages(),
         }
     }
 
-    /// Whether a read could make progress without buffering more than `limit_bytes`.
-    pub fn can_read_socket(&self, limit_bytes: usize) -> bool {
-        self.is_socket_readable
-            && !matches!(&self.input, Input::Socket(input) if input.buffer.get_bytes().len() >= limit_bytes)
-    }
-
     /// Reads the socket once, and returns whether it has reached the end of the stream.
-    pub fn read_socket(&mut self) -> Result<bool, InputError> {
+    pub fn read_socket(&mut self, max_bytes: usize) -> Result<bool, InputError> {
         let outcome = match &mut self.input {
-            Input::Socket(input) => input.buffer.read_from(&self.stream, READ_BYTES),
+            Input::Socket(input) => input.buffer.read_from(&self.stream, max_bytes),
             Input::Queue(_) => match (&self.stream).read(&mut [0]) {
                 Ok(1) => return Err(InputError::UnexpectedSocketData),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => ReadOutcome::WouldBlock,
@@ -173,7 +192,7 @@ impl Connection {
     pub fn handle_hangup(&mut self) {
         self.close_input();
         self.disconnect_cause.get_or_insert(ViewCause::Disconnect);
-        self.output = Output::Closed;
+        self.output.close();
         self.close_output();
     }
 
@@ -198,7 +217,7 @@ impl Connection {
     pub fn close_output(&mut self) {
         self.deferred = DeferredFrames::default();
         self.push_notice_if_due();
-        if let Output::Socket(output) = std::mem::replace(&mut self.output, Output::Closed) {
+        if let Some(output) = self.output.close() {
             output.write_notice_now(&self.stream);
         }
     }
@@ -209,6 +228,7 @@ impl Connection {
         {
             input.buffer.shrink();
         }
+        self.deferred.release_idle_memory();
         self.output.release_idle_memory();
     }
 

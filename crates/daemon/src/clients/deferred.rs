@@ -32,6 +32,8 @@ const MAX_SHARED_BYTES: usize = 32 << 20;
 const POSTPONING_UNREAD_BYTES: usize = 64 << 10;
 /// A shared-memory client does not report that it has read, so a postponed copy is tried again after this time.
 const POSTPONEMENT: Duration = Duration::from_millis(2);
+/// A [`SharedFrame`] with its reference counts.
+const FRAME_OVERHEAD_BYTES: usize = size_of::<SharedFrame>() + 2 * size_of::<usize>();
 
 struct SharedFrame {
     bytes: Box<[u8]>,
@@ -98,11 +100,12 @@ impl SharedFrames {
                     total_bytes,
                     copy_bytes: Cell::new(0),
                 });
-                shared_frame.add_charge(frame.len());
+                shared_frame.add_charge(FRAME_OVERHEAD_BYTES + frame.len());
                 self.last_frame = Rc::downgrade(&shared_frame);
                 shared_frame
             });
-        shared_frame.add_charge(size_of::<Rc<SharedFrame>>());
+        // A queue of references can have twice the capacity that it needs.
+        shared_frame.add_charge(2 * size_of::<Rc<SharedFrame>>());
         shared_frame.copy_bytes.set(shared_frame.copy_bytes.get() + frame.len());
         shared_frame
     }
@@ -120,6 +123,15 @@ pub struct DeferredFrames {
 }
 
 impl DeferredFrames {
+    pub fn release_idle_memory(&mut self) {
+        self.frames.shrink_to(2 * self.frames.len());
+    }
+
+    /// Returns the bytes of the first frame that are not yet copied.
+    fn get_first_frame_bytes(&self) -> usize {
+        self.frames.front().map_or(0, |frame| frame.bytes.len() - self.first_frame_offset)
+    }
+
     /// Whether the next copy to shared memory is a fragment, because whole copies would exceed `max_copy_bytes`.
     ///
     /// Their pages would be freed and faulted in again for each frame. A reader that takes each fragment before the
@@ -139,7 +151,7 @@ impl DeferredFrames {
                 events.push_fragment(frame, self.first_frame_offset, limit_bytes)?
             }
             Output::Queue(events) => events.queue.push(frame, &[], limit_bytes).map(|()| frame.len())?,
-            Output::Closed => frame.len() - self.first_frame_offset,
+            Output::Closed(_) => frame.len() - self.first_frame_offset,
         };
         self.byte_count -= byte_count;
         self.first_frame_offset += byte_count;
@@ -204,22 +216,17 @@ impl Clients {
             if matches!(&connection.output, Output::Socket(output) if output.awaits_socket_space) {
                 continue;
             }
-            let scarce_bytes = self.options.limits.receive_budget_bytes / 2;
-            if self.charged_bytes > scarce_bytes && can_postpone_copy(connection) {
+            if self.charged_bytes > self.options.limits.receive_budget_bytes / 2 && can_postpone_copy(connection) {
                 self.schedule.postpone_copy(key, connection, self.now + POSTPONEMENT);
                 continue;
             }
-            let Connection { deferred, output, receive_limit_bytes, .. } = connection;
-            let (mut result, mut is_fragment, turn_end_bytes) = (Ok(()), false, copied_bytes + COPY_TURN_BYTES);
-            while result.is_ok() && !is_fragment && deferred.byte_count > 0 && copied_bytes < turn_end_bytes {
-                is_fragment = deferred.needs_queue_fragment(output, scarce_bytes);
-                let copy_result = deferred.copy_next(output, *receive_limit_bytes, is_fragment);
-                result = copy_result.map(|byte_count| copied_bytes += byte_count);
-            }
-            connection.push_notice_if_due();
-            connection.update_charge(&mut self.charged_bytes);
-            if let Err(error) = result {
-                self.handle_queue_error(key, error);
+            match self.copy_frames(key) {
+                Ok(0) if self.connections[key].deferred.byte_count > 0 => {
+                    self.wait_for_queue_space(key);
+                    continue;
+                }
+                Ok(byte_count) => copied_bytes += byte_count,
+                Err(error) => self.handle_queue_error(key, error),
             }
             self.flush_connection(key);
             self.check_receive_budget();
@@ -228,6 +235,44 @@ impl Clients {
         self.shared_frames
             .resume_bytes
             .take_if(|&mut resume_bytes| total_bytes <= resume_bytes || !self.schedule.has_copies());
+    }
+
+    /// Copies one turn's frames to a connection, and returns their size. It is 0 if the queues must not grow.
+    fn copy_frames(&mut self, key: ClientKey) -> Result<usize, QueueError> {
+        let (connection, limits) = (&mut self.connections[key], &self.options.limits);
+        let (mut copied_bytes, mut is_fragment) = (0, false);
+        while !is_fragment && connection.deferred.byte_count > 0 && copied_bytes < COPY_TURN_BYTES {
+            let Connection { deferred, output, receive_limit_bytes, .. } = connection;
+            let frame_bytes = deferred.get_first_frame_bytes();
+            let is_at_limit = self.charged_bytes + frame_bytes > limits.get_max_queue_bytes();
+            let max_copy_bytes = if is_at_limit { 0 } else { limits.receive_budget_bytes / 2 };
+            is_fragment = deferred.needs_queue_fragment(output, max_copy_bytes);
+            if is_at_limit && output.needs_queue_pages(frame_bytes, is_fragment) {
+                break;
+            }
+            copied_bytes += deferred.copy_next(output, *receive_limit_bytes, is_fragment)?;
+            connection.update_charge(&mut self.charged_bytes);
+        }
+        connection.push_notice_if_due();
+        Ok(copied_bytes)
+    }
+
+    /// Postpones the copy to a queue that must not grow, unless its client is over its limit or cannot make space.
+    fn wait_for_queue_space(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        let (frame_bytes, is_session) =
+            (connection.deferred.get_first_frame_bytes(), connection.phase == Phase::Session);
+        let needs_whole_frame =
+            matches!(&connection.output, Output::Queue(events) if events.needs_whole_frame(frame_bytes));
+        let max_charged_bytes = self.options.limits.get_max_queue_bytes().saturating_sub(frame_bytes);
+        // One event may exceed the limit.
+        if is_session && connection.get_queued_bytes() - frame_bytes > connection.receive_limit_bytes {
+            self.evict_slow_reader(key, "receive_limit_bytes");
+        } else if is_session && needs_whole_frame && !self.release_read_events(max_charged_bytes) {
+            self.evict_slow_reader(key, "receive_budget_bytes");
+        } else {
+            self.schedule.postpone_copy(key, &mut self.connections[key], self.now + POSTPONEMENT);
+        }
     }
 }
 

@@ -44,7 +44,9 @@ impl Clients {
         if connection.output.is_closed() {
             return;
         }
-        let result = if self.shared_frames.must_defer(connection, frame) {
+        let exceeds_queue_budget = self.charged_bytes + frame.len() > self.options.limits.get_max_queue_bytes()
+            && connection.output.needs_queue_pages(frame.len(), false);
+        let result = if exceeds_queue_budget || self.shared_frames.must_defer(connection, frame) {
             self.defer_frame(key, frame)
         } else {
             self.schedule.add_flush(key, connection);
@@ -93,7 +95,8 @@ impl Clients {
     pub(super) fn end_session(&mut self, key: ClientKey) {
         let connection = &mut self.connections[key];
         self.sessions.remove(&connection.name);
-        self.counters.refused_count = self.counters.refused_count.saturating_add(connection.get_refused_count());
+        self.counters.refused_count =
+            self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
         connection.last_unsent_bytes = connection.get_unsent_bytes();
         self.end_connection(key, NOTICE_TIMEOUT);
     }
@@ -142,7 +145,7 @@ impl Clients {
                 }
             }
             Output::Socket(_) => self.flush_socket(key),
-            Output::Closed => self.schedule.add_turn(key, connection),
+            Output::Closed(_) => self.schedule.add_turn(key, connection),
         }
     }
 
@@ -194,7 +197,7 @@ impl Clients {
         self.schedule.add_turn(key, connection);
     }
 
-    fn evict_slow_reader(&mut self, key: ClientKey, exceeded_limit: &str) {
+    pub(super) fn evict_slow_reader(&mut self, key: ClientKey, exceeded_limit: &str) {
         let connection = &mut self.connections[key];
         let queued_bytes = connection.get_queued_bytes();
         tracing::warn!(client = ?connection.name, queued_bytes, exceeded_limit, "disconnected a slow reader");
@@ -210,8 +213,20 @@ impl Clients {
     }
 
     #[inline]
-    fn get_receive_memory_bytes(&self) -> usize {
+    pub(super) fn get_receive_memory_bytes(&self) -> usize {
         self.charged_bytes + self.shared_frames.get_total_bytes()
+    }
+
+    /// Frees the memory of events that were read, until `charged_bytes` is at most `target_bytes`. Returns whether it is.
+    pub(super) fn release_read_events(&mut self, target_bytes: usize) -> bool {
+        for (_, connection) in &mut self.connections {
+            if self.charged_bytes <= target_bytes {
+                break;
+            }
+            connection.output.release_unused_memory();
+            connection.update_charge(&mut self.charged_bytes);
+        }
+        self.charged_bytes <= target_bytes
     }
 
     /// Frees the memory of events that were read, then evicts the clients with the most unread events.
@@ -219,15 +234,16 @@ impl Clients {
     fn enforce_receive_budget(&mut self) {
         let budget_bytes = self.options.limits.receive_budget_bytes;
         let target_bytes = budget_bytes - (budget_bytes / 8).min(MAX_BUDGET_MARGIN_BYTES);
+        if self.release_read_events(target_bytes.saturating_sub(self.shared_frames.get_total_bytes())) {
+            return;
+        }
         let mut charges = Vec::new();
-        for (key, connection) in &mut self.connections {
-            connection.output.release_unused_memory();
-            connection.update_charge(&mut self.charged_bytes);
-            if self.charged_bytes + self.shared_frames.get_total_bytes() <= target_bytes {
-                return;
+        for (key, connection) in &self.connections {
+            // The pages of a queue stay with its client.
+            let has_backlog = matches!(connection.output, Output::Socket(_)) && connection.charged_bytes > 0;
+            if has_backlog || connection.deferred.byte_count > 0 {
+                charges.push((connection.charged_bytes + connection.deferred.byte_count, key));
             }
-            let byte_count = connection.charged_bytes + connection.deferred.byte_count;
-            charges.extend((byte_count > 0).then_some((byte_count, key)));
         }
         charges.sort_unstable();
         while self.get_receive_memory_bytes() > target_bytes

@@ -19,6 +19,7 @@ use ordercast_wire::handshake::{
 use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
 use super::output::{Output, reserve_notice_space};
+use super::request_budget::SMALL_FRAME_BYTES;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
@@ -94,13 +95,20 @@ impl Clients {
     }
 
     fn add_connection(&mut self, stream: UnixStream) {
-        let deadline = self.now + HANDSHAKE_TIMEOUT;
-        let key = self.connections.insert(Connection::new(stream, deadline));
+        let (deadline, max_count) = (self.now + HANDSHAKE_TIMEOUT, self.options.limits.get_max_connection_count());
+        let key = self.connections.insert(Connection::new(stream, self.now, deadline));
         let connection = &mut self.connections[key];
         self.schedule.set_timer(key, connection, deadline);
         self.schedule.add_turn(key, connection);
         if let Err(error) = self.epoll.add(&connection.stream, EpollEvent::new(SOCKET_INTEREST, key as u64)) {
             self.reject_connection(key, io::Error::from(error).into());
+        } else if self.connections.len() + self.remnants.get_count() > max_count {
+            let message = format!(
+                "the daemon has {max_count} connections, the most that max_client_count allows; {} of them have ended, \
+                 and their clients have yet to close them",
+                self.remnants.get_count()
+            );
+            self.reject_connection(key, Rejection(RejectReason::ResourceLimit, message));
         }
     }
 
@@ -115,13 +123,20 @@ impl Clients {
     }
 
     fn handle_opening(&mut self, key: ClientKey, node: &mut Node) -> Result<(), Rejection> {
+        let has_space = self.has_request_space();
         let connection = &mut self.connections[key];
-        let is_ended = connection.can_read_socket(MAX_OPENING_FRAME_BYTES) && connection.read_socket()?;
+        let Input::Socket(input) = &connection.input else { unreachable!("a handshake uses the socket") };
+        let max_bytes = if has_space { MAX_OPENING_FRAME_BYTES } else { SMALL_FRAME_BYTES };
+        let read_bytes = max_bytes.saturating_sub(input.buffer.get_size());
+        let is_ended = connection.is_socket_readable && read_bytes > 0 && connection.read_socket(read_bytes)?;
         // The session has to read the end again.
         connection.is_socket_readable |= is_ended;
         let Input::Socket(input) = &connection.input else { unreachable!("a handshake uses the socket") };
         let Some(frame) = input.peek_frame(MAX_OPENING_FRAME_BYTES)?.map(<[u8]>::to_vec) else {
-            if is_ended || self.now >= connection.deadline {
+            if input.buffer.get_size() >= max_bytes {
+                let message = "the daemon's read buffers exceed request_budget_bytes".to_owned();
+                return Err(Rejection(RejectReason::ResourceLimit, message));
+            } else if is_ended || self.now >= connection.deadline {
                 let message = format!("the first frame was not complete within {HANDSHAKE_TIMEOUT:?}");
                 return Err(Rejection(RejectReason::InvalidHandshake, message));
             }
@@ -157,7 +172,7 @@ impl Clients {
             requested_bytes => limits.max_receive_limit_bytes.min(requested_bytes as usize),
         };
         (connection.name, connection.connection_id) = (name, connection_id);
-        if let Err(rejection) = self.send_welcome(key, hello.transport) {
+        if let Err(rejection) = self.send_welcome(key, hello.transport, self.get_fair_share(node) == Some(0)) {
             node.disconnect_client(key, ViewCause::Disconnect);
             return Err(rejection);
         }
@@ -195,6 +210,15 @@ impl Clients {
             let message = format!("the daemon has max_client_count = {max_client_count} clients");
             return Err(Rejection(RejectReason::ClientLimit, message));
         }
+        let (closed_bytes, budget_bytes) =
+            (self.request_budget.total.closed_bytes, self.options.limits.request_budget_bytes);
+        if closed_bytes > budget_bytes {
+            let message = format!(
+                "closed connections have left {closed_bytes} bytes of unordered requests, above \
+                 request_budget_bytes = {budget_bytes}"
+            );
+            return Err(Rejection(RejectReason::ResourceLimit, message));
+        }
         loop {
             self.serial_number += 1;
             let name = if hello.name.is_empty() { format!("client-{}", self.serial_number) } else { hello.name.into() };
@@ -211,10 +235,10 @@ impl Clients {
     }
 
     /// Sets up the transport, and writes the welcome frame. After an error, the connection still uses the socket.
-    fn send_welcome(&mut self, key: ClientKey, transport: Transport) -> Result<(), Rejection> {
+    fn send_welcome(&mut self, key: ClientKey, transport: Transport, is_daemon_full: bool) -> Result<(), Rejection> {
         let connection = &mut self.connections[key];
         let send_window_bytes = self.options.limits.send_window_bytes;
-        let welcome = Answer::Welcome(Welcome {
+        let mut welcome = Answer::Welcome(Welcome {
             connection_id: connection.connection_id,
             send_window_bytes: send_window_bytes.try_into().unwrap_or(u32::MAX),
             receive_limit_bytes: connection.receive_limit_bytes.try_into().unwrap_or(u32::MAX),
@@ -226,6 +250,9 @@ impl Clients {
         input.take_frame();
         if transport == Transport::Socket {
             reserve_notice_space(&connection.stream).map_err(io::Error::from)?;
+            if let (true, Output::Socket(output)) = (is_daemon_full, &mut connection.output) {
+                output.append_initial_refusal(&mut welcome);
+            }
             return Ok(write_first_frame(&connection.stream, &welcome, &[])?);
         }
         if !input.buffer.get_bytes().is_empty() {

@@ -1,5 +1,7 @@
 //! The direction from a client to the daemon, on either transport.
 
+use std::time::Duration;
+
 use ordercast_shm::RequestReceiver;
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::DecodeError;
@@ -14,6 +16,8 @@ pub enum InputError {
     FrameTooLong { frame_bytes: usize, max_frame_bytes: usize },
     #[error("a shared-memory client wrote to its socket after the hello frame")]
     UnexpectedSocketData,
+    #[error("a frame stayed incomplete for {timeout:?} while request_budget_bytes was exceeded")]
+    FrameStalled { timeout: Duration },
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
@@ -56,6 +60,14 @@ impl Input {
         match self {
             Self::Socket(input) => Ok(input.peek_frame(MAX_REQUEST_FRAME_BYTES)?.is_some()),
             Self::Queue(requests) => Ok(requests.queue.poll_frame()),
+        }
+    }
+
+    /// Returns the size that the next frame states. `poll_frame` must have returned true.
+    pub fn peek_frame_size(&mut self) -> Result<usize, InputError> {
+        match self {
+            Self::Socket(input) => Ok(peek_frame_size(input.buffer.get_bytes()).expect("a frame is available")),
+            Self::Queue(requests) => Ok(requests.queue.peek_frame_size()?),
         }
     }
 

@@ -12,6 +12,8 @@ mod input;
 mod listener;
 mod options;
 mod output;
+mod remnants;
+mod request_budget;
 mod requests;
 mod schedule;
 mod status;
@@ -25,7 +27,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use hashbrown::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use ordercast_core::{ClientKey, Node, Time};
-use ordercast_shm::{EventSender, StatusPage, prefetch_value};
+use ordercast_shm::{StatusPage, prefetch_value};
 use slab::Slab;
 
 use connection::{Connection, Phase};
@@ -35,6 +37,8 @@ use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};
 use output::Output;
+use remnants::Remnants;
+use request_budget::{RequestBudget, RequestCharge};
 use schedule::Schedule;
 pub use status::{ClientCounters, ClientStatus};
 
@@ -71,12 +75,12 @@ pub struct Clients {
     /// The connections that the node knows, by client name.
     sessions: HashMap<String, ClientKey>,
     schedule: Schedule,
-    /// The event queues of clients that have hung up, until they are unmapped.
-    closed_queues: Vec<EventSender>,
+    remnants: Remnants,
+    request_budget: RequestBudget,
     queries: VecDeque<Query>,
     /// Numbers generated client names and queries.
     serial_number: u64,
-    /// The sum of the connections' `charged_bytes`.
+    /// The sum of the connections' `charged_bytes`, and the memory of the queues in `remnants`.
     charged_bytes: usize,
     shared_frames: SharedFrames,
     /// A private copy of the shared-memory request that is being submitted.
@@ -103,7 +107,8 @@ impl Clients {
             connections: Slab::new(),
             sessions: HashMap::new(),
             schedule: Schedule::default(),
-            closed_queues: Vec::new(),
+            remnants: Remnants::default(),
+            request_budget: RequestBudget::default(),
             queries: VecDeque::new(),
             serial_number: 0,
             charged_bytes: 0,
@@ -128,8 +133,9 @@ impl Clients {
         let mut cost_bytes = 0;
         while cost_bytes < INPUT_BUDGET_BYTES {
             // Updated before each turn, so that a client that is woken finds the value that caused its wake-up.
-            self.status_page.set_daemon_full(node.is_send_buffer_full());
-            let Some(key) = self.schedule.take_turn(&mut self.connections, node.is_send_buffer_full()) else { break };
+            let share_bytes = self.get_fair_share(node);
+            self.status_page.set_fair_share(share_bytes);
+            let Some(key) = self.schedule.take_turn(&mut self.connections, share_bytes.is_some()) else { break };
             cost_bytes += TURN_COST_BYTES + self.serve_connection(key, node);
         }
         self.free_closed_connections();
@@ -139,7 +145,8 @@ impl Clients {
     /// `poll_input` and `flush_output`, which is `now` if work remains.
     pub fn flush_output(&mut self, now: Time, node: &mut Node) -> Time {
         self.now = now;
-        self.status_page.set_daemon_full(node.is_send_buffer_full());
+        let share_bytes = self.get_fair_share(node);
+        self.status_page.set_fair_share(share_bytes);
         self.send_heartbeats();
         for _ in 0..MAX_FLUSH_COUNT {
             let Some(key) = self.schedule.take_flush(&mut self.connections) else { break };
@@ -149,8 +156,8 @@ impl Clients {
         self.copy_deferred_frames();
         let timer_deadline = self.schedule.expire_timers(&mut self.connections, now);
         let listener_deadline = self.listener.resume_if_due(&self.epoll, now);
-        let has_work = self.schedule.has_work(node.is_send_buffer_full()) || !self.closed_queues.is_empty();
-        if has_work || self.has_more_epoll_events || self.sweep_key > 0 {
+        let timer_deadline = timer_deadline.min(self.remnants.get_deadline().max(now));
+        if self.schedule.has_work(share_bytes.is_some()) || self.has_more_epoll_events || self.sweep_key > 0 {
             return now;
         }
         self.next_heartbeat_at.min(timer_deadline).min(listener_deadline).min(self.schedule.get_copy_deadline())
@@ -171,9 +178,6 @@ impl Clients {
         if event.data() & WAKEUP_TOKEN_BIT == 0 {
             connection.is_socket_readable |= event.events().contains(EpollFlags::EPOLLIN);
             if event.events().intersects(EpollFlags::EPOLLHUP | EpollFlags::EPOLLERR) {
-                if let Output::Queue(events) = std::mem::replace(&mut connection.output, Output::Closed) {
-                    self.closed_queues.push(events);
-                }
                 connection.handle_hangup();
             } else if event.events().contains(EpollFlags::EPOLLOUT) {
                 self.schedule.add_flush(key, connection);
@@ -201,12 +205,24 @@ impl Clients {
                 self.schedule.add_removal(key, connection);
             }
         }
+        self.move_closed_queue(key);
+        self.update_request_charge(key, cost_bytes > 0);
         cost_bytes
+    }
+
+    fn move_closed_queue(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        if let Output::Closed(queue) = &mut connection.output
+            && let Some(queue) = queue.take()
+        {
+            connection.update_charge(&mut self.charged_bytes);
+            self.remnants.add_queue(self.now, *queue, &mut self.charged_bytes);
+        }
     }
 
     /// Unmapping a queue takes much longer than a turn, so turns do not wait for all those of a mass disconnect.
     fn free_closed_connections(&mut self) {
-        self.closed_queues.truncate(self.closed_queues.len().saturating_sub(MAX_REMOVAL_COUNT));
+        self.remnants.release_memory(self.now, &mut self.charged_bytes);
         for _ in 0..MAX_REMOVAL_COUNT {
             let Some(key) = self.schedule.take_removal(&mut self.connections) else { return };
             self.remove_connection(key);
@@ -214,13 +230,16 @@ impl Clients {
     }
 
     fn remove_connection(&mut self, key: ClientKey) {
+        self.connections[key].is_read_wait_queued = false;
+        self.replace_request_charge(key, RequestCharge::default(), true);
         let mut connection = self.connections.remove(key);
         self.schedule.set_timer(key, &mut connection, Time::NEVER);
         self.charged_bytes -= connection.charged_bytes;
         // Closing would not end a registration while another process has the same open file.
         let _ = self.epoll.delete(&connection.stream);
-        if let Input::Queue(requests) = &connection.input {
-            let _ = self.epoll.delete(&requests.wakeup);
+        match &connection.input {
+            Input::Queue(requests) => _ = self.epoll.delete(&requests.wakeup),
+            Input::Socket(_) => self.remnants.add_socket(self.now, connection.stream),
         }
     }
 
@@ -229,6 +248,7 @@ impl Clients {
         if self.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = self.now + self.options.get_heartbeat_interval();
             self.status_page.record_heartbeat();
+            self.evict_stalled_writer();
             self.request_frame.clear();
             self.request_frame.shrink_to(RETAINED_REQUEST_BYTES);
             if self.sweep_key == 0 {
@@ -245,6 +265,9 @@ impl Clients {
             connection.update_charge(&mut self.charged_bytes);
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
+            }
+            if connection.request_charge.buffer_bytes > 0 {
+                self.update_request_charge(key, false);
             }
         }
     }

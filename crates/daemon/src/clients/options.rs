@@ -33,8 +33,23 @@ pub struct ClientLimits {
     pub max_receive_limit_bytes: usize,
     /// Memory for all clients' unread events. Above it, the clients with the most are disconnected.
     pub receive_budget_bytes: usize,
+    /// Memory for accepted requests that wait outside the send buffer.
+    pub request_budget_bytes: usize,
     /// Cost of one connection's unordered requests at which its next request is refused.
     pub send_window_bytes: usize,
+}
+
+impl ClientLimits {
+    /// Bounds the clients together with handshakes, queries, and ended connections whose client still holds events.
+    pub(super) fn get_max_connection_count(&self) -> usize {
+        2 * self.max_client_count + 256
+    }
+
+    /// The part of the receive budget that shared-memory queues can fill. A disconnect cannot free their pages.
+    #[inline]
+    pub(super) fn get_max_queue_bytes(&self) -> usize {
+        self.receive_budget_bytes / 4 * 3
+    }
 }
 
 impl Default for ClientLimits {
@@ -44,6 +59,7 @@ impl Default for ClientLimits {
             receive_limit_bytes: 8 << 20,
             max_receive_limit_bytes: 64 << 20,
             receive_budget_bytes: 512 << 20,
+            request_budget_bytes: 64 << 20,
             send_window_bytes: 2 << 20,
         }
     }

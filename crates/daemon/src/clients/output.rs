@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
 use nix::sys::socket::{self, MsgFlags, getsockopt, setsockopt, sockopt};
-use ordercast_shm::EventSender;
 use ordercast_shm::queue::QueueError;
+use ordercast_shm::{ClosedEventQueue, EventSender};
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::frame::peek_frame_size;
@@ -20,8 +20,8 @@ const MAX_SOCKET_BUFFER_BYTES: usize = 1 << 29;
 pub enum Output {
     Socket(Box<SocketOutput>),
     Queue(EventSender),
-    /// Discards every frame.
-    Closed,
+    /// Discards every frame. It has the queue until that becomes a remnant.
+    Closed(Option<Box<ClosedEventQueue>>),
 }
 
 impl Output {
@@ -31,8 +31,14 @@ impl Output {
         match self {
             Self::Socket(output) => output.push_event(stream, frame, limit_bytes),
             Self::Queue(events) => events.queue.push(frame, &[], limit_bytes),
-            Self::Closed => Ok(()),
+            Self::Closed(_) => Ok(()),
         }
+    }
+
+    /// Whether the next frame, or its fragment, would make a shared-memory queue grow.
+    pub fn needs_queue_pages(&mut self, frame_bytes: usize, is_fragment: bool) -> bool {
+        let Self::Queue(events) = self else { return false };
+        !events.has_retained_space(frame_bytes, is_fragment)
     }
 
     pub fn push_notice(&mut self, confirmed_bytes: u64, reason: NoticeReason) {
@@ -45,10 +51,20 @@ impl Output {
             }
             Self::Queue(events) => {
                 events.send_notice(reason);
-                *self = Self::Closed;
+                self.close();
             }
-            Self::Socket(_) | Self::Closed => {}
+            Self::Socket(_) | Self::Closed(_) => {}
         }
+    }
+
+    /// Returns the backlog of a socket.
+    pub fn close(&mut self) -> Option<Box<SocketOutput>> {
+        match std::mem::replace(self, Self::Closed(None)) {
+            Self::Socket(output) => return Some(output),
+            Self::Queue(events) => *self = Self::Closed(Some(Box::new(events.into()))),
+            closed @ Self::Closed(_) => *self = closed,
+        }
+        None
     }
 
     /// Makes the next flush send a credit frame. Returns false if the transport has none.
@@ -59,7 +75,7 @@ impl Output {
     }
 
     pub fn is_closed(&self) -> bool {
-        matches!(self, Self::Closed)
+        matches!(self, Self::Closed(_))
     }
 
     pub fn has_unsent_notice(&self) -> bool {
@@ -70,7 +86,7 @@ impl Output {
         match self {
             Self::Socket(output) => output.backlog.get_bytes().len(),
             Self::Queue(events) => events.queue.get_queued_bytes(),
-            Self::Closed => 0,
+            Self::Closed(_) => 0,
         }
     }
 
@@ -80,7 +96,7 @@ impl Output {
         match self {
             Self::Socket(output) => output.backlog.get_capacity().saturating_sub(ByteQueue::RETAINED_BYTES),
             Self::Queue(events) => events.queue.get_resident_bytes(),
-            Self::Closed => 0,
+            Self::Closed(queue) => queue.as_ref().map_or(0, |queue| queue.get_resident_bytes()),
         }
     }
 
@@ -89,7 +105,7 @@ impl Output {
         match self {
             Self::Socket(output) if output.backlog.get_bytes().is_empty() => output.backlog.shrink(),
             Self::Queue(events) => events.queue.release_idle_pages(),
-            Self::Socket(_) | Self::Closed => {}
+            Self::Socket(_) | Self::Closed(_) => {}
         }
     }
 
@@ -98,7 +114,7 @@ impl Output {
         match self {
             Self::Socket(output) => output.backlog.shrink(),
             Self::Queue(events) => events.queue.release_unused_pages(),
-            Self::Closed => {}
+            Self::Closed(_) => {}
         }
     }
 }
@@ -135,6 +151,12 @@ impl SocketOutput {
     /// Sets the connection's first frame, without a limit, fragments or a copy.
     pub fn push_answer(&mut self, frame: Vec<u8>) {
         self.backlog = frame.into();
+    }
+
+    /// Appends a credit frame that refuses sends to the `welcome` frame, so that the client reads both at once.
+    pub fn append_initial_refusal(&mut self, welcome: &mut Vec<u8>) {
+        (self.is_daemon_full, self.reported_credit.is_daemon_full) = (true, true);
+        ControlFrame::Credit(self.reported_credit).write(welcome);
     }
 
     /// Appends a short event frame, or the fragment of a long one at `offset`. Returns how many of its bytes it took.

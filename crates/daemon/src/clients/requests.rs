@@ -3,7 +3,7 @@
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::Request;
-use ordercast_wire::session::{ClientFrame, JoinRefusal, MAX_REQUEST_FRAME_BYTES, write_join_refusal};
+use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes, write_join_refusal};
 
 use super::Clients;
 use super::input::{Input, InputError};
@@ -32,6 +32,12 @@ impl Clients {
             self.serve_session(key, node, true);
         }
         node.begin_stop();
+    }
+
+    /// Returns the unconfirmed bytes that each connection may have, or `None` if the send buffer has space for all.
+    #[inline]
+    pub(super) fn get_fair_share(&self, node: &Node) -> Option<usize> {
+        node.get_fair_share(self.request_budget.total.closed_bytes)
     }
 
     /// Gives a session one turn, and returns its cost. With `ignores_limits`, submits all of a closed input.
@@ -70,18 +76,22 @@ impl Clients {
         cost_bytes: &mut usize,
     ) -> Result<bool, InputError> {
         let window_bytes = self.options.limits.send_window_bytes;
-        // Reading a whole window ahead lets a client complete a partial write even while the daemon is full.
-        let read_limit_bytes = window_bytes + MAX_REQUEST_FRAME_BYTES;
+        let read_bytes = self.get_read_allowance(key, ignores_limits);
         let connection = &mut self.connections[key];
-        if connection.can_read_socket(read_limit_bytes) && connection.read_socket()? && !connection.is_input_closed {
+        if read_bytes > 0 && connection.read_socket(read_bytes)? && !connection.is_input_closed {
             connection.handle_hangup();
         }
         let turn_end = loop {
+            let share_bytes = self.get_fair_share(node);
             let connection = &mut self.connections[key];
             if !connection.input.poll_frame()? {
                 break TurnEnd::InputEmpty;
             } else if ignores_limits {
-            } else if node.is_send_buffer_full() {
+            } else if let Some(share_bytes) = share_bytes
+                && connection.credit.get_unconfirmed_bytes() as usize
+                    + get_frame_cost_bytes(connection.input.peek_frame_size()?)
+                    > share_bytes
+            {
                 break TurnEnd::DaemonFull;
             } else if connection.credit.get_unconfirmed_bytes() >= window_bytes as u64 {
                 break TurnEnd::WindowFull;
@@ -90,6 +100,7 @@ impl Clients {
             }
             *cost_bytes += self.submit_request(key, node)?;
         };
+        let can_read = self.get_read_allowance(key, ignores_limits) > 0;
         let connection = &mut self.connections[key];
         if let Input::Queue(requests) = &mut connection.input {
             requests.queue.release_frames();
@@ -98,18 +109,19 @@ impl Clients {
         if turn_end == TurnEnd::DaemonFull {
             self.schedule.add_blocked_turn(key, connection);
         }
-        if turn_end == TurnEnd::TurnUsed || connection.can_read_socket(read_limit_bytes) {
+        if turn_end == TurnEnd::TurnUsed || can_read {
             self.schedule.add_turn(key, connection);
         }
         let is_drained =
             turn_end == TurnEnd::InputEmpty && connection.is_input_closed && !connection.is_socket_readable;
-        self.report_buffer_state(key, node.is_send_buffer_full());
+        self.report_buffer_state(key, self.get_fair_share(node));
         Ok(is_drained)
     }
 
-    /// Tells a client that is sending or waiting whether the send buffer is full, and later that it no longer is.
-    fn report_buffer_state(&mut self, key: ClientKey, is_daemon_full: bool) {
+    /// Tells a client that is sending or waiting whether the send buffer is full for it, and later that it no longer is.
+    fn report_buffer_state(&mut self, key: ClientKey, share_bytes: Option<usize>) {
         let connection = &mut self.connections[key];
+        let mut is_daemon_full = share_bytes.is_some();
         match (&mut connection.input, &mut connection.output) {
             (Input::Queue(requests), _) if requests.awaits_buffer_space() => {
                 if !is_daemon_full {
@@ -118,7 +130,9 @@ impl Clients {
                     self.schedule.add_flush(key, connection);
                 }
             }
-            (_, Output::Socket(output)) => {
+            (Input::Socket(input), Output::Socket(output)) => {
+                let accepted_bytes = connection.credit.get_unconfirmed_bytes() as usize + input.buffer.get_size();
+                is_daemon_full &= Some(accepted_bytes) >= share_bytes;
                 if std::mem::replace(&mut output.is_daemon_full, is_daemon_full) != is_daemon_full {
                     self.schedule.add_flush(key, connection);
                 }

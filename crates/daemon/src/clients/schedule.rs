@@ -15,6 +15,8 @@ pub struct Schedule {
     turns: VecDeque<ClientKey>,
     /// Connections whose next turn waits for space in the node's send buffer.
     blocked_turns: VecDeque<ClientKey>,
+    /// Connections whose next read waits for space in the request budget.
+    read_waits: VecDeque<ClientKey>,
     flushes: VecDeque<ClientKey>,
     copies: VecDeque<ClientKey>,
     /// Ascending in time. These connections keep `is_copy_queued`.
@@ -47,6 +49,21 @@ impl Schedule {
 
     pub fn add_blocked_turn(&mut self, key: ClientKey, connection: &mut Connection) {
         push_key(&mut self.blocked_turns, key, &mut connection.is_blocked_turn_queued);
+    }
+
+    pub fn add_read_wait(&mut self, key: ClientKey, connection: &mut Connection) {
+        push_key(&mut self.read_waits, key, &mut connection.is_read_wait_queued);
+    }
+
+    pub fn has_read_waits(&self) -> bool {
+        !self.read_waits.is_empty()
+    }
+
+    /// Gives a turn to the connection that has waited longest for a read.
+    pub fn end_read_wait(&mut self, connections: &mut Slab<Connection>) -> Option<ClientKey> {
+        let key = pop_key(&mut self.read_waits, connections, |connection| &mut connection.is_read_wait_queued)?;
+        self.add_turn(key, &mut connections[key]);
+        Some(key)
     }
 
     #[inline]

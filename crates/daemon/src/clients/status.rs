@@ -28,11 +28,17 @@ pub struct ClientStatus {
     pub delivered_bytes: u64,
 }
 
-/// Totals since the daemon started, except `client_count` and `queued_bytes`, which are current.
+/// Totals since the daemon started, except the first five, which are current.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientCounters {
     pub client_count: u64,
     pub queued_bytes: u64,
+    /// What counts against `receive_budget_bytes`.
+    pub receive_memory_bytes: u64,
+    /// What counts against `request_budget_bytes`: read buffers, or the requests of closed connections if those are more.
+    pub request_memory_bytes: u64,
+    /// Ended connections whose client still holds events.
+    pub remnant_count: u64,
     pub sent_count: u64,
     pub refused_count: u64,
     pub delivered_count: u64,
@@ -63,7 +69,7 @@ impl Clients {
                 receive_limit_bytes: connection.receive_limit_bytes as u64,
                 unordered_bytes: connection.credit.get_unconfirmed_bytes(),
                 sent_count: connection.sent_count,
-                refused_count: connection.get_refused_count(),
+                refused_count: connection.update_refused_count(self.now),
                 delivered_count: connection.delivered_count,
                 delivered_bytes: connection.delivered_bytes,
             }
@@ -72,11 +78,18 @@ impl Clients {
     }
 
     pub fn get_counters(&mut self) -> ClientCounters {
-        let mut counters = ClientCounters { client_count: self.sessions.len() as u64, ..self.counters.clone() };
+        let request_charge = self.request_budget.total;
+        let mut counters = ClientCounters {
+            client_count: self.sessions.len() as u64,
+            receive_memory_bytes: self.get_receive_memory_bytes() as u64,
+            request_memory_bytes: request_charge.buffer_bytes.max(request_charge.closed_bytes) as u64,
+            remnant_count: self.remnants.get_count() as u64,
+            ..self.counters.clone()
+        };
         for &key in self.sessions.values() {
             let connection = &mut self.connections[key];
             counters.queued_bytes += connection.get_queued_bytes() as u64;
-            counters.refused_count = counters.refused_count.saturating_add(connection.get_refused_count());
+            counters.refused_count = counters.refused_count.saturating_add(connection.update_refused_count(self.now));
         }
         counters
     }

@@ -101,6 +101,8 @@ pub struct LimitsSection {
     /// By default, it admits `max_membership_count` memberships with the longest names, and at least 1,000,000.
     pub max_group_table_bytes: Option<u64>,
     pub send_buffer_bytes: usize,
+    /// Most bytes of accepted requests that wait outside the send buffer.
+    pub request_budget_bytes: usize,
     /// Most bytes queued for one client, unless it requests another limit.
     pub receive_limit_bytes: usize,
     /// The highest limit that a client can request.
@@ -118,6 +120,7 @@ impl Default for LimitsSection {
             max_membership_count: tuning.max_membership_count,
             max_group_table_bytes: None,
             send_buffer_bytes: tuning.send_buffer_bytes,
+            request_budget_bytes: clients.request_budget_bytes,
             receive_limit_bytes: clients.receive_limit_bytes,
             max_receive_limit_bytes: clients.max_receive_limit_bytes,
             receive_budget_bytes: clients.receive_budget_bytes,

@@ -69,6 +69,7 @@ impl Config {
                 receive_limit_bytes: limits.receive_limit_bytes,
                 max_receive_limit_bytes: limits.max_receive_limit_bytes,
                 receive_budget_bytes: limits.receive_budget_bytes,
+                request_budget_bytes: limits.request_budget_bytes,
                 send_window_bytes: limits.send_buffer_bytes / 2,
             },
         }
@@ -196,6 +197,7 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
         check_range("limits.max_group_table_bytes", byte_count, 1 << 20..=u64::MAX >> 1)?;
     }
     check_range("limits.send_buffer_bytes", limits.send_buffer_bytes, 4096..=MAX_BUFFER_BYTES)?;
+    check_range("limits.request_budget_bytes", limits.request_budget_bytes, MAX_PAYLOAD_BYTES..=usize::MAX >> 1)?;
     check_range("limits.max_receive_limit_bytes", limits.max_receive_limit_bytes, 4096..=MAX_BUFFER_BYTES)?;
     check_range("limits.receive_limit_bytes", limits.receive_limit_bytes, 4096..=limits.max_receive_limit_bytes)?;
     let min_budget_bytes = limits.receive_limit_bytes.max(4 * MAX_PAYLOAD_BYTES);

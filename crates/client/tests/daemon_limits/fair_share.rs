@@ -1,0 +1,51 @@
+//! Refusals beside busy senders. A daemon without a quorum orders nothing, so its buffer fills deterministically.
+
+use std::io::Write;
+
+use ordercast::wire::session::ClientFrame;
+use ordercast::{Error, Refusal, Service, Transport};
+
+use crate::raw_client::*;
+use crate::support::*;
+
+/// The long `suspicion_timeout` keeps the lower limit of an overload from applying.
+const CONFIG: &str = "suspicion_timeout_ms = 30000\nlimits.send_buffer_bytes = 400000";
+
+#[test]
+fn connection_within_its_share_is_not_refused_beside_busy_senders() {
+    for_each_transport(|options| {
+        let daemon = TestDaemon::start(&create_pair_configs(CONFIG)[0]);
+        let mut busy_senders = [(); 4].map(|()| daemon.connect(&options));
+        let get_accepted_count = || get_counter(&daemon, "clients", "sent_count");
+        // The senders take turns, as they would if the buffer were draining.
+        wait_until(|| {
+            let results = busy_senders.each_mut().map(|sender| sender.send(Service::Agreed, &["g"], &[0; 4000]));
+            get_accepted_count();
+            results.iter().all(|result| matches!(result, Err(Error::Refused(Refusal::DaemonBufferFull))))
+        });
+        let initial_count = get_accepted_count();
+        let mut quiet_sender = daemon.connect(&options);
+        for index in 1..=20 {
+            quiet_sender.send(Service::Agreed, &["g"], &[0; 869]).unwrap();
+            wait_until(|| get_accepted_count() == initial_count + index);
+        }
+        assert!(busy_senders.iter_mut().all(|sender| !sender.is_sendable().unwrap()));
+
+        // The reserve is a part of the buffer, not an addition.
+        wait_until(|| quiet_sender.send(Service::Agreed, &["g"], &[0; 869]).is_err());
+        assert!(get_counter(&daemon, "protocol", "send_buffer_bytes") <= 401_001);
+    });
+}
+
+#[test]
+fn implausible_or_decreasing_refused_count_leaves_the_counter_unchanged() {
+    let daemon = TestDaemon::start("");
+    let mut client = RawClient::connect(&daemon, Transport::Socket).unwrap();
+    for (index, (refused_count, expected_count)) in (1..).zip([(5, 5), (u64::MAX, 5), (1 << 50, 5), (2, 5), (7, 7)]) {
+        let mut frames = Vec::new();
+        ClientFrame::Flush { refused_count }.write(&mut frames);
+        client.stream.write_all(&[frames, encode_send("g", b"")].concat()).unwrap();
+        wait_until(|| get_counter(&daemon, "clients", "sent_count") == index);
+        assert_eq!(get_counter(&daemon, "clients", "refused_count"), expected_count);
+    }
+}

@@ -1,0 +1,12 @@
+//! The limits that a daemon applies to its clients together.
+
+#[allow(dead_code, reason = "the connection tests use the rest")]
+#[path = "../support/daemon.rs"]
+mod daemon;
+mod ended_connections;
+mod fair_share;
+mod raw_client;
+mod request_budget;
+#[allow(dead_code, reason = "the connection tests use the rest")]
+#[path = "../connection/support.rs"]
+mod support;

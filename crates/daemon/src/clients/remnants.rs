@@ -1,0 +1,100 @@
+//! The unread events of ended connections. See `journal/client-memory.md`.
+//!
+//! The kernel charges them to the daemon for as long as the client keeps its queue or socket. They cannot be discarded,
+//! because the client may be reading them, so the daemon counts them until the client lets them go.
+
+use std::collections::BTreeMap;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{setsockopt, sockopt};
+use ordercast_core::Time;
+use ordercast_shm::ClosedEventQueue;
+
+/// The time between two checks of a remnant doubles from the first value to the second.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Most checks of one iteration. Unmapping a queue takes much longer than a turn.
+const MAX_CHECK_COUNT: usize = super::MAX_REMOVAL_COUNT;
+
+enum Remnant {
+    Queue(ClosedEventQueue),
+    Socket(UnixStream),
+}
+
+impl Remnant {
+    fn get_resident_bytes(&self) -> usize {
+        match self {
+            Self::Queue(queue) => queue.get_resident_bytes(),
+            Self::Socket(_) => 0,
+        }
+    }
+
+    /// Frees what the client has read, and returns whether it still holds memory.
+    fn release_memory(&mut self) -> bool {
+        match self {
+            Self::Queue(queue) => queue.release_memory(),
+            Self::Socket(stream) => has_unread_bytes(stream),
+        }
+    }
+}
+
+/// With the smallest send buffer, a socket is writable only while its peer has under about 1 KiB to read.
+fn has_unread_bytes(stream: &UnixStream) -> bool {
+    let mut entries = [PollFd::new(stream.as_fd(), PollFlags::POLLOUT)];
+    poll(&mut entries, PollTimeout::ZERO).is_ok()
+        && entries[0].revents().is_some_and(|events| !events.contains(PollFlags::POLLOUT))
+}
+
+#[derive(Default)]
+pub struct Remnants {
+    /// By the time of the next check and a serial number, each with the interval that follows that check.
+    entries: BTreeMap<(Time, u64), (Remnant, Duration)>,
+    serial_number: u64,
+}
+
+impl Remnants {
+    pub fn get_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.entries.first_key_value().map_or(Time::NEVER, |(&(time, _), _)| time)
+    }
+
+    /// Adds the queue's memory to `charged_bytes`.
+    pub fn add_queue(&mut self, now: Time, queue: ClosedEventQueue, charged_bytes: &mut usize) {
+        *charged_bytes += queue.get_resident_bytes();
+        self.insert_remnant(now, Remnant::Queue(queue), MIN_CHECK_INTERVAL);
+    }
+
+    /// Closes `stream` if the client has read everything. Otherwise the client only sees it as closed.
+    pub fn add_socket(&mut self, now: Time, stream: UnixStream) {
+        if setsockopt(&stream, sockopt::SndBuf, &0).is_ok() && has_unread_bytes(&stream) {
+            // It cannot fail on a connected Unix socket.
+            let _ = stream.shutdown(Shutdown::Both);
+            self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::Socket(stream), MIN_CHECK_INTERVAL);
+        }
+    }
+
+    /// Checks the remnants that are due, and subtracts the freed memory from `charged_bytes`.
+    pub fn release_memory(&mut self, now: Time, charged_bytes: &mut usize) {
+        for _ in 0..MAX_CHECK_COUNT {
+            let Some(entry) = self.entries.first_entry().filter(|entry| entry.key().0 <= now) else { return };
+            let (mut remnant, interval) = entry.remove();
+            *charged_bytes -= remnant.get_resident_bytes();
+            if remnant.release_memory() {
+                *charged_bytes += remnant.get_resident_bytes();
+                self.insert_remnant(now + interval, remnant, MAX_CHECK_INTERVAL.min(2 * interval));
+            }
+        }
+    }
+
+    fn insert_remnant(&mut self, check_at: Time, remnant: Remnant, interval: Duration) {
+        self.serial_number += 1;
+        self.entries.insert((check_at, self.serial_number), (remnant, interval));
+    }
+}
