@@ -8,6 +8,7 @@ mod groups;
 mod lines;
 mod listen;
 mod output;
+mod reload;
 mod send;
 mod socket;
 mod status;
@@ -41,6 +42,8 @@ enum Command {
     Top(top::TopArgs),
     /// Wait until a daemon is active, its ring is complete and the cluster uses its host list
     Wait(wait::WaitArgs),
+    /// Make a daemon reload its configuration, and fail if it refuses
+    Reload(reload::ReloadArgs),
     /// Start a cluster, run a workload on it and check every delivery
     Bench(Box<ordercast_bench::BenchArgs>),
     /// Generate a cluster key
@@ -63,6 +66,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Clients(args) => clients::run_clients(args)?,
         Command::Top(args) => top::run_top(args)?,
         Command::Wait(args) => wait::run_wait(args)?,
+        Command::Reload(args) => reload::run_reload(args)?,
         Command::Keygen(args) => config::run_keygen(args)?,
         Command::CheckConfig(args) => config::run_check_config(args)?,
         Command::Completions { shell } => {

@@ -51,6 +51,10 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     if status.generation.is_some() && !report.absent_hosts.is_empty() {
         fields.push(("absent", join_names(&report.absent_hosts)));
     }
+    if !report.unresolved_hosts.is_empty() {
+        fields.push(("unresolved", join_names(&report.unresolved_hosts)));
+    }
+    fields.extend(report.faults.iter().map(|fault| ("cannot serve", escape_message(fault))));
     fields.extend(describe_host_change(status).map(|description| ("host list", description)));
     fields.extend(status.refusals.iter().take(MAX_REFUSAL_COUNT).map(|refusal| ("admission", refusal.to_string())));
     if let Some(omitted_count @ 1..) = status.refusals.len().checked_sub(MAX_REFUSAL_COUNT) {

@@ -49,6 +49,7 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<()> {
     let status = report.status;
     let (active_count, expected_count) = (status.active_daemon_count, args.daemons);
     ensure!(status.state == State::Active, "the daemon's state is {}, expected active", VariantName(status.state));
+    ensure!(report.faults.is_empty(), "the daemon cannot serve clients: {}", report.faults.join("; "));
     ensure!(active_count >= expected_count, "{active_count} daemons are active, expected {expected_count}");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
     if let Some(description) = describe_host_change(&status) {

@@ -77,7 +77,8 @@ impl Default for Tuning {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {
     pub name: String,
-    pub address: SocketAddr,
+    /// `None` while its host name does not resolve.
+    pub address: Option<SocketAddr>,
 }
 
 /// Everything that a [`Node`](crate::Node) needs to start.
@@ -91,6 +92,9 @@ pub struct Config {
     pub failure_domain: String,
     /// Not empty, with distinct names, in any order.
     pub hosts: Vec<Host>,
+    /// The value of `hosts` before a change of several names, or empty. A generation that this node founds needs a
+    /// majority of both lists to start ordering.
+    pub previous_hosts: Vec<Host>,
     pub settings: Settings,
     pub tuning: Tuning,
     /// The first value of each sequence number and position in a generation that this node founds.

@@ -115,7 +115,7 @@ impl Discovery {
         name: &str,
         hosts_digest: u64,
     ) {
-        self.vetoes.retain(|&index, _| context.config.hosts[index].address != source);
+        self.vetoes.retain(|&index, _| context.config.hosts[index].address != Some(source));
         if hosts_digest != hosts.digest {
             let [local_value, peer_value] =
                 [hosts.digest, hosts_digest].map(|digest| format!("names with digest {digest:016x}"));
@@ -141,8 +141,8 @@ impl Discovery {
             RefusalReason::OtherSettings if reply.hosts_digest == hosts.digest => {}
             RefusalReason::OtherCluster | RefusalReason::OtherSettings => {
                 // A daemon with another name has only reused the address of a listed host.
-                let index =
-                    find_host(context, &reply.name).filter(|&index| context.config.hosts[index].address == source);
+                let index = find_host(context, &reply.name)
+                    .filter(|&index| context.config.hosts[index].address == Some(source));
                 self.vetoes.extend(index.map(|index| (index, context.now)));
             }
             // Only a ring member of a running generation gives the other reasons.
@@ -158,13 +158,25 @@ impl Discovery {
         hosts.is_majority(confirmations.filter(|&is_confirmed| is_confirmed || self.vetoes.is_empty()).count())
     }
 
+    /// Without it, the generation would get no quorum, and would keep its daemons from finding the running one.
+    fn has_previous_majority(&self, context: &Context) -> bool {
+        let has_pledged = |index: usize| {
+            context.config.hosts[index].name == context.config.name
+                || is_recent(context, self.pledges[index].map(|(time, _)| time))
+        };
+        let previous_hosts = &context.config.previous_hosts;
+        let pledge_count =
+            previous_hosts.iter().filter(|host| find_host(context, &host.name).is_some_and(has_pledged)).count();
+        previous_hosts.is_empty() || pledge_count > previous_hosts.len() / 2
+    }
+
     /// Probes the hosts that could belong to a running cluster. Returns whether none is left, or none has answered.
     fn survey_hosts(&mut self, context: &mut Context, applicant: &Applicant) -> bool {
         let is_searching =
             |index: usize| is_recent(context, self.answered_at[index].max(self.pledges[index].map(|(time, _)| time)));
         let silent_addresses: Vec<_> = (context.config.hosts.iter().enumerate())
             .filter(|(index, host)| !is_searching(*index) && host.name != applicant.name)
-            .map(|(_, host)| host.address)
+            .filter_map(|(_, host)| host.address)
             .collect();
         if silent_addresses.is_empty() || self.survey_round_count == SURVEY_ROUND_COUNT {
             return true;
@@ -186,7 +198,7 @@ impl Discovery {
         let is_candidate = |index: &usize| Some(*index) == own_index || is_recent(context, self.answered_at[*index]);
         let candidate = (0..config.hosts.len()).find(is_candidate);
         let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
-        if !is_founder || !self.has_majority(context, hosts, applicant) {
+        if !is_founder || !self.has_majority(context, hosts, applicant) || !self.has_previous_majority(context) {
             self.survey_round_count = 0;
         } else if self.survey_hosts(context, applicant) {
             return true;
@@ -203,11 +215,13 @@ impl Discovery {
         let others: Vec<_> = indexes
             .into_iter()
             .filter(|&index| Some(index) != own_index)
-            .map(|index| config.hosts[index].address)
+            .map(|index| &config.hosts[index])
+            .chain(context.random.choice(&config.previous_hosts).filter(|host| host.name != config.name))
+            .filter_map(|host| host.address)
             .collect();
         send_probe(context, applicant, &others, false);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
-            send_probe(context, applicant, &[config.hosts[candidate].address], true);
+            send_probe(context, applicant, config.hosts[candidate].address.as_slice(), true);
         }
         false
     }

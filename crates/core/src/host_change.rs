@@ -1,8 +1,113 @@
 //! One daemon's part in a change of the host list. `sequencer/quorum.rs` has the cluster's part.
 
+use crate::context::Context;
+use crate::datagram::append_encoded;
+use crate::delivery::Clients;
 use crate::host_list::HostList;
 use crate::item::QuorumState;
+use crate::participant::Participant;
+use crate::record::RecordType;
 use crate::status::HostListMismatch;
+use crate::{Config, Host};
+
+/// Why [`Node::set_hosts`](crate::Node::set_hosts) refuses a list: it and a list in use can have disjoint majorities.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HostChangeError {
+    #[error(
+        "hosts adds {added:?} and removes {removed_count} of the cluster's {host_count} names; \
+         to change more than one name, set previous_hosts to the list that the cluster uses"
+    )]
+    SeveralNames { added: Vec<String>, removed_count: usize, host_count: usize },
+    #[error("hosts: the cluster has not adopted the previous change; reload every daemon with that one first")]
+    PendingChange,
+}
+
+/// What one incarnation has told the sequencer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Proposal {
+    incarnation: u64,
+    own_digest: u64,
+    cluster_digest: u64,
+}
+
+pub(crate) struct HostChange {
+    /// The list of the last generation in which this daemon has seen a quorum, or else its initial list.
+    cluster_hosts: HostList,
+    /// Whether this daemon has loaded its list since `cluster_hosts` last changed. Otherwise it has missed a change.
+    is_own_list_newer: bool,
+    /// The list of the last daemon that has refused this one as a foreign daemon, until this one sees a quorum. After
+    /// missing a large change, a daemon learns of the cluster's list only in this way.
+    pub refuser_digest: Option<u64>,
+    proposal: Option<Proposal>,
+}
+
+impl HostChange {
+    pub fn new(hosts: &HostList) -> Self {
+        Self { cluster_hosts: hosts.clone(), is_own_list_newer: false, refuser_digest: None, proposal: None }
+    }
+
+    /// Decides whether `hosts` and `previous_hosts` may replace those in `config`.
+    pub fn accept_hosts(
+        &mut self,
+        config: &Config,
+        hosts: &[Host],
+        previous_hosts: &[Host],
+    ) -> Result<(), HostChangeError> {
+        let [own_list, own_previous_list, next_list, previous_list] =
+            [&config.hosts, &config.previous_hosts, hosts, previous_hosts].map(HostList::new);
+        if (next_list.digest, previous_list.digest) == (own_list.digest, own_previous_list.digest) {
+            return Ok(());
+        }
+        if self.refuser_digest == Some(next_list.digest) {
+            (self.cluster_hosts, self.is_own_list_newer) = (next_list.clone(), false);
+        }
+        let check_step = |list: &HostList| {
+            let added: Vec<_> =
+                hosts.iter().map(|host| host.name.clone()).filter(|name| !list.contains(name)).collect();
+            let removed_count = list.len() + added.len() - hosts.len();
+            if added.len() + removed_count <= 1 || previous_list.digest == list.digest {
+                return Ok(());
+            }
+            Err(HostChangeError::SeveralNames { added, removed_count, host_count: list.len() })
+        };
+        let is_pending = self.is_own_list_newer && own_list.digest != self.cluster_hosts.digest;
+        // Other daemons can have the pending list. A reload may revert it, and otherwise must be compatible with both.
+        let is_third_list = ![own_list.digest, self.cluster_hosts.digest].contains(&next_list.digest);
+        if is_pending && is_third_list && check_step(&own_list).and(check_step(&self.cluster_hosts)).is_err() {
+            return Err(HostChangeError::PendingChange);
+        }
+        check_step(&self.cluster_hosts).inspect(|()| self.is_own_list_newer = true)
+    }
+
+    /// Tells the sequencer this daemon's list, if it has changed or differs from the cluster's, or the quorum is joint.
+    #[inline]
+    pub fn propose_hosts(
+        &mut self,
+        context: &mut Context,
+        hosts: &HostList,
+        participant: &Participant,
+        clients: &mut Clients,
+    ) {
+        let Participant { identity, delivery, .. } = participant;
+        let Some(quorum) = delivery.quorum.as_ref().filter(|quorum| quorum.has_quorum) else { return };
+        self.refuser_digest = None;
+        if self.cluster_hosts.digest != delivery.hosts.digest {
+            (self.cluster_hosts, self.is_own_list_newer) = (delivery.hosts.clone(), false);
+        }
+        let (incarnation, own_digest, cluster_digest) = (identity.incarnation, hosts.digest, quorum.hosts_digest);
+        let proposal = Proposal { incarnation, own_digest, cluster_digest };
+        let previous = self.proposal.replace(proposal).filter(|previous| previous.incarnation == incarnation);
+        let stated_digest = previous.map_or(identity.hosts_digest, |previous| previous.own_digest);
+        if previous != Some(proposal)
+            && (own_digest != stated_digest || own_digest != cluster_digest || quorum.is_joint)
+        {
+            let mut body = Vec::new();
+            append_encoded(&mut body, hosts);
+            clients.origin.push_record(RecordType::HostList, &[&body]);
+            context.wake_now();
+        }
+    }
+}
 
 /// Returns the active daemons whose host list differs from `hosts`.
 pub(crate) fn find_mismatch(quorum: &QuorumState, hosts: &HostList) -> Option<HostListMismatch> {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::datagram::compute_digest;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HostList {
     /// Sorted.
     name_digests: Vec<u64>,

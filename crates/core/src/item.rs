@@ -9,6 +9,7 @@ use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::sequencer::{DaemonSet, StopState};
 use crate::status::{Event, ReformationReason};
@@ -31,6 +32,8 @@ pub(crate) struct QuorumState {
     pub has_quorum: bool,
     pub host_count: usize,
     pub hosts_digest: u64,
+    /// Whether the quorum also needs a majority of the founder's `previous_hosts`.
+    pub is_joint: bool,
     /// The active daemons by host list. Empty if they all have the cluster's list.
     pub host_list_users: Vec<HostListUsers>,
 }
@@ -55,6 +58,8 @@ pub(crate) struct RingState {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ClusterItem {
     Quorum(QuorumState),
+    /// The list that the generation uses for quorum, after each change, and after the admission of a daemon with another.
+    Hosts(HostList),
     Ring(RingState),
     /// A suspension, resumption or removal.
     Event(Event),

@@ -35,6 +35,7 @@ mod time;
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use delivery::{ConnectError, GroupCursor, JoinError};
+pub use host_change::HostChangeError;
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
 pub use sequencer::MAX_MEMBERSHIP_COST_BYTES;

@@ -7,12 +7,12 @@ use ordercast_wire::event::NoticeReason;
 use crate::Time;
 use crate::admission::Admission;
 use crate::context::Context;
-use crate::datagram::{Control, Datagram, Kind, Malformed, Reassembly, append_encoded};
+use crate::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
 use crate::delivery::Clients;
 use crate::discovery::Discovery;
+use crate::host_change::HostChange;
 use crate::host_list::HostList;
 use crate::participant::Participant;
-use crate::record::RecordType;
 use crate::status::Event;
 use crate::stop::Stop;
 
@@ -32,23 +32,14 @@ pub(crate) struct Lifecycle {
     pub is_available: bool,
     /// When it last was, or when its clients last got a notice.
     pub available_at: Time,
-    /// The digests of this daemon's host list and of the cluster's when it last proposed its own.
-    proposed_digests: Option<(u64, u64)>,
+    pub host_change: HostChange,
 }
 
 impl Lifecycle {
     pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
         let phase = Phase::Searching(Discovery::new(now, hosts.len()));
-        Self {
-            phase,
-            hosts,
-            admission,
-            clients,
-            stop: None,
-            is_available: false,
-            available_at: now,
-            proposed_digests: None,
-        }
+        let host_change = HostChange::new(&hosts);
+        Self { phase, hosts, admission, clients, stop: None, is_available: false, available_at: now, host_change }
     }
 
     pub fn get_participant(&self) -> Option<&Participant> {
@@ -160,11 +151,13 @@ impl Lifecycle {
             }
             context.wake_now();
         }
-        self.propose_hosts(context);
+        if let Phase::Participating(participant) = &self.phase {
+            self.host_change.propose_hosts(context, &self.hosts, participant, &mut self.clients);
+        }
     }
 
     /// Clients stay connected if the generation has seen none of their requests.
-    fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
+    pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
         let searching = Phase::Searching(Discovery::new(context.now, self.hosts.len()));
         let Phase::Participating(participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
@@ -175,22 +168,7 @@ impl Lifecycle {
             self.clients.end_clients(context.output, reason);
             self.available_at = context.now;
         }
-        (self.is_available, self.proposed_digests) = (false, None);
+        self.is_available = false;
         context.wake_now();
-    }
-
-    /// Tells the sequencer this daemon's host list, if it has changed or differs from the cluster's.
-    fn propose_hosts(&mut self, context: &mut Context) {
-        let Phase::Participating(participant) = &self.phase else { return };
-        let Some(quorum) = participant.delivery.quorum.as_ref().filter(|quorum| quorum.has_quorum) else { return };
-        let digests = (self.hosts.digest, quorum.hosts_digest);
-        let known_digests = self.proposed_digests.replace(digests);
-        let stated_digest = known_digests.map_or(participant.identity.hosts_digest, |(own_digest, _)| own_digest);
-        if stated_digest != digests.0 || (known_digests != Some(digests) && digests.0 != digests.1) {
-            let mut body = Vec::new();
-            append_encoded(&mut body, &self.hosts);
-            self.clients.origin.push_record(RecordType::HostList, &[&body]);
-            context.wake_now();
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ordercast_wire::event::ViewCause;
+use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::Request;
 
 use crate::admission::Admission;
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::datagram::Reassembly;
 use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError};
 use crate::discovery::Discovery;
-use crate::host_change::find_mismatch;
+use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::replica::Replica;
@@ -196,16 +196,33 @@ impl Node {
         self.lifecycle.stop.as_ref().map_or(0, |stop| stop.count_discarded_requests(&self.lifecycle.clients))
     }
 
-    /// Replaces `Config::hosts`. The cluster adopts the list once every active daemon has it.
-    /// The caller has checked that it differs from the previous list by at most one name.
-    pub fn set_hosts(&mut self, mut hosts: Vec<Host>) {
+    /// Replaces `Config::hosts` and `Config::previous_hosts`. The cluster adopts the list once every active daemon
+    /// has it. A refused list can become acceptable when this daemon has caught up with the cluster.
+    pub fn set_hosts(&mut self, mut hosts: Vec<Host>, previous_hosts: Vec<Host>) -> Result<(), HostChangeError> {
+        self.lifecycle.host_change.accept_hosts(&self.config, &hosts, &previous_hosts)?;
         hosts.sort_by(|first, second| first.name.cmp(&second.name));
         self.lifecycle.hosts = HostList::new(&hosts);
-        self.lifecycle.admission.set_hosts(&hosts);
+        self.lifecycle.admission.set_hosts(&hosts, &previous_hosts);
         if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
             *discovery = Discovery::new(Time(0), hosts.len());
         }
-        self.config.hosts = hosts;
+        (self.config.hosts, self.config.previous_hosts) = (hosts, previous_hosts);
+        Ok(())
+    }
+
+    /// Replaces `Config::address`, which ends the incarnation. Connections that it has served get a notice.
+    pub fn set_address(&mut self, now: Time, address: SocketAddr, output: &mut dyn Output) {
+        self.config.address = address;
+        self.run_action(now, output, |lifecycle, _, context| {
+            if lifecycle.get_participant().is_some() {
+                lifecycle.abandon_generation(context, NoticeReason::DaemonRemoved);
+            }
+        });
+    }
+
+    /// Whether some client's request has no position yet.
+    pub fn has_pending_requests(&self) -> bool {
+        self.lifecycle.clients.pending_request_count > 0
     }
 
     pub fn get_role(&self) -> Role {
@@ -243,8 +260,8 @@ impl Node {
             })
             .collect();
         let active_daemon_count = daemons.iter().filter(|daemon| !daemon.is_suspended).count();
-        let active_host_count =
-            daemons.iter().filter(|daemon| !daemon.is_suspended && self.lifecycle.hosts.contains(&daemon.name)).count();
+        let is_listed = |name: &str| delivery.is_some_and(|delivery| delivery.hosts.contains(name));
+        let active_host_count = daemons.iter().filter(|daemon| !daemon.is_suspended && is_listed(&daemon.name)).count();
         let upstream_address = participant.and_then(|participant| participant.get_upstream_address());
         Status {
             name: self.config.name.clone(),

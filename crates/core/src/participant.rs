@@ -67,7 +67,7 @@ impl Participant {
             replica: Replica::new(identity.incarnation),
             identity,
             applicant: applicant.clone(),
-            delivery: Delivery::default(),
+            delivery: Delivery::new(HostList::new(&config.hosts)),
             uplink: None,
             is_uplink_local: false,
             contact,
@@ -317,7 +317,10 @@ impl Participant {
                 }
                 if self.is_contact_silent(context) {
                     let hosts = context.random.choose_multiple(&context.config.hosts, CONTACT_CANDIDATE_COUNT);
-                    hosts.into_iter().for_each(|host| self.probe_daemon(context, host.address));
+                    hosts
+                        .into_iter()
+                        .filter_map(|host| host.address)
+                        .for_each(|address| self.probe_daemon(context, address));
                 }
             }
             return;
@@ -338,7 +341,7 @@ impl Participant {
                 .as_ref()
                 .and_then(|ring| context.random.choice(&ring.members))
                 .map(|(_, address)| *address);
-            let host = context.random.choice(&context.config.hosts).map(|host| host.address);
+            let host = context.random.choice(&context.config.hosts).and_then(|host| host.address);
             let Identity { incarnation, address, .. } = self.identity;
             let request = Control::Reattach {
                 generation,

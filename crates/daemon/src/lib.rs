@@ -11,6 +11,7 @@ mod monitoring;
 mod network;
 mod process;
 mod reload_signal;
+mod resolver;
 
 pub use config::{Config, ConfigFile, ConfigSource, create_key_file, generate_key};
 pub use process::{DaemonHandle, run_daemon, start_daemon};

@@ -6,7 +6,7 @@
 use std::fmt::{self, Write as _};
 use std::io::{self, Write as _};
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError, RwLock};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -60,6 +60,16 @@ pub fn start_logging(level: LogLevel) -> anyhow::Result<LogGuard> {
     Ok(LogGuard(sender))
 }
 
+/// Has no effect without [`start_logging`].
+pub fn set_log_level(level: LogLevel) {
+    tracing::dispatcher::get_default(|dispatch| {
+        if let Some(logger) = dispatch.downcast_ref::<Logger>() {
+            *logger.max_level.write().unwrap_or_else(PoisonError::into_inner) = convert_level(level);
+        }
+    });
+    tracing::callsite::rebuild_interest_cache();
+}
+
 #[derive(Default)]
 struct RateLimit {
     /// When the whole burst is available again.
@@ -78,30 +88,33 @@ impl RateLimit {
 }
 
 struct Logger {
-    max_level: LevelFilter,
+    max_level: RwLock<LevelFilter>,
     limits: Mutex<HashMap<Identifier, RateLimit>>,
     sender: SyncSender<Record>,
 }
 
+fn convert_level(level: LogLevel) -> LevelFilter {
+    match level {
+        LogLevel::Error => LevelFilter::ERROR,
+        LogLevel::Warn => LevelFilter::WARN,
+        LogLevel::Info => LevelFilter::INFO,
+        LogLevel::Debug => LevelFilter::DEBUG,
+    }
+}
+
 impl Logger {
     fn new(level: LogLevel, sender: SyncSender<Record>) -> Self {
-        let max_level = match level {
-            LogLevel::Error => LevelFilter::ERROR,
-            LogLevel::Warn => LevelFilter::WARN,
-            LogLevel::Info => LevelFilter::INFO,
-            LogLevel::Debug => LevelFilter::DEBUG,
-        };
-        Self { max_level, limits: Mutex::default(), sender }
+        Self { max_level: RwLock::new(convert_level(level)), limits: Mutex::default(), sender }
     }
 }
 
 impl Subscriber for Logger {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && *metadata.level() <= self.max_level
+        metadata.is_event() && self.max_level_hint().is_some_and(|max_level| *metadata.level() <= max_level)
     }
 
     fn max_level_hint(&self) -> Option<LevelFilter> {
-        Some(self.max_level)
+        Some(*self.max_level.read().unwrap_or_else(PoisonError::into_inner))
     }
 
     fn event(&self, event: &Event<'_>) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_checker::End;
 use ordercast_core::status::{Event, Role, State, Status, SuspensionReason};
-use ordercast_core::{Config, CopyBacklog, Host, Node, Time};
+use ordercast_core::{Config, CopyBacklog, Host, HostChangeError, Node, Time};
 
 use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
@@ -206,20 +206,33 @@ impl Cluster {
     }
 
     /// Edits one host's configuration file, and reloads it.
+    ///
+    /// # Panics
+    /// If the daemon refuses the list.
     pub fn set_host_list(&mut self, host: HostIndex, configured_hosts: &[HostIndex]) {
+        self.change_hosts(host, configured_hosts, &[]).expect("the daemon accepts the list");
+    }
+
+    /// Like [`Self::set_host_list`], with `previous_hosts`.
+    pub fn change_hosts(
+        &mut self,
+        host: HostIndex,
+        configured_hosts: &[HostIndex],
+        previous_hosts: &[HostIndex],
+    ) -> Result<(), HostChangeError> {
         trace!(self.parameters.trace_level, Events, self.now, "d{host} reloads hosts = {configured_hosts:?}");
         // The checks tolerate only as many failures as the shortest list does.
         self.parameters.configured_host_count = self.parameters.configured_host_count.min(configured_hosts.len());
-        self.reload_hosts(host, build_host_list(configured_hosts));
+        self.hosts[host].config.previous_hosts = build_host_list(previous_hosts);
+        self.reload_hosts(host, build_host_list(configured_hosts))
     }
 
-    /// Like [`Cluster::set_host_list`], with any names and addresses.
-    pub fn reload_hosts(&mut self, host: HostIndex, hosts: Vec<Host>) {
-        let state = &mut self.hosts[host];
-        state.config.hosts = hosts;
-        if let Some(process) = &mut state.process {
-            process.node.set_hosts(state.config.hosts.clone());
-        }
+    /// Like [`Self::change_hosts`], with any names and addresses.
+    pub fn reload_hosts(&mut self, host: HostIndex, hosts: Vec<Host>) -> Result<(), HostChangeError> {
         self.schedule_wakeup(host, self.now);
+        let HostState { config, process, .. } = &mut self.hosts[host];
+        config.hosts = hosts;
+        let Some(process) = process else { return Ok(()) };
+        process.node.set_hosts(config.hosts.clone(), config.previous_hosts.clone())
     }
 }

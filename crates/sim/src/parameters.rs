@@ -17,7 +17,7 @@ pub fn parse_host_name(name: &str) -> HostIndex {
 }
 
 pub(crate) fn build_host_list(hosts: &[HostIndex]) -> Vec<Host> {
-    hosts.iter().map(|&host| Host { name: get_host_name(host), address: get_host_address(host) }).collect()
+    hosts.iter().map(|&host| Host { name: get_host_name(host), address: Some(get_host_address(host)) }).collect()
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +73,7 @@ impl Parameters {
             address: get_host_address(host),
             failure_domain: domain.map(|domain| format!("domain{domain}")).unwrap_or_default(),
             hosts: build_host_list(&Vec::from_iter(0..self.configured_host_count)),
+            previous_hosts: Vec::new(),
             settings: self.settings.clone(),
             tuning: self.tuning.clone(),
             initial_counter: self.initial_counter,

@@ -71,8 +71,8 @@ pub struct Cluster {
 }
 
 fn create_node(index: usize, now: Time) -> Node {
-    let create_host = |index| Host { name: format!("d{index}"), address: get_address(index) };
-    let Host { name, address } = create_host(index);
+    let create_host = |index| Host { name: format!("d{index}"), address: Some(get_address(index)) };
+    let (name, address) = (create_host(index).name, get_address(index));
     let config = Config {
         name,
         address,
@@ -87,6 +87,7 @@ fn create_node(index: usize, now: Time) -> Node {
             max_datagram_bytes: 512,
         },
         tuning: Tuning::default(),
+        previous_hosts: Vec::new(),
         initial_counter: 0,
     };
     Node::new(config, now.0 + index as u64, now)

@@ -154,7 +154,7 @@ impl LocalCluster {
     }
 
     pub fn get_address(&self, index: usize) -> SocketAddr {
-        self.config.node.hosts[index].address
+        self.config.node.hosts[index].address.expect("a local cluster lists IP addresses")
     }
 
     pub fn get_socket_path(&self, index: usize) -> PathBuf {

@@ -4,8 +4,9 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
+use ordercast_daemon::config::LogLevel;
 
-use crate::support::{Outcome, TestCluster, run_command};
+use crate::support::{Outcome, TestCluster, build_command, run_command};
 
 fn run_short_wait(cluster: &TestCluster, index: usize) -> Outcome {
     run_command(&mut cluster.build_command(index, &["wait", "--timeout", "300ms"]), b"")
@@ -62,4 +63,77 @@ fn wait_fails_on_every_host_until_the_cluster_adopts_a_list_and_names_the_blocki
         cluster.run_command(index, &["wait"], b"");
         assert_eq!(cluster.query_status(index).unwrap().status.configured_daemon_count, 3);
     }
+}
+
+#[test]
+fn daemon_that_missed_two_changes_adopts_the_clusters_list_from_one_early_reload() {
+    let mut cluster = TestCluster::start(5, &["ring_size=3", "removal_timeout_ms=60000"]);
+    cluster.send_signal(0, Signal::SIGSTOP).unwrap();
+    for host_count in [4, 3] {
+        for index in 1..5 {
+            cluster.edit_config(index, |config| config.hosts.truncate(host_count));
+            // A retired host keeps running as a guest.
+            cluster.send_signal(index, Signal::SIGHUP).unwrap();
+        }
+        (1..5).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));
+    }
+    // The daemon handles this signal while it still knows only the list of five.
+    cluster.edit_config(0, |config| config.hosts.truncate(3));
+    cluster.send_signal(0, Signal::SIGHUP).unwrap();
+    cluster.send_signal(0, Signal::SIGCONT).unwrap();
+    cluster.wait_for_status(0, "the cluster's list", |report| {
+        let status = &report.status;
+        report.reload_error.is_none() && status.is_host_list_current && status.configured_daemon_count == 3
+    });
+    cluster.run_command(1, &["wait", "--daemons", "5"], b"");
+}
+
+#[test]
+fn one_reload_retires_or_adds_many_hosts_under_load() {
+    let mut cluster = TestCluster::start(7, &["ring_size=3"]);
+    let all_hosts = cluster.read_config(0).hosts;
+    let load = cluster.start_load();
+    for (previous_count, host_count) in [(7, 2), (2, 7)] {
+        for index in 0..7 {
+            cluster.edit_config(index, |config| {
+                config.hosts = all_hosts[..host_count].to_vec();
+                config.previous_hosts = all_hosts[..previous_count].to_vec();
+            });
+            cluster.send_signal(index, Signal::SIGHUP).unwrap();
+        }
+        for index in 0..7 {
+            cluster.run_command(index, &["wait"], b"");
+            assert_eq!(cluster.query_status(index).unwrap().status.configured_daemon_count, host_count);
+        }
+        load.wait_for_progress();
+    }
+    assert_eq!(load.stop_and_check(), 7);
+}
+
+#[test]
+fn reload_command_returns_the_daemons_verdict() {
+    let cluster = TestCluster::start(3, &[]);
+    let config = cluster.read_config(0);
+    let run_reload = || run_command(build_command(&["reload", "--config"]).arg(cluster.get_config_path(0)), b"");
+    // `check-config` accepts this file.
+    cluster.edit_config(0, |config| config.hosts.truncate(1));
+    run_reload().expect_failure(&["refused the reload", "removes 2", "previous_hosts"]);
+    cluster.write_config(&config);
+    run_reload().expect_success();
+    fs::write(cluster.get_config_path(0), "ring_sise = 3").unwrap();
+    run_reload().expect_failure(&["daemon-1.toml", "ring_sise"]);
+    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["refused the reload", "ring_sise"]);
+}
+
+#[test]
+fn log_level_changes_by_reload() {
+    let mut cluster = TestCluster::start(1, &["log_level=error"]);
+    for log_level in [LogLevel::Info, LogLevel::Warn, LogLevel::Debug] {
+        cluster.edit_config(0, |config| config.log_level = log_level);
+        cluster.run_command(0, &["reload"], b"");
+    }
+    cluster.stop_daemon(0);
+    let log = cluster.read_log(0);
+    assert_eq!(log.matches("configuration reloaded").count(), 2, "{log}");
+    assert!(!log.contains("daemon started") && !log.contains("at a restart"), "{log}");
 }

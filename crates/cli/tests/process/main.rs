@@ -11,6 +11,8 @@ mod identity;
 mod maintenance;
 mod messaging;
 mod monitoring;
+mod network_changes;
+mod service_faults;
 mod snapshots;
 mod stops;
 mod support;

@@ -71,7 +71,7 @@ impl Duplicates {
     ) -> Verdict {
         let Applicant { name, process_id, .. } = applicant;
         let is_duplicate = applicant.is_duplicate || self.0.contains_key(process_id);
-        let listed_address = context.config.hosts.iter().find(|host| host.name == *name).map(|host| host.address);
+        let listed_address = context.config.hosts.iter().find(|host| host.name == *name).and_then(|host| host.address);
         let name_holder = sequencer.iterate_daemons().find(|(_, daemon)| daemon.identity.name == *name);
         // At another address, the process has either moved or been copied with its memory.
         let is_same_process = name_holder.is_some_and(|(_, daemon)| daemon.identity.process_id == *process_id);

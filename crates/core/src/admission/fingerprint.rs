@@ -33,13 +33,15 @@ fn compute_short_digest(text: &str) -> ShortDigest {
 }
 
 fn compute_entry_digest(host: &Host) -> EntryDigest {
-    EntryDigest { name: compute_short_digest(&host.name), address: compute_short_digest(&host.address.to_string()) }
+    let address = host.address.map(|address| address.to_string()).unwrap_or_default();
+    EntryDigest { name: compute_short_digest(&host.name), address: compute_short_digest(&address) }
 }
 
 impl HostSample {
     pub fn new(hosts: &[Host]) -> Self {
+        let hosts: Vec<_> = hosts.iter().filter(|host| host.address.is_some()).collect();
         let sample_count = hosts.len().min(MAX_SAMPLE_COUNT);
-        Self((0..sample_count).map(|index| compute_entry_digest(&hosts[index * hosts.len() / sample_count])).collect())
+        Self((0..sample_count).map(|index| compute_entry_digest(hosts[index * hosts.len() / sample_count])).collect())
     }
 }
 
@@ -47,6 +49,7 @@ impl Fingerprint {
     pub fn new(hosts: &[Host]) -> Self {
         let mut entries: Vec<_> = hosts.iter().map(compute_entry_digest).collect();
         entries.sort_unstable();
+        entries.dedup();
         Self(entries)
     }
 
@@ -68,7 +71,7 @@ mod tests {
     fn build_hosts(indexes: Range<u32>, address_offset: u32) -> Vec<Host> {
         let build_host = |index: u32| Host {
             name: format!("host-{index:04}"),
-            address: (Ipv4Addr::from_bits(index + address_offset), 4813).into(),
+            address: Some((Ipv4Addr::from_bits(index + address_offset), 4813).into()),
         };
         indexes.map(build_host).collect()
     }

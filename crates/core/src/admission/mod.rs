@@ -64,16 +64,16 @@ impl Admission {
     pub fn new(config: &Config, process_id: u64) -> Self {
         let applicant = Applicant { name: config.name.clone(), process_id, ..Applicant::default() };
         let mut admission = Self { applicant, ..Self::default() };
-        admission.set_hosts(&config.hosts);
+        admission.set_hosts(&config.hosts, &config.previous_hosts);
         admission
     }
 
     /// Call this after each change of a name or an address in `hosts`.
-    pub fn set_hosts(&mut self, hosts: &[Host]) {
+    pub fn set_hosts(&mut self, hosts: &[Host], previous_hosts: &[Host]) {
         let (applicant, hosts_digest) = (&mut self.applicant, HostList::new(hosts).digest);
         applicant.is_list_confirmed &= applicant.hosts_digest == hosts_digest;
         (applicant.hosts_digest, applicant.hosts) = (hosts_digest, HostSample::new(hosts));
-        self.fingerprint = Fingerprint::new(hosts);
+        self.fingerprint = Fingerprint::new(&[hosts, previous_hosts].concat());
     }
 
     pub fn list_refusals(&self) -> Vec<Refusal> {
@@ -174,6 +174,9 @@ impl Lifecycle {
                 let RefusalReply { reason, .. } = reply;
                 if reason == RefusalReason::OtherSettings {
                     report_mismatch(context, source, &reply.settings);
+                }
+                if reason == RefusalReason::OtherCluster {
+                    self.host_change.refuser_digest = Some(reply.hosts_digest);
                 }
                 admission.applicant.is_duplicate |=
                     matches!(reason, RefusalReason::DuplicateName | RefusalReason::DuplicateAddress);

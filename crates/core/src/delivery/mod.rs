@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::Malformed;
+use crate::host_list::HostList;
 use crate::item::{
     CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
     SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
@@ -48,6 +49,8 @@ pub(crate) struct Delivery {
     pub position: u64,
     pub groups: Groups,
     pub quorum: Option<QuorumState>,
+    /// The list that the generation uses for quorum. It is this daemon's own until an item states another.
+    pub hosts: HostList,
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
     pub is_suspended: bool,
@@ -61,6 +64,10 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
+    pub fn new(hosts: HostList) -> Self {
+        Self { hosts, ..Self::default() }
+    }
+
     pub fn has_quorum(&self) -> bool {
         self.quorum.as_ref().is_some_and(|quorum| quorum.has_quorum)
     }
@@ -170,6 +177,7 @@ impl Delivery {
                 self.has_seen_quorum |= quorum.has_quorum;
                 self.quorum = Some(quorum);
             }
+            ClusterItem::Hosts(hosts) => self.hosts = hosts,
             ClusterItem::Ring(ring) => {
                 clients.origin.restart_submission();
                 if let Some(previous) = &self.ring {

@@ -20,7 +20,7 @@ use crate::stream::Streams;
 
 /// The lease must outlast the longest silence limit, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
-    compute_lease_duration(context, sequencer.hosts.len())
+    compute_lease_duration(context, sequencer.get_max_host_count())
 }
 
 pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
@@ -76,6 +76,10 @@ impl NewVoters {
 
     /// Whether the quorum would not exist without the voters whose wait has not ended.
     fn check_wait(&mut self, context: &Context, sequencer: &Sequencer, real_lease_end: Time) -> bool {
+        if sequencer.previous_hosts.is_some() {
+            // The majority of the previous list can depend on any of them.
+            return self.get_last_deadline() > context.get_real_time();
+        }
         // If each host has answered after the last one's admission, all were in this generation at one time.
         let has_all_hosts = sequencer.voter_count == sequencer.hosts.len()
             && self.get_last_deadline() + context.omitted <= real_lease_end;

@@ -146,6 +146,7 @@ impl Replica {
             reason: ReformationReason::Founding,
         };
         let mut sequencer = Sequencer::new(generation, counter, hosts);
+        sequencer.set_previous_hosts(&context.config.previous_hosts);
         sequencer.apply_control(ControlRecord::Admit(identity));
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);
         ring.install_config(context.now, config, self.incarnation);

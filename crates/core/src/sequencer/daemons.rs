@@ -24,6 +24,8 @@ pub(crate) struct Daemon {
     /// count for quorum.
     pub is_confirmed: bool,
     pub is_configured: bool,
+    /// Whether it has had the generation's host list, or the generation has ordered its proposal of another.
+    pub(super) is_host_list_checked: bool,
     pub is_stopping: bool,
     /// The incarnation of the ring member that serves it. A ring member serves itself.
     pub upstream: u64,
@@ -145,6 +147,7 @@ impl Sequencer {
             admitted_position: self.position + 1,
             is_confirmed: false,
             is_configured: self.hosts.contains(&identity.name),
+            is_host_list_checked: identity.hosts_digest == self.hosts.digest,
             is_stopping: false,
             upstream: incarnation,
             attachment_number: 0,
@@ -161,6 +164,9 @@ impl Sequencer {
             identity,
         });
         self.attach_new_daemon(slot);
+        if !self.get_daemon(slot).is_host_list_checked {
+            self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
+        }
         self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), Some(slot));
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), Some(slot));
         self.send_dense_groups(slot);

@@ -76,6 +76,8 @@ pub(crate) struct Sequencer {
     /// The position of the last item.
     pub position: u64,
     pub hosts: HostList,
+    /// The founder's `previous_hosts`, until the generation has shown that no other can have a majority of that list.
+    pub previous_hosts: Option<HostList>,
     host_list_users: Vec<HostListUsers>,
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
@@ -120,6 +122,7 @@ impl Sequencer {
             generation,
             position,
             hosts,
+            previous_hosts: None,
             host_list_users: Vec::new(),
             has_quorum: false,
             voter_count: 0,

@@ -1,8 +1,9 @@
-//! Which daemons count for quorum, and changes of the host list.
+//! Which daemons count for quorum, and changes of the host list. See `journal/host-list-changes.md`.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Daemon, Sequencer, Slot};
+use super::{Daemon, DaemonSet, Sequencer, Slot};
+use crate::Host;
 use crate::host_list::HostList;
 use crate::item::{ClusterItem, HostListUsers, QuorumState};
 
@@ -19,9 +20,21 @@ pub(crate) struct GuestMembers {
 }
 
 impl Sequencer {
+    /// A daemon that was admitted with another list can come from a generation that has adopted that list. It counts
+    /// only once its proposal is ordered, which proves that this generation has a quorum without it.
     pub fn is_voter(&self, slot: Slot) -> bool {
-        !self.suspended_daemons.contains(slot)
-            && self.find_daemon(slot).is_some_and(|daemon| daemon.is_confirmed && daemon.is_configured)
+        let can_vote = |daemon: &Daemon| daemon.is_confirmed && daemon.is_configured && daemon.is_host_list_checked;
+        !self.suspended_daemons.contains(slot) && self.find_daemon(slot).is_some_and(can_vote)
+    }
+
+    pub fn set_previous_hosts(&mut self, hosts: &[Host]) {
+        let previous_hosts = HostList::new(hosts);
+        self.previous_hosts = Some(previous_hosts).filter(|list| list.len() > 0 && list.digest != self.hosts.digest);
+    }
+
+    /// The length of the longest list under which this generation or a competing one can run.
+    pub fn get_max_host_count(&self) -> usize {
+        self.hosts.len().max(self.previous_hosts.as_ref().map_or(0, HostList::len))
     }
 
     pub(super) fn record_new_voter(&mut self, slot: Slot) {
@@ -35,6 +48,13 @@ impl Sequencer {
         let daemon = self.get_daemon_mut(slot);
         daemon.identity.hosts_digest = hosts.digest;
         daemon.proposed_hosts = (!is_current).then_some(hosts);
+        if !std::mem::replace(&mut daemon.is_host_list_checked, true) {
+            self.record_new_voter(slot);
+        }
+        // This record was ordered under a lease, so a majority of the previous list has left every other generation.
+        if self.previous_hosts.take().is_some() {
+            self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
+        }
         self.update_quorum();
     }
 
@@ -43,7 +63,7 @@ impl Sequencer {
     }
 
     /// Returns the host list that every active daemon has, if they are a majority of it as well as of the present one.
-    /// No other set of daemons can then form a quorum under either list.
+    /// The present list then has no quorum in any other generation, however many names differ.
     fn find_agreed_hosts(&self) -> Option<HostList> {
         let hosts = self.iterate_voting_daemons().find_map(|daemon| daemon.proposed_hosts.as_ref())?;
         let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);
@@ -72,8 +92,28 @@ impl Sequencer {
         lists
     }
 
-    fn count_voters(&self) -> usize {
-        self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot)).count()
+    fn iterate_voters(&self) -> impl Iterator<Item = (Slot, &Daemon)> {
+        self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot))
+    }
+
+    fn has_previous_majority(&self) -> bool {
+        self.previous_hosts.as_ref().is_none_or(|hosts| {
+            hosts.is_majority(self.iterate_voters().filter(|(_, daemon)| hosts.contains(&daemon.identity.name)).count())
+        })
+    }
+
+    fn adopt_hosts(&mut self, hosts: HostList) {
+        let previous_voters: DaemonSet = self.iterate_voters().map(|(slot, _)| slot).collect();
+        for daemon in self.daemons.iter_mut().flatten() {
+            daemon.is_configured = hosts.contains(&daemon.identity.name);
+            daemon.is_host_list_checked |= daemon.identity.hosts_digest == hosts.digest;
+            daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
+        }
+        let voters: Vec<_> = self.iterate_voters().map(|(slot, _)| slot).collect();
+        self.voter_count = voters.len();
+        self.effects.new_voters.extend(voters.into_iter().filter(|&slot| !previous_voters.contains(slot)));
+        self.emit_cluster_item(ClusterItem::Hosts(hosts.clone()), None);
+        self.hosts = hosts;
     }
 
     fn count_guest_members(&self) -> GuestMembers {
@@ -87,15 +127,10 @@ impl Sequencer {
 
     pub(super) fn update_quorum(&mut self) {
         let previous_state = self.get_quorum_state();
-        self.voter_count = self.count_voters();
-        self.has_quorum = self.hosts.is_majority(self.voter_count);
+        self.voter_count = self.iterate_voters().count();
+        self.has_quorum = self.hosts.is_majority(self.voter_count) && self.has_previous_majority();
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
-            for daemon in self.daemons.iter_mut().flatten() {
-                daemon.is_configured = hosts.contains(&daemon.identity.name);
-                daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
-            }
-            self.hosts = hosts;
-            self.voter_count = self.count_voters();
+            self.adopt_hosts(hosts);
         }
         self.host_list_users = self.list_host_list_users();
         self.guest_members = self.count_guest_members();
@@ -109,6 +144,7 @@ impl Sequencer {
             has_quorum: self.has_quorum,
             host_count: self.hosts.len(),
             hosts_digest: self.hosts.digest,
+            is_joint: self.previous_hosts.is_some(),
             host_list_users: self.host_list_users.clone(),
         }
     }

@@ -88,6 +88,10 @@ pub struct StatusReport {
     pub client_count: usize,
     /// The names in this daemon's `hosts` that `status.daemons` lacks.
     pub absent_hosts: Vec<String>,
+    /// The names in this daemon's `hosts` for which it has no address.
+    pub unresolved_hosts: Vec<String>,
+    /// Why the daemon cannot serve clients, whatever its state in the cluster.
+    pub faults: Vec<String>,
     /// Whether a SIGHUP has been sent whose reload has not ended.
     pub is_reloading: bool,
     /// Why the last reload was refused, unless a later one succeeded.
@@ -107,6 +111,8 @@ pub struct RecentEvent {
 pub struct Metrics {
     pub role: Role,
     pub state: State,
+    /// The length of [`StatusReport::faults`].
+    pub fault_count: usize,
     pub uptime_ms: u64,
     pub active_daemon_count: usize,
     pub configured_daemon_count: usize,

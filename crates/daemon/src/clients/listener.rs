@@ -8,13 +8,14 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Context;
 use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
-use nix::sys::socket::{self, AddressFamily, Backlog, MsgFlags, SockFlag, SockType, UnixAddr};
+use nix::sys::socket::{self, AddressFamily, Backlog, MsgFlags, Shutdown, SockFlag, SockType, UnixAddr};
 use ordercast_core::Time;
 use ordercast_wire::handshake::{Answer, RejectReason};
 
-use super::LISTENER_TOKEN;
+use super::{Clients, LISTENER_TOKEN};
 
 /// How long the listener is ignored after `accept` has failed.
 const BACKOFF_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +25,9 @@ const MAX_REJECTION_COUNT: u64 = 64;
 pub struct Listener {
     socket: UnixListener,
     path: PathBuf,
-    inode: u64,
+    mode: u32,
+    /// The device and inode of the socket file.
+    file_id: (u64, u64),
     /// Closed to accept and reject a connection when no other descriptor is free.
     reserved_descriptor: Option<OwnedFd>,
     resume_at: Time,
@@ -32,6 +35,10 @@ pub struct Listener {
 
 fn create_socket() -> nix::Result<OwnedFd> {
     socket::socket(AddressFamily::Unix, SockType::Stream, SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK, None)
+}
+
+fn read_file_id(path: &Path) -> io::Result<(u64, u64)> {
+    fs::symlink_metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
 /// Removes the socket file of a process that no longer listens. Any other file is an error.
@@ -62,10 +69,33 @@ impl Listener {
         Ok(Self {
             socket: socket.into(),
             path: path.to_owned(),
-            inode: fs::symlink_metadata(path)?.ino(),
+            mode,
+            file_id: read_file_id(path)?,
             reserved_descriptor: Some(create_socket()?),
             resume_at: Time::NEVER,
         })
+    }
+
+    fn has_own_file(&self) -> bool {
+        read_file_id(&self.path).is_ok_and(|file_id| file_id == self.file_id)
+    }
+
+    /// Binds the path again if its file was deleted or replaced. Fails if no client can connect.
+    fn repair_socket(&mut self, epoll: &Epoll) -> anyhow::Result<()> {
+        // A shared-memory handshake opens this many: its stream, and all that it passes except the status page.
+        let descriptors: nix::Result<Vec<_>> = (0..ordercast_shm::DESCRIPTOR_COUNT).map(|_| create_socket()).collect();
+        descriptors.map_err(io::Error::from).context("no descriptor is available for a new client")?;
+        if self.has_own_file() {
+            return Ok(());
+        }
+        let listener = Self::bind(&self.path, self.mode, epoll)
+            .with_context(|| format!("cannot restore the socket file {:?}", self.path))?;
+        // Closing would neither end the registration nor refuse connections: other threads have the descriptor too.
+        _ = epoll.delete(&self.socket);
+        _ = socket::shutdown(self.socket.as_raw_fd(), Shutdown::Both);
+        *self = listener;
+        tracing::warn!(socket_path = %self.path.display(), "restored the socket file, which was deleted or replaced");
+        Ok(())
     }
 
     /// Returns a non-blocking stream, or `None` if no connection is waiting.
@@ -110,10 +140,17 @@ impl Listener {
     }
 }
 
+impl Clients {
+    /// Restores the listening socket if necessary. The error says why no new client can connect.
+    pub fn repair_listener(&mut self) -> anyhow::Result<()> {
+        self.listener.repair_socket(&self.epoll)
+    }
+}
+
 impl Drop for Listener {
     fn drop(&mut self) {
         // The path may belong to a successor by now.
-        if fs::symlink_metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode) {
+        if self.has_own_file() {
             let _ = fs::remove_file(&self.path);
         }
     }

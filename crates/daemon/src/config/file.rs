@@ -41,6 +41,9 @@ pub struct ConfigFile {
     pub mtu: usize,
     pub multicast_address: Option<SocketAddr>,
     pub hosts: Vec<HostEntry>,
+    /// The value of `hosts` before a change of several names.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub previous_hosts: Vec<HostEntry>,
     pub limits: LimitsSection,
     pub tuning: TuningSection,
     pub shaper: Option<ShaperSection>,
@@ -63,9 +66,10 @@ impl Default for ConfigFile {
             commit_copies: None,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
-            mtu: 1500,
+            mtu: 1400,
             multicast_address: None,
             hosts: Vec::new(),
+            previous_hosts: Vec::new(),
             limits: LimitsSection::default(),
             tuning: TuningSection::default(),
             shaper: None,
@@ -183,6 +187,12 @@ pub struct HostEntry {
     /// A host name or an IP address, with or without a port.
     pub address: String,
     pub failure_domain: Option<String>,
+}
+
+impl HostEntry {
+    pub fn get_name(&self) -> &str {
+        self.name.as_ref().unwrap_or(&self.address).trim()
+    }
 }
 
 impl Serialize for HostEntry {

@@ -1,17 +1,17 @@
 //! Resolving `hosts`, and finding this daemon in it.
+//!
+//! An error in the file is fatal. A peer's DNS record that is missing or unusable is not, because it can change at any
+//! time: the host then has no address until the daemon resolves it again.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-use std::thread;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use hashbrown::HashMap;
 use ordercast_core::Host;
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
-use super::ConfigFile;
-
-/// Number of threads that resolve host names. With one, 400 names take 400 DNS round trips.
-const RESOLVER_THREAD_COUNT: usize = 16;
+use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
+use super::{ConfigFile, HostEntry};
 
 /// What distinguishes this daemon from the others that read the same file.
 pub(super) struct Identity {
@@ -28,133 +28,175 @@ pub(super) struct UnidentifiedHost {
     pub first_name: String,
 }
 
-pub(super) fn resolve_hosts(file: &ConfigFile) -> anyhow::Result<(Identity, Vec<Host>)> {
-    ensure!(
-        file.hosts.len() <= MAX_DAEMON_COUNT,
-        "hosts has {} entries, and the limit is {MAX_DAEMON_COUNT}",
-        file.hosts.len()
-    );
-    let identity = |name: &str, address, failure_domain: Option<&String>| {
-        check_name(name).with_context(|| format!("name = {name:?}"))?;
-        let failure_domain = failure_domain.or(file.failure_domain.as_ref()).map_or("", |label| label.trim());
-        ensure!(
-            failure_domain.len() <= MAX_DAEMON_NAME_BYTES,
-            "failure_domain = {failure_domain:?}: expected at most {MAX_DAEMON_NAME_BYTES} bytes"
-        );
-        Ok(Identity { name: name.to_owned(), address, failure_domain: failure_domain.to_owned() })
-    };
+pub(super) struct ResolvedHosts {
+    pub identity: Identity,
+    pub hosts: Vec<Host>,
+    pub previous_hosts: Vec<Host>,
+    pub endpoints: Vec<(String, Endpoint)>,
+    pub warnings: Vec<String>,
+}
+
+/// An entry of `hosts` or `previous_hosts`.
+struct Entry<'a> {
+    /// Its key, index and value, for messages.
+    description: String,
+    name: &'a str,
+    endpoint: Endpoint,
+    candidates: anyhow::Result<Vec<SocketAddr>>,
+}
+
+impl Entry<'_> {
+    fn select_address(
+        &self,
+        select: impl Fn(&[SocketAddr]) -> anyhow::Result<SocketAddr>,
+    ) -> anyhow::Result<SocketAddr> {
+        let candidates = self.candidates.as_deref().map_err(|error| anyhow!("{error}"));
+        candidates.and_then(select).with_context(|| self.description.clone())
+    }
+}
+
+/// `running_address` is set for a reload, which keeps the daemon's name and does not need its entry.
+pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAddr>) -> anyhow::Result<ResolvedHosts> {
     let own_name = file.name.as_deref().map(str::trim);
     if file.hosts.is_empty() {
         ensure!(file.address.is_none(), "address is set, but hosts is empty; list the cluster's daemons in hosts");
+        ensure!(file.previous_hosts.is_empty(), "previous_hosts is set, but hosts is empty");
         // Port 0: a cluster of one daemon has no peer that needs to know the port.
-        let own = identity(own_name.unwrap_or("localhost"), (Ipv4Addr::LOCALHOST, 0).into(), None)?;
-        let hosts = vec![Host { name: own.name.clone(), address: own.address }];
-        return Ok((own, hosts));
+        let identity = build_identity(file, own_name.unwrap_or("localhost"), (Ipv4Addr::LOCALHOST, 0).into(), None)?;
+        let hosts = vec![Host { name: identity.name.clone(), address: Some(identity.address) }];
+        return Ok(ResolvedHosts { identity, hosts, previous_hosts: vec![], endpoints: vec![], warnings: vec![] });
     }
-    let hosts = resolve_entries(file)?;
-    let own = if let Some(text) = &file.address {
-        let resolve_guest = || {
-            let address = select_address(&resolve_address(text, file.port)?, hosts[0].address.is_ipv4())?;
-            let name = own_name.unwrap_or(text.trim());
-            match hosts.iter().find(|host| (host.name == name) != (host.address == address)) {
-                Some(host) => bail!("the name {name:?} conflicts with the host {:?} at {}", host.name, host.address),
-                None => identity(name, address, None),
-            }
-        };
-        resolve_guest().with_context(|| format!("address = {text:?}"))?
-    } else {
-        let index = find_own_index(&hosts, own_name)?;
-        identity(&hosts[index].name, hosts[index].address, file.hosts[index].failure_domain.as_ref())?
+    let entries = resolve_entries("hosts", &file.hosts, file.port)?;
+    let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port)?;
+    let parse_guest_address = |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
+    let guest_endpoint = file.address.as_deref().map(parse_guest_address).transpose()?;
+    let identity = match running_address.zip(own_name) {
+        Some((address, name)) => build_identity(file, name, address, None)?,
+        None => find_identity(file, &entries, &previous_entries, guest_endpoint.as_ref())?,
     };
-    if let Some(host) = hosts.iter().find(|host| host.address.ip().is_loopback() != own.address.ip().is_loopback()) {
-        bail!(
-            "hosts: this daemon's address {} cannot reach {:?} at {}, because only one of them is a loopback address; \
-             check /etc/hosts, or write IP addresses",
-            own.address,
-            host.name,
-            host.address
-        );
-    }
-    Ok((own, hosts))
+    let mut warnings = Vec::new();
+    let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
+    let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
+    // Of several endpoints with one name, the first applies.
+    let listed_endpoints = entries.into_iter().chain(previous_entries).map(|entry| (entry.name.into(), entry.endpoint));
+    let mut endpoints: Vec<_> =
+        guest_endpoint.map(|endpoint| (identity.name.clone(), endpoint)).into_iter().chain(listed_endpoints).collect();
+    endpoints.sort_by(|first, second| first.0.cmp(&second.0));
+    endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
+    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings })
 }
 
-fn resolve_entries(file: &ConfigFile) -> anyhow::Result<Vec<Host>> {
-    let describe_entry = |index: usize| format!("hosts[{index}] = {:?}", file.hosts[index].address);
-    let mut candidates = Vec::new();
-    for (index, addresses) in resolve_addresses(file).into_iter().enumerate() {
-        candidates.push(addresses.with_context(|| describe_entry(index))?);
-    }
-    // Every daemon must select the same IP version: IPv4, unless some host has no such address.
-    let is_ipv4 = candidates.iter().all(|addresses| addresses.iter().any(SocketAddr::is_ipv4));
+fn resolve_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> anyhow::Result<Vec<Entry<'a>>> {
+    ensure!(list.len() <= MAX_DAEMON_COUNT, "{key} has {} entries, and the limit is {MAX_DAEMON_COUNT}", list.len());
     let (mut index_by_name, mut index_by_address) = (HashMap::new(), HashMap::new());
-    let mut hosts = Vec::new();
-    for (index, entry) in file.hosts.iter().enumerate() {
-        let mut resolve_entry = || {
-            let name = entry.name.as_ref().unwrap_or(&entry.address).trim();
+    let mut entries = Vec::new();
+    for (index, entry) in list.iter().enumerate() {
+        let (name, description) = (entry.get_name(), format!("{key}[{index}] = {:?}", entry.address));
+        let mut parse_entry = || {
+            let endpoint = Endpoint::parse(&entry.address, default_port)?;
             check_name(name).with_context(|| format!("name = {name:?}"))?;
-            let address = select_address(&candidates[index], is_ipv4)?;
             if let Some(other_index) = index_by_name.insert(name, index) {
-                bail!("hosts[{other_index}] has the same name, {name:?}");
+                bail!("{key}[{other_index}] has the same name, {name:?}");
             }
-            if let Some(other_index) = index_by_address.insert(address, index) {
-                bail!("hosts[{other_index}] has the same address, {address}");
+            if let Some(other_index) = index_by_address.insert(endpoint.clone(), index) {
+                bail!("{key}[{other_index}] has the same address");
             }
-            Ok(Host { name: name.to_owned(), address })
+            Ok(endpoint)
         };
-        hosts.push(resolve_entry().with_context(|| describe_entry(index))?);
+        let endpoint = parse_entry().context(description.clone())?;
+        entries.push(Entry { description, name, endpoint, candidates: Ok(Vec::new()) });
+    }
+    let results = resolve_endpoints(&Vec::from_iter(entries.iter().map(|entry| &entry.endpoint)));
+    entries.iter_mut().zip(results).for_each(|(entry, candidates)| entry.candidates = candidates);
+    Ok(entries)
+}
+
+fn select_hosts(entries: &[Entry], own_address: SocketAddr, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Host>> {
+    let mut names_by_address = HashMap::new();
+    let mut hosts = Vec::new();
+    for entry in entries {
+        let address = match entry.select_address(|candidates| select_reachable_address(candidates, own_address)) {
+            Err(error) if !entry.endpoint.is_literal() => {
+                warnings.push(format!("{error:#}"));
+                None
+            }
+            result => Some(result?),
+        };
+        if let Some((address, name)) =
+            address.and_then(|address| Some((address, names_by_address.insert(address, entry.name)?)))
+        {
+            warnings.push(format!("{}: {name:?} has the same address, {address}", entry.description));
+        }
+        hosts.push(Host { name: entry.name.to_owned(), address });
     }
     Ok(hosts)
 }
 
-/// Returns the addresses of each entry of `hosts`, which is not empty.
-fn resolve_addresses(file: &ConfigFile) -> Vec<anyhow::Result<Vec<SocketAddr>>> {
-    let resolve_chunk = |entries: &[super::HostEntry]| -> Vec<_> {
-        entries.iter().map(|entry| resolve_address(&entry.address, file.port)).collect()
-    };
-    if file.hosts.iter().all(|entry| parse_ip_address(&entry.address, file.port).is_some()) {
-        return resolve_chunk(&file.hosts);
-    }
-    thread::scope(|scope| {
-        let chunks = file.hosts.chunks(file.hosts.len().div_ceil(RESOLVER_THREAD_COUNT));
-        let threads: Vec<_> = chunks.map(|entries| scope.spawn(|| resolve_chunk(entries))).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("resolve_address does not panic")).collect()
-    })
-}
-
-fn parse_ip_address(text: &str, default_port: u16) -> Option<SocketAddr> {
-    let text = text.trim();
-    let unbracketed = text.strip_prefix('[').and_then(|text| text.strip_suffix(']')).unwrap_or(text);
-    text.parse().ok().or_else(|| Some(SocketAddr::new(unbracketed.parse().ok()?, default_port)))
-}
-
-fn resolve_address(text: &str, default_port: u16) -> anyhow::Result<Vec<SocketAddr>> {
-    if let Some(address) = parse_ip_address(text, default_port) {
-        return Ok(vec![address]);
-    }
-    let (host_name, port) = match text.trim().rsplit_once(':') {
-        Some((host_name, port)) => (host_name, port.parse().map_err(|_| anyhow!("{port:?} is not a port number"))?),
-        None => (text.trim(), default_port),
-    };
-    // The resolver would read "010.0.0.1" as octal and "10.1" as 10.0.0.1.
+fn build_identity(
+    file: &ConfigFile,
+    name: &str,
+    address: SocketAddr,
+    failure_domain: Option<&String>,
+) -> anyhow::Result<Identity> {
+    check_name(name).with_context(|| format!("name = {name:?}"))?;
+    let failure_domain = failure_domain.or(file.failure_domain.as_ref()).map_or("", |label| label.trim());
     ensure!(
-        !host_name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.'),
-        "expected a host name, or an IP address without leading zeros"
+        failure_domain.len() <= MAX_DAEMON_NAME_BYTES,
+        "failure_domain = {failure_domain:?}: expected at most {MAX_DAEMON_NAME_BYTES} bytes"
     );
-    Ok((host_name, port).to_socket_addrs()?.collect())
+    Ok(Identity { name: name.to_owned(), address, failure_domain: failure_domain.to_owned() })
 }
 
-/// Selects independently of the resolver's order, so that all daemons agree.
-fn select_address(candidates: &[SocketAddr], is_ipv4: bool) -> anyhow::Result<SocketAddr> {
-    let of_version = candidates.iter().filter(|address| address.is_ipv4() == is_ipv4);
-    let Some(&address) = of_version.min_by_key(|address| (address.ip().is_loopback(), **address)) else {
-        bail!("the host has no IPv{} address, and all hosts must use one IP version", if is_ipv4 { 4 } else { 6 });
+fn find_identity(
+    file: &ConfigFile,
+    entries: &[Entry],
+    previous_entries: &[Entry],
+    guest_endpoint: Option<&Endpoint>,
+) -> anyhow::Result<Identity> {
+    // Every daemon must select the same IP version: IPv4, unless some host has no such address.
+    let mut candidate_lists = entries.iter().filter_map(|entry| entry.candidates.as_ref().ok());
+    let is_ipv4 = candidate_lists.all(|candidates| candidates.iter().any(SocketAddr::is_ipv4));
+    let select_own = |candidates: &[SocketAddr]| select_address(candidates, is_ipv4);
+    let mut resolved_hosts = Vec::new();
+    for entry in entries {
+        match entry.select_address(select_own) {
+            Err(_) if !entry.endpoint.is_literal() => {}
+            result => resolved_hosts.push((entry, result?)),
+        }
+    }
+    let own_name = file.name.as_deref().map(str::trim);
+    let identity = if let Some((endpoint, text)) = guest_endpoint.zip(file.address.as_ref()) {
+        let resolve_guest = || {
+            let (name, address) = (own_name.unwrap_or(text.trim()), select_own(&endpoint.resolve_candidates()?)?);
+            let has_conflict = |&&(entry, other_address): &&(&Entry, SocketAddr)| match entry.name == name {
+                true => other_address != address,
+                false => other_address == address && entry.endpoint.is_literal(),
+            };
+            match resolved_hosts.iter().find(has_conflict) {
+                Some((entry, address)) => {
+                    bail!("the name {name:?} conflicts with the host {:?} at {address}", entry.name)
+                }
+                None => build_identity(file, name, address, None),
+            }
+        };
+        resolve_guest().with_context(|| format!("address = {text:?}"))?
+    } else {
+        // A host that is being retired starts as a guest.
+        let retired = previous_entries.iter().zip(&file.previous_hosts);
+        let retired = retired.filter(|(entry, _)| entries.iter().all(|other| other.name != entry.name));
+        let (all_entries, written_entries): (Vec<_>, Vec<_>) = entries.iter().zip(&file.hosts).chain(retired).unzip();
+        let addresses: Vec<_> = all_entries.iter().map(|entry| entry.select_address(select_own)).collect();
+        let index = find_own_index(&all_entries, &addresses, own_name)?;
+        let (entry, failure_domain) = (all_entries[index], written_entries[index].failure_domain.as_ref());
+        build_identity(file, entry.name, entry.select_address(select_own)?, failure_domain)?
     };
-    let ip = address.ip();
-    ensure!(
-        !ip.is_unspecified() && !ip.is_multicast() && ip != Ipv4Addr::BROADCAST && address.port() != 0,
-        "{address} is not a unicast address and port that other daemons can send to"
-    );
-    Ok(address)
+    if identity.address.ip().is_loopback() {
+        // Some distributions map the machine's own name to a loopback address, at which no peer can reach it.
+        for (entry, _) in resolved_hosts {
+            entry.select_address(|candidates| select_reachable_address(candidates, identity.address))?;
+        }
+    }
+    Ok(identity)
 }
 
 fn check_name(name: &str) -> anyhow::Result<()> {
@@ -166,31 +208,44 @@ fn check_name(name: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn find_own_index(hosts: &[Host], own_name: Option<&str>) -> anyhow::Result<usize> {
+fn find_own_index(
+    entries: &[&Entry],
+    addresses: &[anyhow::Result<SocketAddr>],
+    own_name: Option<&str>,
+) -> anyhow::Result<usize> {
     if let Some(name) = own_name {
-        return (hosts.iter().position(|host| host.name == name)).ok_or_else(|| {
+        return (entries.iter().position(|entry| entry.name == name)).ok_or_else(|| {
             anyhow!("name = {name:?}: hosts has no entry with this name; a guest also needs `address`")
         });
     }
     let host_name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
-    let local_indexes: Vec<_> = (0..hosts.len()).filter(|&index| is_local(hosts[index].address.ip())).collect();
+    let has_local_address = |index: &usize| addresses[*index].as_ref().is_ok_and(|address| is_local(address.ip()));
+    let local_indexes: Vec<_> = (0..entries.len()).filter(has_local_address).collect();
     let get_first_label = |name: &str| name.split('.').next().unwrap_or(name).to_ascii_lowercase();
-    let named_indexes: Vec<_> = (local_indexes.iter().copied())
-        .filter(|&index| get_first_label(&hosts[index].name) == get_first_label(&host_name))
-        .collect();
-    let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name: hosts[0].name.clone() });
-    match (&named_indexes[..], &local_indexes[..]) {
-        ([index], _) | (_, [index]) => Ok(*index),
-        (_, [first, second, ..]) => Err(reject(format!(
+    let has_host_name = |index: &usize| get_first_label(entries[*index].name) == get_first_label(&host_name);
+    let named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
+    let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
+    let Some(first_index) = addresses.iter().position(Result::is_ok) else { return Ok(unresolved_index.unwrap_or(0)) };
+    let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name: entries[first_index].name.to_owned() });
+    match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
+        ([index], ..) => Ok(*index),
+        // The caller reports why it has no address. An outdated record of another host must not select that host.
+        (_, Some(index), _) => Ok(index),
+        (.., [index]) => Ok(*index),
+        (.., [first, second, ..]) => Err(reject(format!(
             "both {:?} and {:?} have an address of this machine; select one with `name` or --name",
-            hosts[*first].name, hosts[*second].name
+            entries[*first].name, entries[*second].name
         ))),
-        (_, []) => Err(reject(format!(
-            "no entry has an address of this machine ({host_name:?}); add one, or set `address` to run as a guest"
-        ))),
+        (.., []) => {
+            let first_error = addresses.iter().find_map(|address| address.as_ref().err());
+            let cause = first_error.map_or(String::new(), |error| format!("; {error:#}"));
+            Err(reject(format!(
+                "no entry has an address of this machine ({host_name:?}); add one, or set `address` to run as a guest{cause}"
+            )))
+        }
     }
 }
 
-fn is_local(ip: IpAddr) -> bool {
+pub(crate) fn is_local(ip: IpAddr) -> bool {
     UdpSocket::bind((ip, 0)).is_ok()
 }

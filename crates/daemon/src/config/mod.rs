@@ -1,5 +1,6 @@
 //! Reading and validating the configuration.
 
+mod addresses;
 mod file;
 mod hosts;
 mod keys;
@@ -15,12 +16,13 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+pub(crate) use addresses::{Endpoint, RESOLVER_THREAD_COUNT, resolve_endpoints, select_reachable_address};
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
+pub(crate) use hosts::is_local;
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
-pub(crate) use reload::check_host_change;
 
 use crate::clients::{ClientLimits, ClientOptions};
 use crate::envelope;
@@ -49,6 +51,10 @@ pub struct Config {
     /// The values as written, with the overrides of [`ConfigSource`].
     pub file: ConfigFile,
     pub node: ordercast_core::Config,
+    /// The address of each host as written, and that of this daemon if it is a guest, sorted by daemon name.
+    pub(crate) endpoints: Vec<(String, Endpoint)>,
+    /// The host names that do not resolve, or resolve to an unusable or duplicate address.
+    pub warnings: Vec<String>,
     /// The first key encrypts.
     pub keys: Vec<ClusterKey>,
     pub socket_path: PathBuf,
@@ -57,6 +63,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn log_warnings(&self) {
+        self.warnings.iter().for_each(|cause| tracing::warn!(cause, "a host's DNS record is missing or unusable"));
+    }
+
     pub(crate) fn get_client_options(&self) -> ClientOptions {
         let limits = &self.file.limits;
         ClientOptions {
@@ -86,21 +96,22 @@ impl ConfigSource {
     /// # Errors
     /// The alternate format (`{:#}`) of the error names the file, the key and the value.
     pub fn load_config(&self) -> anyhow::Result<Config> {
-        self.load_adjusted_config(|_| Ok(()))
+        self.load_adjusted_config(None, |_| Ok(()))
     }
 
     fn load_adjusted_config(
         &self,
+        running_address: Option<SocketAddr>,
         adjust: impl FnOnce(&mut ConfigFile) -> anyhow::Result<()>,
     ) -> anyhow::Result<Config> {
-        let Some(path) = &self.path else { return self.resolve_config(ConfigFile::default(), Path::new("")) };
+        let Some(path) = &self.path else { return self.resolve_config(ConfigFile::default(), Path::new(""), None) };
         let load_file = || {
             let text = read_text(File::open(path)?)?;
             // A failed deployment must not turn each host into a cluster of its own.
             ensure!(!text.trim().is_empty(), "the file is empty; for a cluster of one daemon, write `hosts = []`");
             let mut file = toml::from_str(&text)?;
             adjust(&mut file)?;
-            self.resolve_config(file, path.parent().unwrap_or(path))
+            self.resolve_config(file, path.parent().unwrap_or(path), running_address)
         };
         load_file().with_context(|| path.display().to_string())
     }
@@ -116,10 +127,23 @@ impl ConfigSource {
         Ok((source.load_config()?, Some(error.to_string())))
     }
 
-    fn resolve_config(&self, mut file: ConfigFile, directory: &Path) -> anyhow::Result<Config> {
+    /// Returns the client socket of a daemon with this configuration, without validating the other keys.
+    pub fn read_socket_path(path: &Path) -> anyhow::Result<PathBuf> {
+        let read_file = || anyhow::Ok(toml::from_str::<ConfigFile>(&read_text(File::open(path)?)?)?);
+        let file = read_file().with_context(|| path.display().to_string())?;
+        Ok(find_socket_path(&file, path.parent().unwrap_or(path)))
+    }
+
+    fn resolve_config(
+        &self,
+        mut file: ConfigFile,
+        directory: &Path,
+        running_address: Option<SocketAddr>,
+    ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
         check_ranges(&file)?;
-        let (identity, hosts) = hosts::resolve_hosts(&file)?;
+        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings } =
+            hosts::resolve_hosts(&file, running_address)?;
         let address = identity.address;
         let keys = match &file.key_file {
             Some(path) => keys::read_key_file(&directory.join(path)).with_context(|| format!("key_file = {path:?}"))?,
@@ -142,9 +166,7 @@ impl ConfigSource {
             file.socket_path != Some(PathBuf::new()),
             "socket_path = \"\": expected a path; omit the key for the default"
         );
-        let socket_path = (self.socket_path.clone())
-            .or_else(|| Some(directory.join(file.socket_path.as_ref()?)))
-            .unwrap_or_else(ordercast::get_default_socket_path);
+        let socket_path = self.socket_path.clone().unwrap_or_else(|| find_socket_path(&file, directory));
         ensure!(
             socket_path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES,
             "socket_path = {socket_path:?}: a Unix socket's path has at most {MAX_SOCKET_PATH_BYTES} bytes"
@@ -154,14 +176,19 @@ impl ConfigSource {
             address,
             failure_domain: identity.failure_domain,
             hosts,
+            previous_hosts,
             settings: derive_settings(&file, address),
             tuning: derive_tuning(&file),
             initial_counter: 0,
         };
         let socket_mode = parse_socket_mode(&file.socket_mode)?;
         let metrics_address = parse_metrics_address(file.metrics_address.as_deref())?;
-        Ok(Config { file, node, keys, socket_path, socket_mode, metrics_address })
+        Ok(Config { file, node, endpoints, warnings, keys, socket_path, socket_mode, metrics_address })
     }
+}
+
+fn find_socket_path(file: &ConfigFile, directory: &Path) -> PathBuf {
+    file.socket_path.as_ref().map_or_else(ordercast::get_default_socket_path, |path| directory.join(path))
 }
 
 /// Reads UTF-8 text, without its byte order mark.

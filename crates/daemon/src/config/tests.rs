@@ -43,14 +43,14 @@ impl Fixture {
 }
 
 fn list_hosts(config: &Config) -> Vec<String> {
-    config.node.hosts.iter().map(|host| format!("{}={}", host.name, host.address)).collect()
+    config.node.hosts.iter().map(|host| format!("{}={}", host.name, host.address.unwrap())).collect()
 }
 
 #[test]
 fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
     let config = ConfigSource::default().load_config().unwrap();
     assert_eq!(list_hosts(&config), ["localhost=127.0.0.1:0"]);
-    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1424, ..Settings::default() });
+    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1328, ..Settings::default() });
     assert_eq!(config.node.tuning, Tuning::default());
     assert!(config.metrics_address.unwrap().ip().is_loopback());
 }
@@ -79,9 +79,9 @@ fn ipv6_addresses_need_brackets_only_with_a_port() {
         port = 7
         hosts = ["2001:db8::1", "[2001:db8::2]", "[2001:db8::3]:8"]"#;
     let config = Fixture::new().load_text(text).unwrap();
-    let addresses: Vec<_> = config.node.hosts.iter().map(|host| host.address.to_string()).collect();
+    let addresses: Vec<_> = config.node.hosts.iter().map(|host| host.address.unwrap().to_string()).collect();
     assert_eq!(addresses, ["[2001:db8::1]:7", "[2001:db8::2]:7", "[2001:db8::3]:8"]);
-    assert_eq!(config.node.settings.max_datagram_bytes, 1408);
+    assert_eq!(config.node.settings.max_datagram_bytes, 1312);
 }
 
 #[test]
@@ -135,6 +135,12 @@ fn errors_name_the_file_the_key_and_the_value() {
         ("[limits]\nsend_buffer_bytes = 1", "limits.send_buffer_bytes = 1"),
         ("[shaper]\nloss_percent = nan", "shaper.loss_percent = NaN"),
         ("hosts = ['127.0.0.1:99999']", "hosts[0] = \"127.0.0.1:99999\": \"99999\" is not a port"),
+        ("previous_hosts = ['a']", "previous_hosts is set, but hosts is empty"),
+        (
+            "key_file = 'cluster.key'\nhosts = ['127.0.0.1']\nprevious_hosts = ['::1', '::1']",
+            "previous_hosts[0] has the same name",
+        ),
+        ("hosts = ['depot-1, depot-2']", "expected a host name"),
         ("hosts = ['127.0.0.010']", "leading zeros"),
         ("hosts = ['0.0.0.0']", "not a unicast address"),
         ("hosts = ['127.0.0.1', '127.0.0.1:4813']", "hosts[0] has the same address"),
@@ -181,12 +187,4 @@ fn reload_keeps_the_identity_of_a_retired_host_and_lists_keys_that_need_a_restar
     let (config, restart_keys) = fixture.source.reload_config(&initial).unwrap();
     assert_eq!((&*config.node.name, config.node.address), ("b", initial.node.address));
     assert_eq!(restart_keys, ["mtu", "ring_size"]);
-    check_host_change(&initial.node.hosts, &config.node.hosts).unwrap();
-}
-
-#[test]
-fn replacing_a_host_counts_as_two_changes() {
-    let hosts = Fixture::new().load_text(CLUSTER_TEXT).unwrap().node.hosts;
-    let error = check_host_change(&hosts[..1], &hosts[1..]).unwrap_err();
-    assert!(error.to_string().ends_with(r#"adds ["b"] and removes ["203.0.113.1"]"#), "{error}");
 }

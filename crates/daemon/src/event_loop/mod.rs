@@ -3,8 +3,10 @@
 //! One wake-up takes a `ppoll`, a `recvmmsg`, an `epoll_wait` for the clients and a `sendmmsg`, each of the last three
 //! only if it may have work, and one write for each client that it wakes.
 
+mod addresses;
 mod control;
 mod group_listing;
+mod maintenance;
 mod operations;
 mod output;
 mod restore;
@@ -18,13 +20,14 @@ use std::time::Duration;
 use anyhow::Context;
 pub use control::Controller;
 use ordercast_core::status::{Role, State};
-use ordercast_core::{Host, InputDeferral, Node, Time};
+use ordercast_core::{InputDeferral, Node, Time};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use self::control::CallQueue;
 use self::group_listing::GroupListings;
+use self::maintenance::Maintenance;
 use self::output::NodeOutput;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
@@ -34,6 +37,7 @@ use crate::config::Config;
 use crate::monitoring::History;
 use crate::network::{Network, Readable};
 use crate::reload_signal::ReloadSignal;
+use crate::resolver::Resolver;
 
 /// One iteration stops reading after this many reads, or once it has handled this many bytes.
 const MAX_READ_COUNT: usize = 8;
@@ -66,9 +70,14 @@ pub struct EventLoop {
     iteration_count: u64,
     started_at: Time,
     metrics_address: Option<SocketAddr>,
-    hosts: Vec<Host>,
-    /// The last list of which the cluster is known to have adopted the names.
-    adopted_hosts: Vec<Host>,
+    /// The configuration in use, with the current addresses.
+    config: Config,
+    /// Differs from `config.node.address` until the daemon has moved.
+    configured_address: SocketAddr,
+    resolver: Resolver,
+    /// The last reload, while the node refuses its `hosts`.
+    refused_config: Option<Box<Config>>,
+    maintenance: Maintenance,
     reload_error: Option<String>,
     reload_signal: Option<Arc<ReloadSignal>>,
 }
@@ -84,7 +93,7 @@ impl EventLoop {
         if config.file.hosts.is_empty() {
             // The kernel has selected the port.
             node_config.address = network.get_address();
-            node_config.hosts[0].address = network.get_address();
+            node_config.hosts[0].address = Some(network.get_address());
         }
         tracing::info!(
             name = node_config.name,
@@ -96,6 +105,7 @@ impl EventLoop {
             receive_buffer_bytes = network.get_counters().receive_buffer_bytes,
             "daemon started"
         );
+        config.log_warnings();
         let now = read_clock();
         Ok(Self {
             network,
@@ -114,8 +124,11 @@ impl EventLoop {
             iteration_count: 0,
             started_at: now,
             metrics_address,
-            hosts: node_config.hosts.clone(),
-            adopted_hosts: node_config.hosts.clone(),
+            config: Config { node: node_config.clone(), ..config.clone() },
+            configured_address: node_config.address,
+            resolver: Resolver::spawn_thread(now)?,
+            refused_config: None,
+            maintenance: Maintenance::default(),
             reload_error: None,
             reload_signal: None,
             node: Node::new(node_config, draw_unique_value(), now),
@@ -157,6 +170,9 @@ impl EventLoop {
         if ready.calls {
             self.calls.take_calls().into_iter().for_each(|call| call(self));
         }
+        if wait_start >= self.maintenance.due_at {
+            self.run_maintenance(wait_start);
+        }
         let (now, has_datagrams) = self.read_datagrams(ready.network, wait_start);
         let has_requests = ready.clients || now >= self.clients_deadline;
         if !(has_datagrams || has_requests || ready.calls || now >= self.node_deadline) {
@@ -181,7 +197,7 @@ impl EventLoop {
     fn wait_for_input(&self, now: Time, deferral: InputDeferral) -> rustix::io::Result<Readiness> {
         let deferral_ends =
             [deferral.requests_until, deferral.datagrams_until].into_iter().filter(|&until| until > now);
-        let deadline = deferral_ends
+        let deadline = (deferral_ends.chain([self.maintenance.due_at]))
             .fold(self.node_deadline.min(self.clients_deadline).min(self.network.get_deadline()), Time::min);
         let sockets = &self.network.sockets;
         let multicast = sockets.multicast.as_ref().map_or(sockets.unicast.as_fd(), AsFd::as_fd);

@@ -10,7 +10,8 @@ use ordercast_core::status::{Role, State};
 use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport};
 use crate::clock::read_clock;
-use crate::config::{Config, check_host_change};
+use crate::config::Config;
+use crate::logging::set_log_level;
 use crate::reload_signal::ReloadSignal;
 
 impl EventLoop {
@@ -60,12 +61,21 @@ impl EventLoop {
         self.node.list_refusals().iter().map(|refusal| format!("{refusal}\n")).collect()
     }
 
+    /// Returns one line for each of [`StatusReport::faults`].
+    pub fn describe_faults(&self) -> String {
+        self.maintenance.faults.iter().map(|fault| format!("cannot serve: {fault}\n")).collect()
+    }
+
     fn get_status_report(&mut self) -> StatusReport {
         let status = self.node.get_status();
         let present_names: HashSet<_> = status.daemons.iter().map(|daemon| &daemon.name).collect();
-        let absent_names = self.hosts.iter().map(|host| &host.name).filter(|name| !present_names.contains(name));
+        let hosts = &self.config.node.hosts;
+        let unresolved_hosts = hosts.iter().filter(|host| host.address.is_none());
+        let absent_names = hosts.iter().map(|host| &host.name).filter(|name| !present_names.contains(name));
         StatusReport {
             absent_hosts: absent_names.cloned().collect(),
+            unresolved_hosts: unresolved_hosts.map(|host| host.name.clone()).collect(),
+            faults: self.maintenance.faults.clone(),
             status,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: std::process::id(),
@@ -84,6 +94,7 @@ impl EventLoop {
         Metrics {
             role: status.role,
             state: status.state,
+            fault_count: self.maintenance.faults.len(),
             uptime_ms: self.get_uptime_ms(),
             active_daemon_count: status.active_daemon_count,
             configured_daemon_count: status.configured_daemon_count,
@@ -101,27 +112,34 @@ impl EventLoop {
         self.reload_signal = Some(signal);
     }
 
-    /// Adopts both the hosts and the keys of a reloaded configuration, or neither. Records any error for `status`.
+    /// Adopts a reloaded configuration entirely or not at all. Records any error for `status`.
     pub fn apply_reload(&mut self, config: anyhow::Result<Config>) -> anyhow::Result<()> {
+        self.refused_config = None;
         let result = config.and_then(|config| self.adopt_config(config));
         self.reload_error = result.as_ref().err().map(|error| format!("{error:#}"));
         result
     }
 
-    fn adopt_config(&mut self, config: Config) -> anyhow::Result<()> {
-        let hosts = config.node.hosts;
-        if !config.file.hosts.is_empty() && hosts != self.hosts {
-            if self.node.get_status().is_host_list_current {
-                self.adopted_hosts = self.hosts.clone();
+    fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
+        if !config.file.hosts.is_empty() {
+            self.keep_known_addresses(&mut config);
+            if let Err(error) = self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone()) {
+                self.refused_config = Some(Box::new(config));
+                return Err(error.into());
             }
-            check_host_change(&self.hosts, &hosts)?;
-            check_host_change(&self.adopted_hosts, &hosts)
-                .context("the cluster has not adopted the previous change; reload every daemon with that one first")?;
-            self.hosts = hosts.clone();
-            self.node.set_hosts(hosts);
+            config.log_warnings();
+            (self.config.node.hosts, self.config.node.previous_hosts) = (config.node.hosts, config.node.previous_hosts);
+            (self.config.endpoints, self.node_deadline) = (config.endpoints, Time(0));
+            self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
-        tracing::info!(host_count = self.hosts.len(), key_count = config.keys.len(), "configuration reloaded");
-        self.network.set_cluster_keys(config.keys);
+        set_log_level(config.file.log_level);
+        tracing::info!(
+            host_count = self.config.node.hosts.len(),
+            key_count = config.keys.len(),
+            "configuration reloaded"
+        );
+        self.network.set_cluster_keys(config.keys.clone());
+        self.config.keys = config.keys;
         Ok(())
     }
 

@@ -48,6 +48,7 @@ impl Output for NodeOutput<'_> {
     }
 
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
+        self.history.confirmation_count += 1;
         self.clients.confirm_request(client, cost_bytes);
     }
 

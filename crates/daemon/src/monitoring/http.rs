@@ -128,9 +128,10 @@ fn build_response(
         }
         ("GET" | "HEAD", "/healthz") => {
             let state = controller.call_function(TIMEOUT, |event_loop| event_loop.get_state())?;
-            let status = if state == State::Active { "200 OK" } else { "503 Service Unavailable" };
+            let faults = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_faults())?;
+            let status = if state == State::Active && faults.is_empty() { "200 OK" } else { "503 Service Unavailable" };
             let refusals = controller.call_function(TIMEOUT, |event_loop| event_loop.describe_refusals())?;
-            (status, TEXT_TYPE, format!("{}\n{refusals}", serde_json::to_string(&state)?.trim_matches('"')))
+            (status, TEXT_TYPE, format!("{}\n{faults}{refusals}", serde_json::to_string(&state)?.trim_matches('"')))
         }
         ("GET" | "HEAD", _) => ("404 Not Found", TEXT_TYPE, "the paths are /metrics and /healthz\n".to_owned()),
         _ => ("405 Method Not Allowed", TEXT_TYPE, "the methods are GET and HEAD\n".to_owned()),

@@ -29,7 +29,7 @@ type Sample = (&'static str, u64, &'static str);
 fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
     let Metrics { protocol, network, clients, .. } = metrics;
     vec![
-        ("active", (metrics.state == State::Active).into(), "1 if this daemon is active in a cluster with a quorum."),
+        ("active", (metrics.state == State::Active && metrics.fault_count == 0).into(), "1 if this daemon is active in a cluster with a quorum, and can serve clients."),
         ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),

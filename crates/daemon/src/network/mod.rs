@@ -53,6 +53,8 @@ impl Readable {
 
 pub struct Network {
     pub sockets: Sockets,
+    /// The other threads' descriptor table keeps the first socket bound, so a return to its address must reuse it.
+    initial_socket: Arc<Socket>,
     pub sender: Outbound,
     receiver: Receiver,
     address: SocketAddr,
@@ -66,16 +68,31 @@ pub struct Network {
 
 impl Network {
     pub fn bind_sockets(config: &Config) -> anyhow::Result<Self> {
+        Self::create_network(config, None)
+    }
+
+    /// Moves to `config.node.address`, with new sessions and counters. After an error, nothing has changed.
+    pub fn rebind_sockets(&mut self, config: &Config) -> anyhow::Result<()> {
+        *self = Self::create_network(config, Some(Arc::clone(&self.initial_socket)))?;
+        Ok(())
+    }
+
+    fn create_network(config: &Config, initial_socket: Option<Arc<Socket>>) -> anyhow::Result<Self> {
         let (file, requested_address) = (&config.file, config.node.address);
         let options = SocketOptions {
             buffer_bytes: file.tuning.socket_buffer_bytes,
             uses_offload: file.tuning.segmentation_offload,
         };
-        let unicast = socket::bind_unicast_socket(requested_address, options)
-            .map(Arc::new)
-            .with_context(|| format!("cannot bind the UDP address {requested_address}"))?;
+        let unicast = match &initial_socket {
+            Some(socket) if socket.local_addr()?.as_socket() == Some(requested_address) => Arc::clone(socket),
+            _ => socket::bind_unicast_socket(requested_address, options)
+                .map(Arc::new)
+                .with_context(|| format!("cannot bind the UDP address {requested_address}"))?,
+        };
         let address = unicast.local_addr()?.as_socket().expect("a UDP socket has an IP address");
-        check_mtu(config)?;
+        if let Err(error) = check_mtu(config) {
+            tracing::warn!(%error, "large datagrams will be fragmented, which is slow");
+        }
         if let Some(group) = file.multicast_address {
             // The second call only detects at the start what would otherwise fail at the first promotion.
             socket::enable_multicast_sends(&unicast, address.ip(), file.tuning.multicast_ttl)
@@ -106,6 +123,7 @@ impl Network {
             Shaper::new(section, seed)
         });
         Ok(Self {
+            initial_socket: initial_socket.unwrap_or_else(|| Arc::clone(&unicast)),
             sockets: Sockets { unicast, multicast: None },
             sender,
             receiver: Receiver::new(Opener::new(config.keys.clone(), address), shaper),
@@ -206,11 +224,11 @@ impl Network {
     }
 }
 
-/// Refuses an `mtu` that the routes to most of the other machines cannot carry. Small datagrams would pass, so the
-/// cluster would form and then fail under load. A few such routes point to a fault of those peers instead.
+/// Fails for an `mtu` above that of the routes to most of the other machines. That does not prevent a start, because a
+/// route's MTU can be a cached value of a path that has been repaired.
 fn check_mtu(config: &Config) -> anyhow::Result<()> {
     let (own_ip, mtu) = (config.node.address.ip(), config.file.mtu);
-    let peers = config.node.hosts.iter().map(|host| host.address).filter(|peer| peer.ip() != own_ip);
+    let peers = config.node.hosts.iter().filter_map(|host| host.address).filter(|peer| peer.ip() != own_ip);
     let mut routes: Vec<_> =
         peers.filter_map(|peer| Some((socket::find_route_mtu(own_ip, peer).ok()?, peer))).collect();
     routes.sort_unstable();

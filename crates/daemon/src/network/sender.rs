@@ -171,11 +171,6 @@ impl Sender {
         self.counters.send_failure_count += message.get_segment_count() as u64;
         let peer = message.peer;
         match error {
-            Errno::EMSGSIZE => tracing::error!(
-                %peer,
-                datagram_bytes = message.segment_bytes,
-                "a datagram exceeds the path MTU; lower mtu on all daemons"
-            ),
             Errno::EAGAIN | Errno::ENOBUFS => tracing::warn!(%peer, %error, "the kernel's send queue is full"),
             _ => tracing::warn!(%peer, %error, "cannot send a datagram"),
         }

@@ -22,10 +22,11 @@ pub fn create_socket(address: SocketAddr, options: SocketOptions) -> io::Result<
         let size = options.buffer_bytes as _;
         set_option(libc::SOL_SOCKET, forced, size).or_else(|_| set_option(libc::SOL_SOCKET, capped, size))?;
     }
-    // Set the "don't fragment" flag: an oversized datagram fails with EMSGSIZE.
+    // The kernel caches a lower path MTU for 10 minutes, however soon the path is repaired. This mode ignores that
+    // cache, and lets an IPv4 router fragment. See `journal/network-changes.md`.
     match address {
-        SocketAddr::V4(_) => set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO)?,
-        SocketAddr::V6(_) => set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_DO)?,
+        SocketAddr::V4(_) => set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT)?,
+        SocketAddr::V6(_) => set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_OMIT)?,
     }
     if options.uses_offload
         && let Err(error) = set_option(libc::SOL_UDP, libc::UDP_GRO, 1)

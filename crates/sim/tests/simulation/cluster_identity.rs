@@ -14,11 +14,13 @@ fn build_simulation(host_count: usize, configured_host_count: usize, seed: u64) 
 
 /// Gives `hosts` a list of `listed_hosts`, which have the names `names` in it.
 fn configure_cluster(cluster: &mut Cluster, hosts: &[HostIndex], listed_hosts: &[HostIndex], names: &[HostIndex]) {
-    let build_host = |(&host, &name)| Host { name: get_host_name(name), address: cluster.get_config_mut(host).address };
+    let build_host =
+        |(&host, &name)| Host { name: get_host_name(name), address: Some(cluster.get_config_mut(host).address) };
     let list = Vec::from_iter(listed_hosts.iter().zip(names).map(build_host));
     for &host in hosts {
         let config = cluster.get_config_mut(host);
-        config.name = list.iter().find(|entry| entry.address == config.address).expect("a listed host").name.clone();
+        config.name =
+            list.iter().find(|entry| entry.address == Some(config.address)).expect("a listed host").name.clone();
         config.hosts = list.clone();
     }
 }
@@ -222,7 +224,7 @@ fn host_returns_at_another_address_at_once_if_listed_there_and_otherwise_after_i
         simulation.cluster.inject_fault(Fault::Crash(vec![ORIGINAL]));
         if is_listed {
             let hosts = simulation.cluster.get_config_mut(CLONE).hosts.clone();
-            (0..4).for_each(|host| simulation.cluster.reload_hosts(host, hosts.clone()));
+            (0..4).for_each(|host| simulation.cluster.reload_hosts(host, hosts.clone()).unwrap());
         }
         simulation.cluster.start_daemon(CLONE);
         wait_for_cluster(&mut simulation, &[0, 1, 2, 3, CLONE], timeout);

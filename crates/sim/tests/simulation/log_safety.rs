@@ -84,7 +84,7 @@ fn promoted_members_do_not_vote_before_they_hold_the_cut() {
     inject_rule(&mut loaded, LinkRule::impair_outbound(&[0], Filter::Kind("TransferDown"), delay));
     inject_rule(&mut loaded, LinkRule::impair_outbound(&[0], ENTRIES, BLOCKED));
     (1..3).for_each(|host| loaded.simulation.cluster.start_daemon(host));
-    (0..3).for_each(|host| loaded.simulation.cluster.set_host_list(host, &[0, 1, 2]));
+    (0..3).for_each(|host| loaded.simulation.cluster.change_hosts(host, &[0, 1, 2], &[0]).unwrap());
     run_until_datagram(&mut loaded, "Decided");
     loaded.run_fault(Fault::Partition(vec![0]), 400 * MILLISECOND);
     loaded.simulation.cluster.heal_all_faults();

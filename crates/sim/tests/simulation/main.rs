@@ -8,6 +8,7 @@ mod daemon_faults;
 mod full_links;
 mod graceful_stop;
 mod group_table_limit;
+mod host_changes;
 mod intake_turns;
 mod large_ring;
 mod log_safety;

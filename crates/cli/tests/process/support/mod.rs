@@ -3,6 +3,7 @@
 mod cluster;
 mod load;
 mod process;
+mod routed_cluster;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub use cluster::TestCluster;
 pub use load::Load;
 pub use process::{EXECUTABLE, Outcome, Process, build_command, run_command};
+pub use routed_cluster::RoutedCluster;
 
 /// Bounds every wait. It is long because the tests must pass on two busy cores.
 pub const TIMEOUT: Duration = Duration::from_secs(60);

@@ -128,9 +128,9 @@ fn oversized_datagram_is_counted_and_the_next_one_is_sent() {
 }
 
 #[test]
-fn mtu_above_that_of_the_routes_is_refused() {
+fn mtu_above_that_of_the_routes_is_detected() {
     let mut config = ConfigSource::default().load_config().unwrap();
-    config.node.hosts[0].address = "127.0.0.2:1".parse().unwrap();
+    config.node.hosts[0].address = "127.0.0.2:1".parse().ok();
     check_mtu(&config).unwrap();
     config.file.mtu = 70_000;
     assert!(

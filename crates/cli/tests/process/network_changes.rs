@@ -1,0 +1,99 @@
+//! DNS records, addresses and path MTUs that change while the daemons run.
+
+use ordercast::{Connection, Error, Service};
+
+use crate::support::{RoutedCluster, TIMEOUT, assert_contains, wait_until};
+
+const SHORT_TIMEOUTS: &str = "suspicion_timeout_ms = 200\nremoval_timeout_ms = 3000";
+
+#[test]
+fn daemons_start_and_reload_while_a_name_does_not_resolve() {
+    let Some(mut cluster) = RoutedCluster::create(SHORT_TIMEOUTS) else { return };
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n");
+    (1..=2).for_each(|host| cluster.start_daemon(host));
+    cluster.wait_for_daemons(&[1, 2]);
+    cluster.run_command(1, &["reload"]).expect_success();
+    cluster.assert_delivery(1, 2);
+    assert_contains(&cluster.run_command(1, &["status"]).expect_success(), &["unresolved", "h3"]);
+
+    // The only possible quorum now includes the host that h1 could not resolve.
+    cluster.daemons[1] = None;
+    cluster.publish_records("10.0.1.2 h1\n10.0.3.2 h3\n");
+    cluster.start_daemon(3);
+    cluster.wait_for_daemons(&[3, 1]);
+    cluster.assert_delivery(3, 1);
+}
+
+#[test]
+fn daemon_that_was_cut_off_finds_peers_that_have_moved() {
+    let Some(mut cluster) = RoutedCluster::start(SHORT_TIMEOUTS) else { return };
+    cluster.run_script("ip link set r1 down");
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.102 h2\n10.0.3.103 h3\n");
+    for host in [2, 3] {
+        cluster.daemons[host - 1] = None;
+        cluster.change_address(host, 100 + host as u8);
+    }
+    (2..=3).for_each(|host| cluster.start_daemon(host));
+    cluster.wait_for_daemons(&[2, 3]);
+    cluster.run_script("ip link set r1 up");
+    cluster.wait_for_daemons(&[2, 3, 1]);
+    cluster.assert_delivery(1, 3);
+}
+
+#[test]
+fn daemon_follows_its_own_address_there_and_back_and_notifies_its_clients() {
+    let Some(cluster) = RoutedCluster::start(SHORT_TIMEOUTS) else { return };
+    for last_octet in [101, 2] {
+        let mut connection = Connection::connect(cluster.get_socket_path(1)).unwrap();
+        connection.join("other").unwrap();
+        connection.receive(Some(TIMEOUT)).unwrap();
+        cluster.change_address(1, last_octet);
+        cluster.publish_records(&format!("10.0.1.{last_octet} h1\n10.0.2.2 h2\n10.0.3.2 h3\n"));
+        wait_until("the new address", || {
+            cluster.run_command(1, &["status", "--json"]).expect_json()["address"]
+                == format!("10.0.1.{last_octet}:4813")
+        });
+        cluster.wait_for_daemons(&[1, 2, 3]);
+        cluster.assert_delivery(1, 2);
+        let result = connection.receive(Some(TIMEOUT));
+        assert!(matches!(result, Err(Error::Disconnected(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn lower_path_mtu_that_a_router_reports_affects_no_message() {
+    let Some(mut cluster) = RoutedCluster::start("mtu = 1500") else { return };
+    let change_routes =
+        |verb| format!("for host in 1 2 3; do ip route {verb} 10.0.$host.2/32 dev r$host mtu lock 1000; done");
+    cluster.run_script(&change_routes("add"));
+    cluster.assert_delivery(1, 2);
+    cluster.start_daemon(3);
+    cluster.wait_for_daemons(&[3, 2, 1]);
+    cluster.run_script(&change_routes("delete"));
+    cluster.assert_delivery(3, 1);
+}
+
+/// The router's interfaces drop larger packets without an ICMP message.
+const BLACK_HOLE_SCRIPT: &str = "for host in 1 2 3; do ip link set r$host mtu 1400; done";
+
+#[test]
+fn default_mtu_fits_a_path_of_1400_bytes() {
+    let Some(cluster) = RoutedCluster::start("") else { return };
+    cluster.run_script(BLACK_HOLE_SCRIPT);
+    cluster.assert_delivery(1, 2);
+    cluster.assert_delivery(3, 1);
+}
+
+#[test]
+fn daemon_that_orders_nothing_behind_a_black_hole_reports_that_and_recovers() {
+    let Some(cluster) = RoutedCluster::start("mtu = 1500") else { return };
+    cluster.run_script(BLACK_HOLE_SCRIPT);
+    let mut sender = Connection::connect(cluster.get_socket_path(1)).unwrap();
+    sender.send(Service::Agreed, &["other"], &[7; 4000]).unwrap();
+    wait_until("the report", || cluster.run_command(1, &["status"]).expect_success().contains("cannot serve"));
+    cluster.run_command(1, &["wait", "--timeout", "0s"]).expect_failure(&[]);
+
+    cluster.run_script(&BLACK_HOLE_SCRIPT.replace("1400", "1500"));
+    cluster.wait_for_daemons(&[1, 2, 3]);
+    cluster.assert_delivery(1, 2);
+}

@@ -1,0 +1,99 @@
+//! Follows changes of the peers' addresses, and of this daemon's own.
+
+use std::net::SocketAddr;
+
+use ordercast_core::Time;
+use ordercast_core::status::State;
+
+use super::EventLoop;
+use super::output::NodeOutput;
+use crate::config::{Config, Endpoint, is_local, select_reachable_address};
+use crate::resolver::Lookup;
+
+impl EventLoop {
+    pub(super) fn refresh_addresses(&mut self, now: Time) {
+        let refused_names = self.node.list_refusals().into_iter().map(|refusal| refusal.daemon);
+        let own_name = (self.node.get_state() != State::Active).then(|| self.config.node.name.clone());
+        let urgent_names: Vec<_> = own_name.into_iter().chain(refused_names).collect();
+        let urgent_names: Vec<_> = urgent_names.iter().map(String::as_str).collect();
+        let mut has_changed = false;
+        for lookup in self.resolver.poll_lookups(now, &self.config.endpoints, &urgent_names) {
+            has_changed |= self.apply_lookup(lookup);
+        }
+        if has_changed {
+            let node_config = &self.config.node;
+            let result = self.node.set_hosts(node_config.hosts.clone(), node_config.previous_hosts.clone());
+            result.expect("the names are unchanged");
+            self.node_deadline = Time(0);
+        }
+        if let Err(error) = self.move_to_configured_address(now) {
+            tracing::warn!(error = format!("{error:#}"), "cannot move to this daemon's new address");
+        }
+    }
+
+    /// Returns whether a host's address has changed. After a failed lookup, the host keeps its last address.
+    fn apply_lookup(&mut self, Lookup { request, candidates }: Lookup) -> bool {
+        // A reload can have replaced the entry since the request.
+        if !self.config.endpoints.contains(&request) {
+            return false;
+        }
+        let (daemon, node_config) = (request.0, &mut self.config.node);
+        let address = match candidates.and_then(|candidates| select_reachable_address(&candidates, node_config.address))
+        {
+            Ok(address) => address,
+            Err(error) => {
+                tracing::debug!(daemon, %error, "cannot resolve a host name");
+                return false;
+            }
+        };
+        if daemon == node_config.name {
+            self.configured_address = address;
+        }
+        let hosts = node_config.hosts.iter_mut().chain(&mut node_config.previous_hosts);
+        let mut has_changed = false;
+        for host in hosts.filter(|host| host.name == daemon) {
+            has_changed |= host.address.replace(address) != Some(address);
+        }
+        if has_changed {
+            tracing::info!(daemon, %address, "a host has a new address");
+        }
+        has_changed
+    }
+
+    /// A move disconnects the clients, so it waits until the present address is gone or leads to no cluster.
+    fn move_to_configured_address(&mut self, now: Time) -> anyhow::Result<()> {
+        let (previous_address, address) = (self.config.node.address, self.configured_address);
+        if address == previous_address
+            || self.is_stopping
+            || (self.node.get_state() != State::Searching && is_local(previous_address.ip()))
+        {
+            return Ok(());
+        }
+        let mut config = self.config.clone();
+        config.node.address = address;
+        self.network.rebind_sockets(&config)?;
+        self.config = config;
+        tracing::warn!(%previous_address, %address, "this daemon has moved to its new address");
+        let Self { node, network, clients, history, .. } = self;
+        node.set_address(now, address, &mut NodeOutput { sender: &mut network.sender, clients, history });
+        self.node_deadline = Time(0);
+        Ok(())
+    }
+
+    /// Gives the hosts of a reloaded `config` whose names did not resolve their last known addresses.
+    pub(super) fn keep_known_addresses(&self, config: &mut Config) {
+        let known_hosts = || self.config.node.hosts.iter().chain(&self.config.node.previous_hosts);
+        for host in config.node.hosts.iter_mut().chain(&mut config.node.previous_hosts) {
+            host.address = host.address.or_else(|| known_hosts().find(|known| known.name == host.name)?.address);
+        }
+    }
+
+    /// Returns this daemon's address in the current configuration, unless that has none or only an unresolved name.
+    pub(super) fn find_configured_address(&self) -> Option<SocketAddr> {
+        let node_config = &self.config.node;
+        match self.config.endpoints.iter().find(|(name, _)| *name == node_config.name)? {
+            (_, Endpoint::Literal(address)) => select_reachable_address(&[*address], node_config.address).ok(),
+            _ => node_config.hosts.iter().find(|host| host.name == node_config.name)?.address,
+        }
+    }
+}

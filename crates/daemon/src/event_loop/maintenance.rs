@@ -1,0 +1,57 @@
+//! Periodic checks that let a daemon follow changes of its environment, and report what it cannot repair.
+
+use std::time::Duration;
+
+use ordercast_core::Time;
+
+use super::EventLoop;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Maintenance {
+    pub due_at: Time,
+    /// Why the daemon cannot serve clients, whatever its state in the cluster.
+    pub faults: Vec<String>,
+    confirmation_count: u64,
+    /// Consecutive checks at which requests were pending and none had been ordered. A pause counts as one.
+    stalled_check_count: u32,
+}
+
+impl EventLoop {
+    #[cold]
+    pub(super) fn run_maintenance(&mut self, now: Time) {
+        self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
+        // A daemon that has missed a change of the host list learns of it only when it catches up.
+        if let Some(config) = self.refused_config.take() {
+            _ = self.apply_reload(Ok(*config));
+        }
+        self.refresh_addresses(now);
+        let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
+        let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).collect();
+        if faults != self.maintenance.faults {
+            match faults.is_empty() {
+                true => tracing::info!("the daemon can serve clients again"),
+                false => tracing::error!(cause = faults.join("; "), "the daemon cannot serve clients"),
+            }
+            self.maintenance.faults = faults;
+        }
+    }
+
+    /// Detects any cause of a stall that leaves the daemon active, such as a path that drops only large datagrams.
+    fn check_ordering(&mut self) -> Option<String> {
+        let maintenance = &mut self.maintenance;
+        let previous_count = std::mem::replace(&mut maintenance.confirmation_count, self.history.confirmation_count);
+        let is_stalled = previous_count == maintenance.confirmation_count && self.node.has_pending_requests();
+        maintenance.stalled_check_count =
+            if is_stalled { maintenance.stalled_check_count.saturating_add(1) } else { 0 };
+        let timeout = self.config.node.settings.removal_timeout / 2;
+        (MAINTENANCE_INTERVAL * maintenance.stalled_check_count.saturating_sub(1) >= timeout).then(|| {
+            format!(
+                "no pending request has been ordered for {} ms; check the quorum, and the path MTU against mtu = {}",
+                timeout.as_millis(),
+                self.config.file.mtu
+            )
+        })
+    }
+}

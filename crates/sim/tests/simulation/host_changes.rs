@@ -1,0 +1,178 @@
+//! Changes of several hosts, and daemons that miss a change. The simulator checks P10.1 at every ordered request.
+
+use std::ops::Range;
+
+use ordercast_core::HostChangeError;
+use ordercast_core::status::State;
+use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation};
+use ordercast_wire::request::Service;
+
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+fn list_hosts(range: Range<HostIndex>) -> Vec<HostIndex> {
+    range.collect()
+}
+
+/// Forms a cluster of the first `configured_host_count` hosts. The others are down.
+fn form_partial_cluster(parameters: Parameters, configured_host_count: usize) -> Simulation {
+    let mut simulation = Simulation::new(Parameters { configured_host_count, ..parameters });
+    simulation.start_cluster(configured_host_count);
+    simulation
+}
+
+fn wait_for_adoption(simulation: &mut Simulation, hosts: &[HostIndex], host_count: usize) {
+    let has_adopted = |cluster: &Cluster, host| {
+        let status = cluster.get_status(host);
+        status.state == State::Active && status.is_host_list_current && status.configured_daemon_count == host_count
+    };
+    simulation.wait_until("the cluster adopts the list", 30 * SECOND, |cluster| {
+        hosts.iter().all(|&host| has_adopted(cluster, host))
+    });
+}
+
+/// Sends on each of `hosts` for 4 s, and returns whether its last messages were ordered.
+fn check_ordering<const N: usize>(simulation: &mut Simulation, hosts: [HostIndex; N]) -> [bool; N] {
+    let name = format!("sender-{}", simulation.cluster.get_time().0);
+    let senders = hosts.map(|host| simulation.cluster.connect_client(host, &name).unwrap());
+    for _ in 0..200 {
+        senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        simulation.run_for(20 * MILLISECOND);
+    }
+    let results = senders.map(|sender| simulation.cluster.get_unconfirmed_count(sender) < 10);
+    senders.into_iter().for_each(|sender| simulation.cluster.close_connection(sender));
+    results
+}
+
+#[test]
+fn one_reload_adds_retires_or_replaces_many_hosts_without_a_disconnect() {
+    let mut loaded = LoadedCluster::start_default(Parameters { configured_host_count: 3, ..build_parameters(12) });
+    let all_hosts = list_hosts(0..12);
+    for [previous_hosts, hosts] in [[0..3, 0..9], [0..9, 0..3], [0..3, 7..12]].map(|ranges| ranges.map(list_hosts)) {
+        for &host in &all_hosts {
+            loaded.simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+            loaded.simulation.run_for(20 * MILLISECOND);
+        }
+        wait_for_adoption(&mut loaded.simulation, &all_hosts, hosts.len());
+        all_hosts.iter().for_each(|&host| loaded.simulation.cluster.set_host_list(host, &hosts));
+    }
+    loaded.finish_run().assert_only_affected(&[]);
+}
+
+#[test]
+fn change_of_several_names_needs_the_clusters_list_as_previous_hosts() {
+    let mut simulation = Simulation::form_cluster(build_parameters(5));
+    let cluster = &mut simulation.cluster;
+    let expected = || Err(HostChangeError::SeveralNames { added: Vec::new(), removed_count: 2, host_count: 5 });
+    assert_eq!(cluster.change_hosts(0, &[0, 1, 2], &[]), expected());
+    assert_eq!(cluster.change_hosts(0, &[0, 1, 2], &[0, 1, 2, 3]), expected());
+    assert_eq!(cluster.change_hosts(0, &[0, 1, 2], &[4, 3, 2, 1, 0]), Ok(()));
+    simulation.run_for(SECOND);
+    // The other daemons have not reloaded, so `previous_hosts` must stay.
+    assert_eq!(simulation.cluster.change_hosts(0, &[0, 1, 2], &[]), expected());
+    assert_eq!(simulation.cluster.change_hosts(0, &[1, 2, 3, 4], &[]), Err(HostChangeError::PendingChange));
+    assert_eq!(simulation.cluster.change_hosts(0, &[0, 1, 2, 3, 4], &[]), Ok(()));
+    simulation.finish_run();
+}
+
+#[test]
+fn added_hosts_order_nothing_while_they_are_cut_off_from_the_previous_ones() {
+    let mut simulation = form_partial_cluster(build_parameters(9), 3);
+    let (previous_hosts, hosts) = (list_hosts(0..3), list_hosts(0..9));
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0, 1]));
+    for &host in &hosts {
+        simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+    }
+    simulation.cluster.restart_daemons(&hosts[2..]);
+    assert_eq!(check_ordering(&mut simulation, [0, 5]), [true, false]);
+    simulation.cluster.heal_fault(partition);
+    wait_for_adoption(&mut simulation, &hosts, 9);
+    simulation.finish_run();
+}
+
+#[test]
+fn remaining_hosts_order_nothing_while_they_are_cut_off_from_the_retired_ones() {
+    let mut simulation = Simulation::form_cluster(build_parameters(9));
+    let (previous_hosts, hosts) = (list_hosts(0..9), list_hosts(0..3));
+    let partition = simulation.cluster.inject_fault(Fault::Partition(hosts.clone()));
+    for &host in &hosts {
+        simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+    }
+    simulation.cluster.restart_daemons(&hosts);
+    assert_eq!(check_ordering(&mut simulation, [0, 5]), [false, true]);
+    simulation.cluster.heal_fault(partition);
+    (3..9).for_each(|host| simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap());
+    wait_for_adoption(&mut simulation, &previous_hosts, 3);
+    simulation.finish_run();
+}
+
+#[test]
+fn cold_start_during_a_change_needs_the_previous_majority_only_once() {
+    let mut simulation = form_partial_cluster(build_parameters(9), 3);
+    let (previous_hosts, hosts) = (list_hosts(0..3), list_hosts(0..9));
+    for &host in &hosts {
+        simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+    }
+    simulation.cluster.restart_daemons(&hosts);
+    simulation.wait_until_formed();
+    assert_eq!(check_ordering(&mut simulation, [5]), [true]);
+    simulation.cluster.inject_fault(Fault::Crash(previous_hosts));
+    assert_eq!(check_ordering(&mut simulation, [5]), [true]);
+    simulation.finish_run();
+}
+
+/// Host 0 is paused with the ring of the first generation, while the second one grows from 3 to 5 hosts.
+#[test]
+fn restarted_daemon_gives_no_quorum_to_a_generation_with_an_outdated_list() {
+    let mut simulation = form_partial_cluster(build_ring_parameters(5, 1), 3);
+    assert_eq!(simulation.cluster.list_ring_members(), [0]);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.restart_daemons(&[1, 2]);
+    simulation.run_for(5 * SECOND);
+    for host_count in [4, 5] {
+        let hosts = list_hosts(0..host_count);
+        hosts[1..].iter().for_each(|&host| simulation.cluster.set_host_list(host, &hosts));
+        simulation.cluster.restart_daemons(&[host_count - 1]);
+        wait_for_adoption(&mut simulation, &hosts[1..], host_count);
+    }
+    assert_eq!(simulation.cluster.list_ring_members().len(), 1);
+    let leaf = if simulation.cluster.get_upstream(1).is_some() { 1 } else { 2 };
+    simulation.cluster.inject_fault(Fault::Partition(vec![0, leaf]));
+    simulation.cluster.restart_daemons(&[leaf]);
+    simulation.cluster.heal_fault(pause);
+    assert_eq!(check_ordering(&mut simulation, [0, 4]), [false, true]);
+}
+
+#[test]
+fn daemon_that_missed_changes_accepts_the_clusters_list_and_the_next_change() {
+    for (missed_host_counts, next_host_count) in [(&[6][..], 5), (&[6, 5], 5), (&[6, 5], 4)] {
+        let mut loaded = LoadedCluster::start_default(build_parameters(7));
+        let (simulation, other_hosts) = (&mut loaded.simulation, list_hosts(1..7));
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+        for &host_count in missed_host_counts {
+            other_hosts.iter().for_each(|&host| simulation.cluster.set_host_list(host, &list_hosts(0..host_count)));
+            wait_for_adoption(simulation, &other_hosts, host_count);
+        }
+        simulation.cluster.heal_fault(pause);
+        simulation.wait_until_formed();
+        simulation.run_for(SECOND);
+        (0..7).for_each(|host| simulation.cluster.set_host_list(host, &list_hosts(0..next_host_count)));
+        wait_for_adoption(simulation, &list_hosts(0..7), next_host_count);
+        loaded.finish_run().assert_no_disconnect();
+    }
+}
+
+#[test]
+fn daemon_that_was_down_during_a_large_change_accepts_the_list_of_those_that_refuse_it() {
+    let mut simulation = Simulation::form_cluster(build_parameters(9));
+    let (previous_hosts, hosts) = (list_hosts(0..9), list_hosts(0..4));
+    let crash = simulation.cluster.inject_fault(Fault::Crash(vec![0]));
+    (1..9).for_each(|host| simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap());
+    wait_for_adoption(&mut simulation, &previous_hosts[1..], 4);
+    (1..9).for_each(|host| simulation.cluster.set_host_list(host, &hosts));
+    simulation.cluster.heal_fault(crash);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_status(0).state, State::Searching);
+    simulation.cluster.set_host_list(0, &hosts);
+    wait_for_adoption(&mut simulation, &previous_hosts, 4);
+    simulation.finish_run();
+}
