@@ -166,7 +166,11 @@ impl Participant {
             (Control::Ring { generation, epoch, sender_index, message }, _) => {
                 self.replica.handle_ring_message(context, source, (generation, epoch), sender_index.into(), message);
             }
-            (Control::Decided(config), _) => self.replica.handle_decision(context, config),
+            (Control::Decided(config), member) => {
+                // The next epoch discards the evidence.
+                self.is_rolled_back |= member.is_some_and(|member| member.is_rolled_back());
+                self.replica.handle_decision(context, config);
+            }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Stopping(report), Some(member)) => member.upstream.handle_stop_report(report),
             // The request keeps its identity, so another member can take it over without evicting an admission.

@@ -9,14 +9,15 @@ use ordercast_core::{Node, Time};
 use crate::clock::{PauseDetector, draw_unique_value, read_wall_clock_ns};
 use crate::network::Network;
 
-/// How long a daemon that is not active keeps one encryption session. Its peers reject a restored counter as a replay.
-const INACTIVE_SESSION_LIFETIME: Duration = Duration::from_secs(1);
+/// Peers reject a restored counter as a replay. A daemon therefore starts a new encryption session when it enters a state
+/// other than `Active`, and again at this interval while it stays there.
+const SESSION_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct RestoreGuard {
     pause_detector: PauseDetector,
     /// When the daemon was last active, or started a session.
     session_confirmed_at: Time,
-    was_searching: bool,
+    previous_state: State,
 }
 
 impl RestoreGuard {
@@ -24,7 +25,7 @@ impl RestoreGuard {
         Self {
             pause_detector: PauseDetector::new(now, read_wall_clock_ns()),
             session_confirmed_at: now,
-            was_searching: true,
+            previous_state: State::Searching,
         }
     }
 
@@ -38,14 +39,13 @@ impl RestoreGuard {
     #[inline]
     pub fn renew_random_state(&mut self, now: Time, node: &mut Node, network: &mut Network) {
         let state = node.get_state();
-        let is_searching = state == State::Searching;
-        let has_left_generation = !std::mem::replace(&mut self.was_searching, is_searching) && is_searching;
-        if is_searching {
+        let has_changed = std::mem::replace(&mut self.previous_state, state) != state;
+        if state == State::Searching {
             node.set_seed(draw_unique_value());
         }
         if state == State::Active {
             self.session_confirmed_at = now;
-        } else if has_left_generation || now - self.session_confirmed_at >= INACTIVE_SESSION_LIFETIME {
+        } else if has_changed || now - self.session_confirmed_at >= SESSION_RENEWAL_INTERVAL {
             self.session_confirmed_at = now;
             network.sender.update_senders(|sender| sender.sealer.start_new_session());
         }

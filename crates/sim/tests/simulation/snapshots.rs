@@ -143,10 +143,14 @@ fn restored_ring_of_one_gives_a_notice_when_a_leaf_has_more_items() {
 /// No item and no record has been lost, but the member may have forgotten its votes.
 #[test]
 fn restored_ring_member_that_has_missed_its_own_token_visits_leaves_the_ring() {
-    for role_index in [LEADER, MEMBER] {
+    // After a pause, it reads the token and the decision that excludes it in one iteration.
+    for (role_index, pause) in [(LEADER, Duration::ZERO), (MEMBER, Duration::ZERO), (MEMBER, SECOND)] {
         let (mut simulation, snapshot, host) = take_snapshot(role_index);
         simulation.run_for(SECOND);
         simulation.restore_snapshot(snapshot, Duration::ZERO);
+        let fault = simulation.cluster.inject_fault(Fault::Pause(vec![host]));
+        simulation.run_for(pause);
+        simulation.cluster.heal_fault(fault);
         simulation.wait_until("the client has a notice", 50 * MILLISECOND, |cluster| !cluster.is_open(RESTORED_CLIENT));
         expect_notice_and_new_incarnation(simulation, host);
     }
