@@ -1,5 +1,6 @@
 //! Settings of the operating system that differ from its defaults.
 
+use std::fs;
 use std::os::unix::fs::chown;
 use std::process::Command;
 
@@ -37,4 +38,27 @@ fn cluster_refuses_a_directory_of_another_user() {
         Process::start(build_command(&["cluster", "--daemons", "1", "--directory"]).arg(directory.path()));
     process.wait_for_exit().expect_failure(&["belongs to another user, uid 54321"]);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn daemon_finds_its_entry_although_any_address_can_be_bound() {
+    let directory = TempDir::new().unwrap();
+    ordercast_daemon::create_key_file(&directory.path().join("cluster.key")).unwrap();
+    let text = "key_file = 'cluster.key'\nhosts = ['10.0.0.1', '10.0.0.2', '10.0.0.3']";
+    fs::write(directory.path().join("ordercast.toml"), text).unwrap();
+    let build_script_command = |last_command: &str| {
+        let script = format!(
+            "ip link add v0 type veth peer name v1; ip address add 10.0.0.2/24 dev v0; ip link set v0 up
+            echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind; {last_command}"
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-ec", &script, EXECUTABLE]).current_dir(&directory);
+        command
+    };
+    if !build_script_command("true").output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped a test that needs user namespaces, veth and iproute2");
+    }
+    let daemon =
+        Process::start(&mut build_script_command("exec \"$0\" daemon --config ordercast.toml --socket d.sock"));
+    daemon.wait_for_stderr("name=10.0.0.2");
 }

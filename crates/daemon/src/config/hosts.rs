@@ -220,10 +220,16 @@ fn find_own_index(
     }
     let host_name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
     let has_local_address = |index: &usize| addresses[*index].as_ref().is_ok_and(|address| is_local(address.ip()));
-    let local_indexes: Vec<_> = (0..entries.len()).filter(has_local_address).collect();
+    let mut local_indexes: Vec<_> = (0..entries.len()).filter(has_local_address).collect();
     let get_first_label = |name: &str| name.split('.').next().unwrap_or(name).to_ascii_lowercase();
     let has_host_name = |index: &usize| get_first_label(entries[*index].name) == get_first_label(&host_name);
     let named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
+    if local_indexes.len() > 1 {
+        // With `ip_nonlocal_bind`, any address can be bound.
+        let interface_ips = list_interface_ips();
+        let is_assigned = |ip: IpAddr| ip.is_loopback() || interface_ips.contains(&ip);
+        local_indexes.retain(|&index| addresses[index].as_ref().is_ok_and(|address| is_assigned(address.ip())));
+    }
     let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
     let Some(first_index) = addresses.iter().position(Result::is_ok) else { return Ok(unresolved_index.unwrap_or(0)) };
     let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name: entries[first_index].name.to_owned() });
@@ -244,6 +250,17 @@ fn find_own_index(
             )))
         }
     }
+}
+
+/// Empty if the kernel does not tell.
+fn list_interface_ips() -> Vec<IpAddr> {
+    let addresses = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|interface| interface.address);
+    addresses
+        .filter_map(|address| {
+            let ipv4 = address.as_sockaddr_in().map(|address| address.ip().into());
+            ipv4.or_else(|| Some(address.as_sockaddr_in6()?.ip().into()))
+        })
+        .collect()
 }
 
 pub(crate) fn is_local(ip: IpAddr) -> bool {
