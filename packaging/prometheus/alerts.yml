@@ -4,7 +4,8 @@ groups:
   - name: ordercast
     rules:
       - alert: OrdercastNoQuorum
-        expr: max by (job) (ordercast_active) == 0
+        # A daemon that is down exports nothing.
+        expr: max by (job) (ordercast_active) == 0 or absent(ordercast_active{job="ordercast"})
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -54,6 +55,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Under load, the token's p99 rotation time is {{ $value | humanizeDuration }}.
+
+      - alert: OrdercastHighDeliveryLatency
+        expr: histogram_quantile(0.99, rate(ordercast_delivery_latency_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Messages from {{ $labels.instance }} have a p99 delivery latency of {{ $value | humanizeDuration }}.
+
+      - alert: OrdercastAdmissionRefused
+        expr: rate(ordercast_admission_refusals_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The daemon at {{ $labels.instance }} refuses another, or is refused. `ordercast status` gives the reason.
 
       - alert: OrdercastSendsRefused
         expr: rate(ordercast_refused_sends_total[2m]) > 0

@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use ordercast_daemon::admin::ClientStatus;
+use ordercast_daemon::admin::{ClientStatus, Report, Topic};
 use serde::Serialize;
 
 use crate::escape::escape_text;
+use crate::hosts::collect_reports;
 use crate::output::{VariantName, write_json, write_table};
-use crate::socket::{RateReportArgs, SamplePair, SocketArgs, compute_rate};
+use crate::socket::{RateReportArgs, ReportArgs, SamplePair, SocketArgs, compute_rate};
 
 pub const COLUMN_TITLES: [&str; 8] =
     ["CLIENT", "PID", "TRANSPORT", "SENDS/S", "REFUSED", "EVENTS/S", "UNREAD BYTES", "OF LIMIT"];
@@ -55,7 +56,36 @@ pub fn compute_rows(earlier: &[ClientStatus], later: &[ClientStatus], elapsed: D
     clients.into_iter().map(compute_row).collect()
 }
 
+#[derive(Serialize)]
+struct ReaderRow {
+    daemon: String,
+    #[serde(flatten)]
+    client: ClientStatus,
+}
+
+fn run_cluster_clients(args: &ReportArgs) -> anyhow::Result<()> {
+    let mut rows = Vec::new();
+    for (daemon, report) in collect_reports(&args.daemon, Topic::SlowReaders)? {
+        let Report::SlowReaders(clients) = report else { continue };
+        rows.extend(clients.into_iter().map(|client| ReaderRow { daemon: daemon.clone(), client }));
+    }
+    rows.sort_by_key(|row| Reverse(row.client.queued_bytes));
+    if args.json {
+        return write_json(&rows);
+    }
+    let format_row = |ReaderRow { daemon, client }| {
+        let [name, process_id, .., unread_bytes, percentage] =
+            ClientRow { client, sends_per_second: 0.0, events_per_second: 0.0 }.format_cells();
+        format!("{}\t{name}\t{process_id}\t{unread_bytes}\t{percentage}", escape_text(&daemon))
+    };
+    let header = "DAEMON\tCLIENT\tPID\tUNREAD BYTES\tOF LIMIT".to_owned();
+    write_table([header].into_iter().chain(rows.into_iter().map(format_row)))
+}
+
 pub fn run_clients(args: RateReportArgs) -> anyhow::Result<()> {
+    if args.cluster {
+        return run_cluster_clients(&args.report);
+    }
     let SamplePair { earlier, later, elapsed } = args.query_twice(SocketArgs::query_clients)?;
     let rows = compute_rows(&earlier, &later, elapsed);
     if args.report.json {

@@ -49,13 +49,14 @@ pub fn run_check_config(args: CheckConfigArgs) -> anyhow::Result<()> {
         None => format!("{} at {}", escape_text(&config.node.name), config.node.address),
         Some(error) => format!("none; {}", escape_message(&error)),
     };
-    let warnings = config.warnings.iter().map(|warning| format!("warning:\t{}", escape_message(warning)));
+    let risks = config.list_risks();
+    let warnings = config.warnings.iter().chain(&risks).map(|warning| format!("warning:\t{}", escape_message(warning)));
     let lines = [
         format!("{} is valid", escape_text(path.as_os_str().as_encoded_bytes())),
         format!("this daemon:\t{identity}"),
         format!("hosts:\t{host_count}, of which {} form a quorum", host_count / 2 + 1),
         format!("ring:\tring_size {}, commit_copies {}", config.file.ring_size, config.node.settings.commit_copies),
-        format!("keys:\t{}", config.keys.len()),
+        format!("keys:\t{}", config.list_key_fingerprints().join(", ")),
         format!("client socket:\t{}", escape_text(config.socket_path.as_os_str().as_encoded_bytes())),
     ];
     write_table(lines.into_iter().chain(warnings))

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use ordercast_daemon::admin::GroupStatus;
 use serde::Serialize;
 
+use crate::cluster_groups::run_cluster_groups;
 use crate::escape::{escape_text, join_names};
 use crate::output::{write_json, write_table};
 use crate::socket::{RateReportArgs, SamplePair, SocketArgs, compute_rate};
@@ -17,7 +18,7 @@ pub struct GroupsArgs {
     #[command(flatten)]
     rates: RateReportArgs,
     /// List only these groups, with all their members
-    #[arg(value_name = "GROUP")]
+    #[arg(value_name = "GROUP", conflicts_with = "cluster")]
     groups: Vec<String>,
 }
 
@@ -29,6 +30,9 @@ struct GroupRow {
 }
 
 pub fn run_groups(args: GroupsArgs) -> anyhow::Result<()> {
+    if args.rates.cluster {
+        return run_cluster_groups(&args.rates.report, args.rates.interval);
+    }
     let SamplePair { earlier, later, elapsed } = args.rates.query_twice(SocketArgs::query_groups)?;
     let earlier_counts: HashMap<_, _> = earlier.into_iter().map(|group| (group.name, group.message_count)).collect();
     let mut rows: Vec<_> = (later.into_iter())

@@ -2,9 +2,11 @@
 
 mod allocator;
 mod clients;
+mod cluster_groups;
 mod config;
 mod escape;
 mod groups;
+mod hosts;
 mod lines;
 mod listen;
 mod output;
@@ -17,12 +19,15 @@ mod wait;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, Parser};
 
+static VERSION: LazyLock<String> = LazyLock::new(|| ordercast_daemon::admin::get_build_info().to_string());
+
 /// Ordered, reliable group messaging for hundreds of machines
 #[derive(Parser)]
-#[command(name = "ordercast", version)]
+#[command(name = "ordercast", version = &**VERSION)]
 enum Command {
     /// Run one daemon in the foreground
     Daemon(config::DaemonArgs),
@@ -34,6 +39,8 @@ enum Command {
     Listen(listen::ListenArgs),
     /// Print a daemon's role and state, the cluster's membership and recent events
     Status(socket::ReportArgs),
+    /// Ask every daemon for its state, build, keys and host list, and name those that do not answer
+    Hosts(socket::ReportArgs),
     /// List the groups that have a member on a daemon, busiest first
     Groups(groups::GroupsArgs),
     /// List a daemon's clients, slowest reader first
@@ -62,6 +69,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Send(args) => send::run_send(args)?,
         Command::Listen(args) => listen::run_listen(args)?,
         Command::Status(args) => status::run_status(args)?,
+        Command::Hosts(args) => hosts::run_hosts(args)?,
         Command::Groups(args) => groups::run_groups(args)?,
         Command::Clients(args) => clients::run_clients(args)?,
         Command::Top(args) => top::run_top(args)?,

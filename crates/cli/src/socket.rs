@@ -6,9 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use ordercast::{ConnectOptions, Connection};
-use ordercast_daemon::admin::{self, ClientStatus, GroupStatus, Metrics, Query, Reply, StatusReport};
+use ordercast_daemon::admin::{
+    self, ClientStatus, GroupStatus, Metrics, Query, Reply, StatusReport, SurveyEntry, Topic,
+};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct SocketArgs {
@@ -34,6 +37,13 @@ impl SocketArgs {
     define_query!(query_groups, Groups, Vec<GroupStatus>);
     define_query!(query_clients, Clients, Vec<ClientStatus>);
     define_query!(query_metrics, Metrics, Box<Metrics>);
+
+    pub fn query_survey(&self, topic: Topic) -> anyhow::Result<Vec<SurveyEntry>> {
+        match admin::query_daemon(&self.socket, &Query::Survey(topic), SURVEY_TIMEOUT)? {
+            Reply::Survey(entries) => Ok(entries),
+            reply => bail!("unexpected reply to a survey: {reply:?}"),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -70,7 +80,10 @@ pub struct RateReportArgs {
     pub report: ReportArgs,
     /// The time over which rates are measured
     #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = humantime::parse_duration)]
-    interval: Duration,
+    pub interval: Duration,
+    /// Ask every daemon, and list the top entries of the whole cluster
+    #[arg(long)]
+    pub cluster: bool,
 }
 
 /// Two replies to one query, from which rates follow.

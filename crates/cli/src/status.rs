@@ -1,12 +1,13 @@
 //! `ordercast status`.
 
-use ordercast_daemon::admin::{Event, RecentEvent, Role, Status, StatusReport};
+use ordercast_daemon::admin::{Event, IncompatiblePeer, RecentEvent, Role, State, Status, StatusReport, Topic};
 
 use crate::escape::{escape_message, escape_text, join_names};
+use crate::hosts::list_outcomes;
 use crate::output::{VariantName, format_age, write_json, write_table};
 use crate::socket::ReportArgs;
 
-const MAX_REFUSAL_COUNT: usize = 10;
+const MAX_LIST_LINE_COUNT: usize = 10;
 
 pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
     let report = args.daemon.query_status()?;
@@ -14,6 +15,11 @@ pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
         return write_json(&report);
     }
     let mut lines: Vec<_> = list_fields(&report).iter().map(|(label, value)| format!("{label}:\t{value}")).collect();
+    // Without a quorum, the daemon's view of the membership is outdated or empty.
+    if matches!(report.status.state, State::Searching | State::NoQuorum) {
+        let outcomes = list_outcomes(&args.daemon.query_survey(Topic::Summary)?);
+        lines.extend(outcomes.iter().map(|(outcome, names)| format!("{outcome}:\t{names}")));
+    }
     let leaves = report.status.daemons.iter().filter(|daemon| daemon.role == Role::Leaf && !daemon.is_suspended);
     let leaves = join_names(leaves.map(|daemon| &daemon.name));
     let lists = [("ring", join_names(&report.status.ring)), ("leaves", leaves)];
@@ -29,11 +35,13 @@ pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
 /// Returns the labels and values that describe a daemon and the cluster's health.
 pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     let status = &report.status;
-    let (name, version) = (escape_text(&status.name), escape_text(&report.version));
+    let name = escape_text(&status.name);
     let uptime = format_age(report.uptime_ms);
     let upstream = status.upstream.as_ref().map_or(String::new(), |name| format!(" of {}", escape_text(name)));
     let mut fields = vec![
-        ("daemon", format!("{name} at {}, version {version}, pid {}, up {uptime}", report.address, report.process_id)),
+        ("daemon", format!("{name} at {}, pid {}, up {uptime}", report.address, report.process_id)),
+        ("version", escape_message(&report.build_info.to_string())),
+        ("keys", join_names(&report.key_fingerprints)),
         ("role", format!("{}{upstream}", VariantName(status.role))),
         ("state", VariantName(status.state).to_string()),
         ("clients", report.client_count.to_string()),
@@ -56,10 +64,11 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     }
     fields.extend(report.faults.iter().map(|fault| ("cannot serve", escape_message(fault))));
     fields.extend(describe_host_change(status).map(|description| ("host list", description)));
-    fields.extend(status.refusals.iter().take(MAX_REFUSAL_COUNT).map(|refusal| ("admission", refusal.to_string())));
-    if let Some(omitted_count @ 1..) = status.refusals.len().checked_sub(MAX_REFUSAL_COUNT) {
-        fields.push(("admission", format!("{omitted_count} more refusals, which --json lists")));
-    }
+    fields.extend(abbreviate_list(&status.refusals, ToString::to_string).map(|line| ("admission", line)));
+    let describe_peer = |IncompatiblePeer { name, address, cause }: &IncompatiblePeer| {
+        format!("{} at {address}: {cause}", escape_text(name.as_deref().unwrap_or("an unlisted sender")))
+    };
+    fields.extend(abbreviate_list(&report.incompatible_peers, describe_peer).map(|line| ("incompatible", line)));
     if let Some(error) = &report.reload_error {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }
@@ -76,6 +85,12 @@ pub fn describe_host_change(status: &Status) -> Option<String> {
         format!("hosts has other names on {}{suffix}", join_names(&mismatch.daemons))
     });
     adoption.into_iter().chain(mismatch).reduce(|first, second| format!("{first}; {second}"))
+}
+
+fn abbreviate_list<T>(elements: &[T], describe_element: impl Fn(&T) -> String) -> impl Iterator<Item = String> {
+    let omitted_count = elements.len().checked_sub(MAX_LIST_LINE_COUNT).filter(|&count| count > 0);
+    let last_line = omitted_count.map(|count| format!("{count} more, which --json lists"));
+    elements.iter().take(MAX_LIST_LINE_COUNT).map(describe_element).chain(last_line)
 }
 
 /// Returns the event's age, `separator`, and a description that names the daemon and the cause.

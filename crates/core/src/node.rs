@@ -1,6 +1,7 @@
 //! One daemon's protocol state: the public interface, and the changes between generations.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use ordercast_wire::event::{NoticeReason, ViewCause};
@@ -9,13 +10,13 @@ use ordercast_wire::request::Request;
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
-use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError};
+use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError, Traffic};
 use crate::discovery::Discovery;
 use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::replica::Replica;
-use crate::status::{Counters, DaemonStatus, GroupStatus, Refusal, Role, State, Status};
+use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
 
@@ -105,6 +106,7 @@ impl Node {
 
     /// Does a bounded amount of pending work, the token first. Returns the next deadline, which is `now` if work remains.
     pub fn poll_output(&mut self, now: Time, output: &mut dyn Output) -> Time {
+        self.set_time(now);
         let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
         self.deferral = InputDeferral {
             requests_until: deferral.requests_until + self.paused,
@@ -113,6 +115,13 @@ impl Node {
         };
         self.expected_at = (deadline + self.paused).max(now);
         self.expected_at
+    }
+
+    /// Sets the time of the following [`Node::submit_request`] calls, for [`Output::record_delivery_latency`].
+    pub fn set_time(&mut self, now: Time) {
+        let clients = &mut self.lifecycle.clients;
+        clients.caller_time = now;
+        clients.traffic.take_if(|traffic| traffic.has_expired(now));
     }
 
     /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
@@ -301,6 +310,32 @@ impl Node {
             retained_bytes: store.map_or(0, |store| (store.archive.byte_count + store.recent_bytes) as u64),
             ..self.counters.clone()
         }
+    }
+
+    /// Equal on daemons whose `hosts` has the same names.
+    pub fn get_hosts_digest(&self) -> u64 {
+        self.lifecycle.hosts.digest
+    }
+
+    /// Returns the names and addresses of the guests, which only a ring member knows.
+    pub fn list_guests(&self) -> Vec<(String, SocketAddr)> {
+        let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
+        let daemons = member.into_iter().flat_map(|member| member.upstream.machine.sequencer.iterate_daemons());
+        let guests = daemons.filter(|(_, daemon)| !daemon.is_configured);
+        guests.map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address)).collect()
+    }
+
+    /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.
+    pub fn begin_traffic_counts(&mut self, now: Time, send_window: Range<Time>) {
+        self.lifecycle.clients.traffic = Some(Box::new(Traffic::new(now, send_window)));
+    }
+
+    pub fn get_group_traffic(&self, now: Time) -> GroupTraffic {
+        self.lifecycle.clients.traffic.as_ref().map(|traffic| traffic.build_report(now)).unwrap_or_default()
+    }
+
+    pub fn count_local_members(&self, group: &str) -> usize {
+        self.lifecycle.get_participant().map_or(0, |participant| participant.delivery.groups.count_local_members(group))
     }
 
     /// Starts to list the groups that have a member on this daemon, in no particular order. Other calls may intervene.

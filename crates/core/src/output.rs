@@ -56,6 +56,9 @@ pub trait Output {
     /// Reports that the client's oldest unordered request has a position. `cost_bytes` is its `get_cost_bytes`.
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize);
 
+    /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.
+    fn record_delivery_latency(&mut self, _latency: Duration) {}
+
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
 

@@ -130,6 +130,16 @@ pub struct GroupStatus {
     pub message_count: u64,
 }
 
+/// A group's name, and its messages per second.
+pub type GroupRate = (String, f32);
+
+/// The busiest groups of one daemon, in descending order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupTraffic {
+    pub sent: Vec<GroupRate>,
+    pub received: Vec<GroupRate>,
+}
+
 /// Totals since the node was created, and current sizes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

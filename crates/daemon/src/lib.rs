@@ -1,6 +1,7 @@
 //! Ordercast's daemon: the sockets, timers, encryption, configuration and metrics around `ordercast_core::Node`.
 
 pub mod admin;
+mod build_info;
 mod clients;
 mod clock;
 pub mod config;
@@ -12,6 +13,7 @@ mod network;
 mod process;
 mod reload_signal;
 mod resolver;
+mod survey;
 
 pub use config::{Config, ConfigFile, ConfigSource, create_key_file, generate_key};
 pub use process::{DaemonHandle, run_daemon, start_daemon};

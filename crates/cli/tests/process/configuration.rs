@@ -112,3 +112,27 @@ fn packaged_files_are_valid() {
     let example_text = include_str!("../../../../packaging/example.toml");
     assert_contains(&directory.run_with_config("check-config", example_text).expect_success(), &["6, of which 4"]);
 }
+
+#[test]
+fn check_config_warns_about_settings_without_fault_tolerance() {
+    let directory = ConfigDirectory::new();
+    let check_config = |labels: &str, settings: &str| {
+        let format_entry =
+            |(label, index)| format!("{{ address = \"127.0.0.{index}\", failure_domain = \"{label}\" }}");
+        let entries = Vec::from_iter(labels.chars().zip(1..).map(format_entry)).join(", ");
+        directory.run_with_config("check-config", format!("hosts = [{entries}]\n{settings}")).expect_success()
+    };
+    assert!(!check_config("aabbc", "").contains("warning"));
+    for (labels, settings, expected_text) in [
+        ("abc", "removal_timeout_ms = 500", "removal_timeout_ms = 500"),
+        ("abc", "commit_copies = 1", "commit_copies = 1:"),
+        ("abc", "ring_size = 2", "ring_size = 2:"),
+        ("abc", "[shaper]", "[shaper]"),
+        ("ab", "", "hosts has 2 entries"),
+        ("aabc", "", "\"a\" has 2 of the 4 hosts"),
+    ] {
+        let summary = check_config(labels, settings);
+        let warnings = Vec::from_iter(summary.lines().filter(|line| line.starts_with("warning:")));
+        assert!(matches!(warnings[..], [warning] if warning.contains(expected_text)), "{summary}");
+    }
+}

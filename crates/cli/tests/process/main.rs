@@ -5,6 +5,7 @@ mod bench;
 mod clocks;
 mod commands;
 mod configuration;
+mod diagnosis;
 mod field_failures;
 mod host_changes;
 mod identity;

@@ -1,4 +1,4 @@
-//! The datagrams between daemons. The first byte is a [`Kind`].
+//! The datagrams between daemons. The first byte is a [`Kind`]. The I/O layer reserves 0xff.
 //!
 //! Bulk data has fixed headers, which are read in place. Everything else is a [`Control`] message.
 

@@ -9,15 +9,15 @@ use ordercast_wire::request::Request;
 use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
-use super::Delivery;
 use super::congestion::Congestion;
 use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
+use super::{Delivery, Traffic};
 use crate::context::Context;
 use crate::record::{RecordType, encode_disconnects};
 use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
-use crate::{ClientKey, Config, Output};
+use crate::{ClientKey, Config, Output, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConnectError {
@@ -49,6 +49,8 @@ struct RequestHeader {
     record_type: RecordType,
     cost_bytes: u32,
     charge: Option<Charge>,
+    /// [`Clients::caller_time`] at the submission.
+    submitted_at: Time,
 }
 
 /// Exists until the connection's disconnect has a position.
@@ -95,6 +97,9 @@ fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
 pub(crate) struct Clients {
     pub origin: Origin,
     pub congestion: Congestion,
+    /// See [`Node::set_time`](crate::Node::set_time). Only reports depend on it.
+    pub caller_time: Time,
+    pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
     ids_by_client: Vec<Option<u64>>,
@@ -123,6 +128,8 @@ impl Clients {
         Self {
             origin: Origin::new(first_origin_seq),
             congestion: Congestion::default(),
+            caller_time: Time(0),
+            traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
             ids_by_name: HashMap::new(),
@@ -213,7 +220,12 @@ impl Clients {
         let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return Ok(()) };
         let connection = self.connections.get_mut(&connection_id).expect("ids_by_client lists existing connections");
         let (record_type, group, content) = match request {
-            Request::Send(content) => (RecordType::Message, None, content.encoded),
+            Request::Send(content) => {
+                if let Some(traffic) = &mut self.traffic {
+                    traffic.count_send(self.caller_time, content.groups);
+                }
+                (RecordType::Message, None, content.encoded)
+            }
             Request::Join(group) => {
                 if group.is_empty() || group.len() > MAX_GROUP_NAME_BYTES || group.starts_with(DIRECT_ADDRESS_PREFIX) {
                     return Err(JoinError::InvalidGroupName);
@@ -242,7 +254,12 @@ impl Clients {
         let charge = self.group_windows.compute_charge(request, connection.change_count, dense_groups);
         connection.change_count += u32::from(record_type != RecordType::Message);
         self.sender_count += usize::from(!connection.has_unordered_requests());
-        let header = RequestHeader { record_type, cost_bytes: request.get_cost_bytes() as u32, charge };
+        let header = RequestHeader {
+            record_type,
+            cost_bytes: request.get_cost_bytes() as u32,
+            charge,
+            submitted_at: self.caller_time,
+        };
         if connection.held.is_empty() && self.group_windows.admit_request(header.charge, connection_id) {
             connection.submit_record(&mut self.origin, header, parts);
         } else {
@@ -307,7 +324,10 @@ impl Clients {
         let (record_type, cost_bytes) = (RecordType::Disconnect, DISCONNECT_COST_BYTES as u32);
         for id in &ids {
             let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
-            connection.submitted.push_back((origin_seq, RequestHeader { record_type, cost_bytes, charge: None }));
+            connection.submitted.push_back((
+                origin_seq,
+                RequestHeader { record_type, cost_bytes, charge: None, submitted_at: self.caller_time },
+            ));
         }
         self.submitted_disconnect_count += ids.len();
     }
@@ -337,6 +357,9 @@ impl Clients {
             self.remove_connection(connection_id);
             self.submitted_disconnect_count -= 1;
             return self.submit_disconnects_if_due();
+        }
+        if request.record_type == RecordType::Message {
+            output.record_delivery_latency(self.caller_time - request.submitted_at);
         }
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());
@@ -392,7 +415,11 @@ impl Clients {
         let clients = self.ids_by_client.iter().enumerate().filter(|(_, id)| id.is_some());
         clients.for_each(|(client, _)| output.end_client(client, reason));
         let discarded_request_count = self.discarded_request_count + self.pending_request_count;
-        *self =
-            Self { id_count: self.id_count, discarded_request_count, ..Self::new(self.first_id, self.origin.next_seq) };
+        *self = Self {
+            id_count: self.id_count,
+            discarded_request_count,
+            caller_time: self.caller_time,
+            ..Self::new(self.first_id, self.origin.next_seq)
+        };
     }
 }

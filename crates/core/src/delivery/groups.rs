@@ -99,6 +99,9 @@ impl Groups {
         for name in route.iterate_names() {
             if let Some(group) = self.groups.get_mut(name) {
                 group.message_count += 1;
+                if let Some(traffic) = &mut clients.traffic {
+                    traffic.count_delivery(clients.caller_time, name);
+                }
                 selected
                     .extend(group.recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
             } else if let Some(recipient) =
@@ -177,6 +180,10 @@ impl Groups {
         let members =
             self.groups.get(DAEMON_GROUP.as_bytes()).map_or(Members::default(), |group| group.members.get_members());
         members.flatten().filter_map(|member| Some((member.name.strip_prefix('@')?, member.is_suspended)))
+    }
+
+    pub fn count_local_members(&self, name: &str) -> usize {
+        self.groups.get(name.as_bytes()).map_or(0, |group| group.recipients.len())
     }
 
     pub fn begin_listing(&self) -> GroupCursor {

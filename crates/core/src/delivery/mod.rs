@@ -7,6 +7,7 @@ mod group_windows;
 mod groups;
 mod origin;
 mod safe_payloads;
+mod traffic;
 
 use ordercast_wire::Reader;
 use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
@@ -31,6 +32,7 @@ pub use clients::{ConnectError, JoinError};
 pub use groups::GroupCursor;
 use groups::Groups;
 use safe_payloads::SafePayloads;
+pub(crate) use traffic::Traffic;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
 /// so a lower value spends most of a backlog's time on wake-ups. See `journal/large-fan-out.md`.

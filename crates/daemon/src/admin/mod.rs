@@ -1,6 +1,7 @@
 //! Administrative queries and their replies. Each is sent as JSON in one frame on the client socket.
 
 mod histogram;
+mod survey;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -9,9 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 pub use histogram::DurationHistogram;
 pub(crate) use histogram::DurationRecorder;
-pub use ordercast_core::status::{Counters, Event, GroupStatus, Role, State, Status};
+pub use ordercast_core::status::{Counters, Event, GroupStatus, GroupTraffic, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
+pub use self::survey::{
+    DaemonSummary, Incompatibility, IncompatiblePeer, MAX_TRAFFIC_INTERVAL, Report, SurveyEntry, SurveyError,
+    TRAFFIC_MARGIN, Topic,
+};
+pub use crate::build_info::{BuildInfo, get_build_info};
 pub use crate::clients::{ClientCounters, ClientStatus};
 
 /// Sends one query to the daemon at `socket_path`, and waits for its reply.
@@ -33,6 +39,8 @@ pub enum Query {
     Groups,
     Clients,
     Metrics,
+    /// Asks every daemon.
+    Survey(Topic),
     /// Replaces the shaper's rules. Refused unless the configuration has a `[shaper]` table.
     SetShaperRules(Vec<ShaperRule>),
 }
@@ -45,6 +53,8 @@ pub enum Reply {
     Groups(Vec<GroupStatus>),
     Clients(Vec<ClientStatus>),
     Metrics(Box<Metrics>),
+    /// By name.
+    Survey(Vec<SurveyEntry>),
     Done,
     Error(String),
 }
@@ -80,7 +90,12 @@ pub enum PeerFilter {
 pub struct StatusReport {
     #[serde(flatten)]
     pub status: Status,
-    pub version: String,
+    #[serde(flatten)]
+    pub build_info: BuildInfo,
+    /// In the order of the key file, so the first is that of the encrypting key.
+    pub key_fingerprints: Vec<String>,
+    /// Listed hosts first.
+    pub incompatible_peers: Vec<IncompatiblePeer>,
     pub process_id: u32,
     pub uptime_ms: u64,
     pub address: SocketAddr,
@@ -126,6 +141,9 @@ pub struct Metrics {
     pub token_rotation: DurationHistogram,
     /// Time from reading the token to having sent it.
     pub token_hold: DurationHistogram,
+    /// Time from reading a local client's message until it, or its position, has returned to this daemon.
+    pub delivery_latency: DurationHistogram,
+    pub key_fingerprints: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

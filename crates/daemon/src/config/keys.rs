@@ -7,6 +7,7 @@ use std::path::Path;
 use std::{env, fmt, iter};
 
 use anyhow::{Context, ensure};
+use ring::hmac;
 use tempfile::NamedTempFile;
 
 const KEY_BYTES: usize = 32;
@@ -23,6 +24,12 @@ impl ClusterKey {
         let mut key = [0; KEY_BYTES];
         getrandom::fill(&mut key).map_err(io::Error::other)?;
         Ok(Self(key))
+    }
+
+    /// Returns 8 hexadecimal digits that identify the key and do not reveal it.
+    pub fn compute_fingerprint(&self) -> String {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), b"ordercast key fingerprint");
+        hex::encode(&tag.as_ref()[..4])
     }
 }
 

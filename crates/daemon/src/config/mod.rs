@@ -5,6 +5,7 @@ mod file;
 mod hosts;
 mod keys;
 mod reload;
+mod risks;
 #[cfg(test)]
 mod tests;
 
@@ -63,7 +64,12 @@ pub struct Config {
 }
 
 impl Config {
+    pub fn list_key_fingerprints(&self) -> Vec<String> {
+        self.keys.iter().map(ClusterKey::compute_fingerprint).collect()
+    }
+
     pub(crate) fn log_warnings(&self) {
+        self.list_risks().iter().for_each(|risk| tracing::warn!(risk, "the configuration lacks fault tolerance"));
         self.warnings.iter().for_each(|cause| tracing::warn!(cause, "a host's DNS record is missing or unusable"));
     }
 

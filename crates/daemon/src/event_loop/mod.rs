@@ -5,6 +5,7 @@
 
 mod addresses;
 mod control;
+mod diagnosis;
 mod group_listing;
 mod maintenance;
 mod operations;
@@ -31,6 +32,7 @@ use self::maintenance::Maintenance;
 use self::output::NodeOutput;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
+use crate::admin::get_build_info;
 use crate::clients::Clients;
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
@@ -38,6 +40,7 @@ use crate::monitoring::History;
 use crate::network::{Network, Readable};
 use crate::reload_signal::ReloadSignal;
 use crate::resolver::Resolver;
+use crate::survey::{CHUNK_MARKER, Surveys};
 
 /// One iteration stops reading after this many reads, or once it has handled this many bytes.
 const MAX_READ_COUNT: usize = 8;
@@ -58,6 +61,7 @@ pub struct EventLoop {
     clients: Clients,
     calls: CallQueue,
     group_listings: GroupListings,
+    surveys: Surveys,
     history: History,
     priority: Priority,
     restore_guard: RestoreGuard,
@@ -97,7 +101,10 @@ impl EventLoop {
         }
         tracing::info!(
             name = node_config.name,
-            version = env!("CARGO_PKG_VERSION"),
+            version = get_build_info().version,
+            build = get_build_info().build,
+            protocol_version = get_build_info().protocol_version,
+            key_fingerprints = config.list_key_fingerprints().join(","),
             address = %node_config.address,
             socket_path = %config.socket_path.display(),
             metrics_address = metrics_address.map(tracing::field::display),
@@ -112,6 +119,7 @@ impl EventLoop {
             clients,
             calls: CallQueue::new()?,
             group_listings: GroupListings::default(),
+            surveys: Surveys::default(),
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
@@ -180,6 +188,7 @@ impl EventLoop {
             return Ok(());
         }
         if has_requests || deferral.requests_until > wait_start {
+            self.node.set_time(now);
             self.clients.poll_input(now, &mut self.node);
         }
         let Self { node, network, clients, history, restore_guard, .. } = self;
@@ -228,7 +237,7 @@ impl EventLoop {
     /// The process can be paused between any two calls. Timers must not expire while the datagrams that would reset
     /// them are unread, so this reads again whenever the last check of the sockets, at `checked_at`, is not recent.
     fn read_datagrams(&mut self, mut readable: Readable, mut checked_at: Time) -> (Time, bool) {
-        let Self { node, network, clients, history, .. } = self;
+        let Self { node, network, clients, history, surveys, .. } = self;
         let (mut has_datagrams, mut handled_bytes) = (false, 0);
         let mut now = read_clock();
         for _ in 0..MAX_READ_COUNT {
@@ -240,7 +249,11 @@ impl EventLoop {
             readable = network.receive_datagrams(readable, |now, source, datagram, sender| {
                 has_datagrams = true;
                 handled_bytes += datagram.len();
-                node.handle_datagram(now, source, datagram, &mut NodeOutput { sender, clients, history });
+                if datagram.first() == Some(&CHUNK_MARKER) {
+                    surveys.handle_chunk(source, datagram);
+                } else {
+                    node.handle_datagram(now, source, datagram, &mut NodeOutput { sender, clients, history });
+                }
             });
             now = read_clock();
             if handled_bytes >= MAX_READ_BYTES {

@@ -8,7 +8,7 @@ use ordercast_core::Time;
 use ordercast_core::status::{Role, State};
 
 use super::EventLoop;
-use crate::admin::{Metrics, Query, Reply, StatusReport};
+use crate::admin::{Metrics, Query, Reply, StatusReport, get_build_info};
 use crate::clock::read_clock;
 use crate::config::Config;
 use crate::logging::set_log_level;
@@ -17,12 +17,17 @@ use crate::reload_signal::ReloadSignal;
 impl EventLoop {
     pub(super) fn answer_queries(&mut self) {
         while let Some(query) = self.clients.take_query() {
-            match self.execute_query(&query.body).unwrap_or_else(|error| Some(Reply::Error(format!("{error:#}")))) {
-                Some(reply) => self
-                    .clients
-                    .send_reply(query, serde_json::to_vec(&reply).expect("a reply is representable as JSON")),
-                None => self.group_listings.add_query(query),
+            match serde_json::from_slice(&query.body).context("invalid query") {
+                Ok(Query::Groups) => self.group_listings.add_query(query),
+                Ok(Query::Survey(topic)) => self.add_survey(query, topic),
+                body => {
+                    let result = body.and_then(|body| self.execute_query(body));
+                    self.send_reply(query, &result.unwrap_or_else(|error| Reply::Error(format!("{error:#}"))));
+                }
             }
+        }
+        if self.surveys.has_work() {
+            self.poll_surveys();
         }
         self.group_listings.continue_reply(&self.node, &mut self.clients);
         if self.group_listings.has_work() {
@@ -30,18 +35,21 @@ impl EventLoop {
         }
     }
 
-    /// Returns `None` for a query that `group_listings` answers.
-    fn execute_query(&mut self, body: &[u8]) -> anyhow::Result<Option<Reply>> {
-        Ok(Some(match serde_json::from_slice(body).context("invalid query")? {
+    pub(super) fn send_reply(&mut self, query: crate::clients::Query, reply: &Reply) {
+        self.clients.send_reply(query, serde_json::to_vec(reply).expect("a reply is representable as JSON"));
+    }
+
+    fn execute_query(&mut self, query: Query) -> anyhow::Result<Reply> {
+        Ok(match query {
             Query::Status => Reply::Status(Box::new(self.get_status_report())),
-            Query::Groups => return Ok(None),
+            Query::Groups | Query::Survey(_) => unreachable!("their replies take several iterations"),
             Query::Clients => Reply::Clients(self.clients.list_clients()),
             Query::Metrics => Reply::Metrics(Box::new(self.get_metrics())),
             Query::SetShaperRules(rules) => {
                 self.network.set_shaper_rules(&rules)?;
                 Reply::Done
             }
-        }))
+        })
     }
 
     fn get_uptime_ms(&self) -> u64 {
@@ -76,8 +84,10 @@ impl EventLoop {
             absent_hosts: absent_names.cloned().collect(),
             unresolved_hosts: unresolved_hosts.map(|host| host.name.clone()).collect(),
             faults: self.maintenance.faults.clone(),
+            incompatible_peers: self.list_incompatible_peers(&status),
             status,
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            build_info: get_build_info().clone(),
+            key_fingerprints: self.config.list_key_fingerprints(),
             process_id: std::process::id(),
             uptime_ms: self.get_uptime_ms(),
             address: self.network.get_address(),
@@ -105,6 +115,8 @@ impl EventLoop {
             iteration_count: self.iteration_count,
             token_rotation: self.history.token_rotation.get_histogram(),
             token_hold: self.history.token_hold.get_histogram(),
+            delivery_latency: self.history.delivery_latency.get_histogram(),
+            key_fingerprints: self.config.list_key_fingerprints(),
         }
     }
 
@@ -133,13 +145,13 @@ impl EventLoop {
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         set_log_level(config.file.log_level);
-        tracing::info!(
-            host_count = self.config.node.hosts.len(),
-            key_count = config.keys.len(),
-            "configuration reloaded"
-        );
         self.network.set_cluster_keys(config.keys.clone());
         self.config.keys = config.keys;
+        tracing::info!(
+            host_count = self.config.node.hosts.len(),
+            key_fingerprints = self.config.list_key_fingerprints().join(","),
+            "configuration reloaded"
+        );
         Ok(())
     }
 

@@ -52,6 +52,10 @@ impl Output for NodeOutput<'_> {
         self.clients.confirm_request(client, cost_bytes);
     }
 
+    fn record_delivery_latency(&mut self, latency: Duration) {
+        self.history.delivery_latency.record_sample(latency);
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.end_client(client, reason);
     }

@@ -14,6 +14,7 @@ const MAX_RECENT_EVENT_COUNT: usize = 128;
 pub struct History {
     pub token_rotation: DurationRecorder,
     pub token_hold: DurationRecorder,
+    pub delivery_latency: DurationRecorder,
     /// Client requests that have been ordered.
     pub confirmation_count: u64,
     recent_events: VecDeque<(Time, Event)>,

@@ -1,8 +1,9 @@
 //! `/metrics` and `/healthz`. Each connection has a thread, so a slow client delays neither the loop nor other clients.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,9 @@ use crate::admin::State;
 use crate::config::Config;
 use crate::event_loop::{Controller, EventLoop};
 
-const MAX_CONNECTION_COUNT: usize = 16;
+/// Beyond this many connections, the oldest can no longer wait for its request. Idle ones thus block no other.
+const MAX_WAITING_COUNT: usize = 16;
+const MAX_THREAD_COUNT: usize = 256;
 const MAX_REQUEST_BYTES: usize = 8192;
 const MAX_HEADER_COUNT: usize = 64;
 /// For reading the whole request, for the event loop's answer, and for writing the response.
@@ -55,11 +58,20 @@ impl Drop for HttpServer {
 fn accept_connections(listener: &TcpListener, controller: Controller) {
     // Each connection's thread holds one reference.
     let controller = Arc::new(controller);
+    let mut streams = VecDeque::<Weak<TcpStream>>::new();
     loop {
         let result = listener.accept().and_then(|(stream, _)| {
-            if Arc::strong_count(&controller) <= MAX_CONNECTION_COUNT {
-                let controller = Arc::clone(&controller);
-                thread::Builder::new().spawn(move || serve_connection(stream, &controller))?;
+            streams.retain(|stream| stream.strong_count() > 0);
+            if streams.len() >= MAX_WAITING_COUNT
+                && let Some(oldest) = streams.pop_front().and_then(|stream| stream.upgrade())
+            {
+                // A request that has arrived is still read and answered.
+                _ = oldest.shutdown(Shutdown::Read);
+            }
+            if Arc::strong_count(&controller) <= MAX_THREAD_COUNT {
+                let (stream, controller) = (Arc::new(stream), Arc::clone(&controller));
+                streams.push_back(Arc::downgrade(&stream));
+                thread::Builder::new().spawn(move || serve_connection(&stream, &controller))?;
             }
             Ok(())
         });
@@ -74,8 +86,8 @@ fn accept_connections(listener: &TcpListener, controller: Controller) {
     }
 }
 
-fn serve_connection(mut stream: TcpStream, controller: &Controller) -> io::Result<()> {
-    let request = read_request(&mut stream)?;
+fn serve_connection(mut stream: &TcpStream, controller: &Controller) -> io::Result<()> {
+    let request = read_request(stream)?;
     let (status, content_type, body) = match &request {
         None => ("400 Bad Request", TEXT_TYPE, "invalid or oversized HTTP request\n".to_owned()),
         Some((method, target)) => build_response(method, target, controller)
@@ -91,7 +103,7 @@ fn serve_connection(mut stream: TcpStream, controller: &Controller) -> io::Resul
 }
 
 /// Returns the method and the target, or `None` if the request is invalid.
-fn read_request(stream: &mut TcpStream) -> io::Result<Option<(String, String)>> {
+fn read_request(mut stream: &TcpStream) -> io::Result<Option<(String, String)>> {
     let deadline = Instant::now() + TIMEOUT;
     let (mut buffer, mut size) = ([0; MAX_REQUEST_BYTES], 0);
     loop {

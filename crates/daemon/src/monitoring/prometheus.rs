@@ -7,12 +7,14 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
-use crate::admin::{DurationHistogram, Metrics, Role, State};
+use crate::admin::{DurationHistogram, Metrics, Role, State, get_build_info};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-const BUCKET_BOUNDS_US: [u64; 15] =
-    [10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000];
+const BUCKET_BOUNDS_US: [u64; 17] = [
+    10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 2_500_000,
+    10_000_000,
+];
 
 pub fn format_metrics(metrics: Metrics) -> String {
     let mut registry = Registry::with_prefix("ordercast");
@@ -85,6 +87,19 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let build_info = get_build_info();
+        let labels = [
+            ("version", build_info.version.clone()),
+            ("build", build_info.build.clone()),
+            ("protocol_version", build_info.protocol_version.to_string()),
+            ("key_fingerprints", self.key_fingerprints.join(",")),
+        ];
+        // The classic text format has no info type.
+        let help = "Always 1. The labels identify the executable and the keys, of which the first encrypts.";
+        encoder
+            .encode_descriptor("build_info", help, None, MetricType::Gauge)?
+            .encode_family(&labels)?
+            .encode_gauge(&1i64)?;
         for (name, value, help) in list_gauges(self) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))?;
         }
@@ -95,6 +110,11 @@ impl Collector for Metrics {
         for (name, histogram, help) in [
             ("token_rotation_seconds", &self.token_rotation, "Time between two token visits to this daemon."),
             ("token_hold_seconds", &self.token_hold, "Time from reading the token to having sent it."),
+            (
+                "delivery_latency_seconds",
+                &self.delivery_latency,
+                "Time from reading a local client's message until its delivery to this daemon.",
+            ),
         ] {
             let (sum, count) = (histogram.sum_ns as f64 / 1e9, histogram.get_sample_count());
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;

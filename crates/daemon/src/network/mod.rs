@@ -3,6 +3,7 @@
 mod fan_out;
 mod outbound;
 mod receiver;
+mod rejections;
 mod send_socket;
 mod sender;
 mod shaper;
@@ -22,6 +23,7 @@ use socket2::Socket;
 
 pub use self::outbound::Outbound;
 use self::receiver::Receiver;
+use self::rejections::Rejections;
 use self::send_socket::SendSocket;
 use self::sender::Sender;
 use self::shaper::{LossRules, Shaper};
@@ -158,7 +160,12 @@ impl Network {
         let multicast = (sockets.multicast.as_ref().filter(|_| readable.multicast))
             .is_some_and(|socket| receiver.receive_datagrams(Some(socket.as_fd()), Some(self.address), &mut handle));
         let unicast = receiver.receive_datagrams(readable.unicast.then(|| sockets.unicast.as_fd()), None, &mut handle);
+        receiver.rejections.send_notices(&sockets.unicast);
         Readable { unicast, multicast }
+    }
+
+    pub fn get_rejections(&self) -> &Rejections {
+        &self.receiver.rejections
     }
 
     /// Returns how long the oldest datagram since the previous call had waited in its socket.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use nix::errno::Errno;
 use ordercast_core::Time;
 
+use super::rejections::{Rejections, parse_notice};
 use super::shaper::Shaper;
 use super::syscalls::{MAX_MESSAGE_COUNT, ReceiveTable};
 use crate::admin::NetworkCounters;
@@ -17,6 +18,7 @@ pub struct Receiver {
     pub opener: Opener,
     pub shaper: Option<Shaper>,
     pub counters: NetworkCounters,
+    pub rejections: Rejections,
     /// How long the first message of the last read had waited in its socket.
     pub read_delay: Option<Duration>,
     table: ReceiveTable,
@@ -24,7 +26,14 @@ pub struct Receiver {
 
 impl Receiver {
     pub fn new(opener: Opener, shaper: Option<Shaper>) -> Self {
-        Self { opener, shaper, counters: NetworkCounters::default(), read_delay: None, table: ReceiveTable::new() }
+        Self {
+            opener,
+            shaper,
+            counters: NetworkCounters::default(),
+            rejections: Rejections::default(),
+            read_delay: None,
+            table: ReceiveTable::new(),
+        }
     }
 
     /// Reads `socket` once, if there is one, and calls `handle` with the time, the source and the plaintext of each
@@ -45,7 +54,7 @@ impl Receiver {
                 0
             }
         };
-        let Self { opener, shaper, counters, read_delay, table } = self;
+        let Self { opener, shaper, counters, rejections, read_delay, table } = self;
         // In this order, a pause between the two clock reads makes a datagram due later, never earlier.
         let wall_clock_ns = if message_count > 0 { read_wall_clock_ns() } else { 0 };
         let now = read_clock();
@@ -54,7 +63,11 @@ impl Receiver {
             counters.received_bytes += datagram.len() as u64;
             match opener.open_datagram(source, datagram) {
                 Ok(plaintext) => handle(now, source, plaintext),
-                Err(error) => report_rejection(counters, source, error),
+                Err(error) => {
+                    let error = parse_notice(datagram).unwrap_or(error);
+                    rejections.record_rejection(now, source, datagram, error);
+                    report_rejection(counters, source, error);
+                }
             }
         };
         for index in 0..message_count {

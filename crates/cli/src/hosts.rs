@@ -1,0 +1,107 @@
+//! `ordercast hosts`, and what the other cluster-wide reports share with it.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+
+use ordercast_daemon::admin::{DaemonSummary, Report, SurveyEntry, SurveyError, Topic};
+use serde::Serialize;
+
+use crate::escape::{escape_message, escape_text, join_names};
+use crate::output::{VariantName, write_json, write_table};
+use crate::socket::{ReportArgs, SocketArgs};
+
+#[derive(Serialize)]
+struct HostRow {
+    name: String,
+    address: Option<SocketAddr>,
+    /// Why the fields of `summary` are absent.
+    error: Option<String>,
+    #[serde(flatten)]
+    summary: Option<DaemonSummary>,
+    /// What the queried daemon knows about it, and what differs from that daemon.
+    notes: Vec<&'static str>,
+}
+
+impl HostRow {
+    fn new(SurveyEntry { name, address, result }: SurveyEntry) -> Self {
+        let error = result.as_ref().err().map(SurveyError::to_string);
+        let summary = if let Ok(Report::Summary(summary)) = result { Some(*summary) } else { None };
+        Self { name, address, error, summary, notes: Vec::new() }
+    }
+
+    fn format_cells(&self) -> String {
+        let address = self.address.map_or("-".to_owned(), |address| address.to_string());
+        let cells = match &self.summary {
+            None => format!("{}\t-\t-\t-\t-\t-\t-\t-", escape_message(self.error.as_deref().unwrap_or_default())),
+            Some(summary) => format!(
+                "{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}",
+                VariantName(summary.state),
+                VariantName(summary.role),
+                escape_text(&summary.build_info.version),
+                escape_text(&summary.build_info.build),
+                summary.build_info.protocol_version,
+                escape_text(&summary.key_fingerprints.join(",")),
+                escape_text(&summary.hosts_digest),
+                summary.client_count,
+            ),
+        };
+        let problems = self.summary.iter().flat_map(|summary| &summary.problems);
+        let problems = problems.map(|problem| escape_message(problem).replace('\n', " "));
+        let notes: Vec<_> = self.notes.iter().map(|&note| note.to_owned()).chain(problems).collect();
+        format!("{}\t{address}\t{cells}\t{}", escape_text(&self.name), notes.join("; "))
+    }
+}
+
+fn list_differences(own: &DaemonSummary, other: &DaemonSummary) -> impl Iterator<Item = &'static str> + use<> {
+    let differences = [
+        (own.generation.zip(other.generation).is_some_and(|(own, other)| own != other), "other generation"),
+        (own.build_info != other.build_info, "other build"),
+        (own.key_fingerprints != other.key_fingerprints, "other key file"),
+        (own.hosts_digest != other.hosts_digest, "other host list"),
+    ];
+    differences.into_iter().filter_map(|(differs, note)| differs.then_some(note))
+}
+
+pub fn run_hosts(args: ReportArgs) -> anyhow::Result<()> {
+    let status = args.daemon.query_status()?.status;
+    let mut rows: Vec<_> = args.daemon.query_survey(Topic::Summary)?.into_iter().map(HostRow::new).collect();
+    let own_summary = rows.iter().find(|row| row.name == status.name).and_then(|row| row.summary.clone());
+    let suspensions: BTreeMap<_, _> = status.daemons.iter().map(|daemon| (&daemon.name, daemon.is_suspended)).collect();
+    for row in &mut rows {
+        row.notes.extend(match suspensions.get(&row.name) {
+            None if status.generation.is_some() => Some("absent"),
+            Some(true) => Some("suspended"),
+            _ => None,
+        });
+        if let (Some(own), Some(other)) = (&own_summary, &row.summary) {
+            row.notes.extend(list_differences(own, other));
+        }
+    }
+    if args.json {
+        return write_json(&rows);
+    }
+    let header = "DAEMON\tADDRESS\tSTATE\tROLE\tVERSION\tBUILD\tPROTOCOL\tKEYS\tHOSTS\tCLIENTS\tNOTES".to_owned();
+    write_table([header].into_iter().chain(rows.iter().map(HostRow::format_cells)))
+}
+
+/// Returns the names of the daemons for each outcome: `answering`, or a [`SurveyError`].
+pub fn list_outcomes(entries: &[SurveyEntry]) -> Vec<(String, String)> {
+    let mut names_by_outcome = BTreeMap::<_, Vec<_>>::new();
+    for SurveyEntry { name, result, .. } in entries {
+        let outcome = result.as_ref().err().map_or("answering".to_owned(), SurveyError::to_string);
+        names_by_outcome.entry(outcome).or_default().push(name);
+    }
+    names_by_outcome.into_iter().map(|(outcome, names)| (outcome, join_names(names))).collect()
+}
+
+/// Returns each answering daemon's name and report, and names the others on standard error.
+pub fn collect_reports(daemon: &SocketArgs, topic: Topic) -> anyhow::Result<Vec<(String, Report)>> {
+    let (answers, failures): (Vec<_>, _) =
+        daemon.query_survey(topic)?.into_iter().partition(|entry| entry.result.is_ok());
+    for (outcome, names) in list_outcomes(&failures) {
+        // The report is still useful if standard error is closed.
+        let _ = writeln!(io::stderr(), "ordercast: the report omits {names}: {outcome}");
+    }
+    Ok(answers.into_iter().filter_map(|entry| Some((entry.name, entry.result.ok()?))).collect())
+}

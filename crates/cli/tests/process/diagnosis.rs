@@ -1,0 +1,204 @@
+//! Reports that name another host: `hosts`, `--cluster`, and `status` on a daemon that is not active.
+
+use std::fs;
+use std::net::{TcpStream, UdpSocket};
+
+use nix::sys::signal::Signal;
+use ordercast::{ConnectOptions, Connection, Service};
+use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule, query_daemon};
+use ordercast_daemon::generate_key;
+use serde_json::{Value, json};
+
+use crate::support::{
+    Process, TIMEOUT, TestCluster, assert_contains, build_command, fetch_page, run_command, wait_for_value, wait_until,
+};
+
+/// Waits until the output of `arguments` has a line that starts with the words of `expected_line`.
+#[track_caller]
+fn wait_for_line(cluster: &TestCluster, index: usize, arguments: &[&str], expected_line: &str) {
+    wait_until(expected_line, || {
+        let output = run_command(&mut cluster.build_command(index, arguments), b"").stdout;
+        output.lines().any(|line| Vec::from_iter(line.split_whitespace()).join(" ").starts_with(expected_line))
+    });
+}
+
+/// Waits until `arguments` print a row with `name` that has every field of `expected_fields`.
+#[track_caller]
+fn wait_for_row(cluster: &TestCluster, index: usize, arguments: &[&str], name: &str, expected_fields: Value) -> Value {
+    wait_for_value(&format!("{name} with {expected_fields}"), || {
+        let rows = run_command(cluster.build_command(index, arguments).arg("--json"), b"").expect_json();
+        let row = rows.as_array()?.iter().find(|row| row["name"] == name)?;
+        expected_fields.as_object()?.iter().all(|(key, value)| row[key] == *value).then(|| row.clone())
+    })
+}
+
+#[test]
+fn status_without_a_quorum_names_the_hosts_that_answer() {
+    let mut cluster = TestCluster::start(5, &["removal_timeout_ms=2000"]);
+    (2..5).for_each(|index| cluster.send_signal(index, Signal::SIGKILL).unwrap());
+    for state in ["no_quorum", "searching"] {
+        wait_for_line(&cluster, 0, &["status"], &format!("state: {state}"));
+        wait_for_line(&cluster, 0, &["status"], "answering: daemon-1, daemon-2");
+        wait_for_line(&cluster, 0, &["status"], "unreachable: daemon-3, daemon-4, daemon-5");
+    }
+    wait_for_row(&cluster, 1, &["hosts"], "daemon-1", json!({"state": "searching", "error": null}));
+    wait_for_row(&cluster, 1, &["hosts"], "daemon-5", json!({"state": null, "error": "unreachable"}));
+}
+
+#[test]
+fn hosts_names_guests_refused_reloads_and_the_host_that_blocks_a_change() {
+    let mut cluster = TestCluster::start(5, &["ring_size=3"]);
+    let mut guest_config = cluster.read_config(0);
+    guest_config.name = Some("guest".to_owned());
+    guest_config.address = Some(guest_config.hosts[0].address.replace("127.0.0.1", "127.0.77.1"));
+    guest_config.socket_path = Some(cluster.directory.path().join("guest.sock"));
+    let _guest = Process::start_daemon(&cluster.write_config(&guest_config));
+    // A leaf learns the guest's address from a ring member.
+    (0..5).for_each(|index| _ = wait_for_row(&cluster, index, &["hosts"], "guest", json!({"state": "active"})));
+
+    cluster.edit_config(0, |config| config.hosts.truncate(4));
+    fs::write(cluster.get_config_path(1), "ring_sise = 3").unwrap();
+    (0..2).for_each(|index| cluster.send_signal(index, Signal::SIGHUP).unwrap());
+    wait_for_row(&cluster, 0, &["hosts"], "daemon-2", json!({"notes": ["other host list"]}));
+    wait_until("the cause", || cluster.run_command(2, &["hosts"], b"").contains("ring_sise"));
+}
+
+#[test]
+fn wrong_key_is_named_on_both_sides() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(2);
+    let key_path = cluster.directory.path().join("other.key");
+    ordercast_daemon::create_key_file(&key_path).unwrap();
+    cluster.edit_config(2, |config| config.key_file = Some(key_path));
+    cluster.restart_daemon(2).unwrap();
+
+    wait_for_line(&cluster, 2, &["status"], "other key: daemon-1, daemon-2");
+    let hosts = cluster.read_config(0).hosts;
+    for (index, peer_index) in [(2, 0), (0, 2)] {
+        let (name, address) = (format!("daemon-{}", peer_index + 1), &hosts[peer_index].address);
+        wait_for_line(&cluster, index, &["status"], &format!("incompatible: {name} at {address}: other key"));
+        wait_for_row(&cluster, index, &["hosts"], &name, json!({"error": "other key"}));
+        wait_until("the log line", || cluster.read_log(index).contains("compare key_file"));
+    }
+}
+
+#[test]
+fn other_version_is_named_and_gets_a_notice_that_is_never_answered() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(2);
+    let hosts = cluster.read_config(0).hosts;
+    // The mock has the address of the stopped daemon, and only that of daemon-1 as its peer.
+    let socket = UdpSocket::bind(&hosts[2].address).unwrap();
+    socket.connect(&hosts[0].address).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.send(&[5; 64]).unwrap();
+    let mut buffer = [0; 2000];
+    let notice = wait_for_value("the notice", || {
+        let byte_count = socket.recv(&mut buffer).unwrap();
+        (byte_count < 29).then(|| buffer[..byte_count].to_vec())
+    });
+    assert_eq!(notice[0], cluster.query_status(0).unwrap().build_info.protocol_version);
+    let describe_peer =
+        |version| format!("incompatible: daemon-3 at {}: other protocol version ({version})", hosts[2].address);
+    wait_for_line(&cluster, 0, &["status"], &describe_peer(5));
+
+    // Longer than the least time between two notices.
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    socket.send(&[&[200], &notice[1..]].concat()).unwrap();
+    wait_for_line(&cluster, 0, &["status"], &describe_peer(200));
+    socket.set_nonblocking(true).unwrap();
+    assert!(std::iter::from_fn(|| socket.recv(&mut buffer).ok()).all(|byte_count| byte_count != notice.len()));
+}
+
+#[test]
+fn version_status_and_metrics_show_the_build_and_each_step_of_a_key_rotation() {
+    let mut cluster = TestCluster::start(2, &[]);
+    let report = cluster.query_status(0).unwrap();
+    let (build, old_fingerprint) = (&report.build_info.build, &report.key_fingerprints[0]);
+    assert!(build.len() == 12 && build.bytes().all(|byte| byte.is_ascii_hexdigit()), "build = {build}");
+    let version = format!("(build {build}, protocol {}, ", report.build_info.protocol_version);
+    assert_contains(&run_command(&mut build_command(&["--version"]), b"").expect_success(), &[&version]);
+
+    let key_path = cluster.directory.path().join("cluster.key");
+    let keys = fs::read_to_string(&key_path).unwrap() + &generate_key().unwrap();
+    fs::write(&key_path, &keys).unwrap();
+    cluster.send_signal(0, Signal::SIGHUP).unwrap();
+    let row = wait_for_row(&cluster, 1, &["hosts"], "daemon-1", json!({"notes": ["other key file"], "build": build}));
+    let fingerprints = [old_fingerprint, row["key_fingerprints"][1].as_str().unwrap()];
+    assert!(fingerprints[0] != fingerprints[1] && fingerprints.iter().all(|fingerprint| !keys.contains(fingerprint)));
+    assert_contains(&cluster.run_command(0, &["status"], b""), &[&version, &fingerprints.join(", ")]);
+    let summary = run_command(build_command(&["check-config"]).arg(cluster.get_config_path(0)), b"").expect_success();
+    assert_contains(&summary, &[&fingerprints.join(", ")]);
+    let labels = [format!("build=\"{build}\""), format!("key_fingerprints=\"{}\"}} 1", fingerprints.join(","))];
+    assert_contains(
+        &fetch_page(report.metrics_address.unwrap(), "/metrics").1,
+        &["ordercast_build_info{", &labels[0], &labels[1]],
+    );
+}
+
+#[test]
+fn cluster_reports_find_the_slow_reader_the_busiest_group_and_a_group_without_members() {
+    // The reports have many datagrams, and some of them are lost.
+    let cluster = TestCluster::start(3, &["shaper.loss_percent=0"]);
+    let rules = vec![ShaperRule { direction: Direction::Inbound, peers: PeerFilter::All, loss_percent: 2.0 }];
+    query_daemon(&cluster.get_socket_path(0), &Query::SetShaperRules(rules), TIMEOUT).unwrap();
+    let mut reader = ConnectOptions::new().name("slow\x1b").connect(cluster.get_socket_path(1)).unwrap();
+    let quiet_groups = Vec::from_iter((0..200).map(|index| format!("quiet/{index}")));
+    quiet_groups.iter().map(String::as_str).chain(["busy\n"]).for_each(|group| reader.join(group).unwrap());
+    reader.flush(Some(TIMEOUT)).unwrap();
+    let mut sender = Connection::connect(cluster.get_socket_path(2)).unwrap();
+    sender.send(Service::Agreed, &["busy\n"], &[0; 1 << 20]).unwrap();
+    sender.flush(Some(TIMEOUT)).unwrap();
+    let expected_fields = json!({"daemon": "daemon-2", "process_id": std::process::id()});
+    let row = wait_for_row(&cluster, 0, &["clients", "--cluster"], "slow\x1b", expected_fields);
+    assert!(row["queued_bytes"].as_u64() > Some(1 << 19), "{row}");
+    wait_for_line(&cluster, 0, &["clients", "--cluster"], r"daemon-2 slow\u{1b}");
+
+    let mut send_messages = || {
+        for group in quiet_groups.iter().chain(&quiet_groups) {
+            sender.send(Service::Agreed, &[group, "busy\n"], b"").unwrap();
+        }
+        sender.send(Service::Agreed, &["misspelled"], b"").unwrap();
+        sender.flush(Some(TIMEOUT)).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    };
+    let rows = wait_for_value("the groups", || {
+        let mut process = Process::start(&mut cluster.build_command(0, &["groups", "--cluster", "--json"]));
+        while process.child.try_wait().unwrap().is_none() {
+            send_messages();
+        }
+        let rows = process.wait_for_exit().expect_json().as_array()?.clone();
+        (rows.len() == 21 && rows[0]["member_count"] == 1).then_some(rows)
+    });
+    let list_fields =
+        |row: &Value| ["name", "member_count", "sender_daemons", "member_daemons"].map(|key| row[key].clone());
+    assert_eq!(json!(list_fields(&rows[0])), json!(["busy\n", 1, ["daemon-3"], ["daemon-2"]]));
+    let row = rows.iter().find(|row| row["member_count"] == 0).unwrap();
+    assert_eq!(json!(list_fields(row)), json!(["misspelled", 0, ["daemon-3"], []]));
+}
+
+#[test]
+fn delivery_latency_counts_each_message_and_includes_a_stall() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.run_command(0, &["send", "g"], b"1\n2\n3\n");
+    cluster.pause_daemons(&[1, 2]).unwrap();
+    let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    sender.send(Service::Safe, &["g"], b"4").unwrap();
+    wait_until("the accepted send", || cluster.query_metrics(0).clients.sent_count == 4);
+    let stall = std::time::Duration::from_millis(300);
+    std::thread::sleep(stall);
+    [1, 2].into_iter().for_each(|index| cluster.send_signal(index, Signal::SIGCONT).unwrap());
+    sender.flush(Some(TIMEOUT)).unwrap();
+    let max_latency = cluster.query_metrics(0).delivery_latency.get_quantile(1.0).unwrap();
+    assert!((stall..TIMEOUT).contains(&max_latency), "max_latency = {max_latency:?}");
+    let (_, body) = fetch_page(cluster.query_status(0).unwrap().metrics_address.unwrap(), "/metrics");
+    assert_contains(&body, &["ordercast_delivery_latency_seconds_count 4\n"]);
+}
+
+#[test]
+fn idle_connections_do_not_block_the_health_check() {
+    let cluster = TestCluster::start(1, &[]);
+    let address = cluster.query_status(0).unwrap().metrics_address.unwrap();
+    let _idle_streams = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    assert_eq!(fetch_page(address, "/healthz").0, 200);
+}

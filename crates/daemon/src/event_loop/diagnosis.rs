@@ -1,0 +1,135 @@
+//! Runs this daemon's surveys, and answers those of other daemons.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use ordercast_core::Time;
+
+use super::EventLoop;
+use crate::admin::{
+    DaemonSummary, IncompatiblePeer, MAX_TRAFFIC_INTERVAL, Reply, Report, State, Status, TRAFFIC_MARGIN, Topic,
+    get_build_info,
+};
+use crate::clock::{draw_unique_value, read_clock};
+use crate::survey::{Request, Response, Round, Surveys};
+
+const MAX_SLOW_READER_COUNT: usize = 10;
+const GUEST_SOURCE_COUNT: usize = 3;
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl EventLoop {
+    #[cold]
+    pub(super) fn poll_surveys(&mut self) {
+        let (now, max_datagram_bytes) = (read_clock(), self.config.node.settings.max_datagram_bytes);
+        for (source, request) in std::mem::take(&mut self.surveys.requests) {
+            if !self.surveys.resend_response(&mut self.network.sender, max_datagram_bytes, source, request.id) {
+                let response = self.build_response(now, request);
+                self.surveys.send_response(&mut self.network.sender, max_datagram_bytes, source, response);
+            }
+        }
+        if let Some(mut round) = self.surveys.round.take().or_else(|| self.begin_round(now)) {
+            for (address, request) in round.poll_requests(now) {
+                if address == self.network.get_address() {
+                    round.handle_response(address, self.build_response(now, request));
+                } else {
+                    Surveys::send_request(&mut self.network.sender, max_datagram_bytes, address, request);
+                }
+            }
+            let deadline = round.get_deadline(now);
+            self.node_deadline = self.node_deadline.min(deadline.unwrap_or(now));
+            if deadline.is_some() {
+                self.surveys.round = Some(round);
+            } else if let Some((query, _)) = self.surveys.queries.pop_front() {
+                let incompatible_peers = self.network.get_rejections().iterate_peers(round.started_at).collect();
+                self.send_reply(query, &Reply::Survey(round.finish_round(&incompatible_peers)));
+            }
+        }
+        self.network.sender.flush_datagrams();
+    }
+
+    /// Queues a survey. Dropping those of closed connections bounds the queue by the number of connections.
+    pub(super) fn add_survey(&mut self, query: crate::clients::Query, topic: Topic) {
+        let mut is_running = self.surveys.round.is_some();
+        self.surveys.queries.retain(|(query, _)| std::mem::take(&mut is_running) || self.clients.awaits_reply(query));
+        self.surveys.queries.push_back((query, topic));
+    }
+
+    fn begin_round(&self, now: Time) -> Option<Round> {
+        let (_, topic) = self.surveys.queries.front()?;
+        let (status, config) = (self.node.get_status(), &self.config.node);
+        let guest_sources = status.ring.into_iter().take(GUEST_SOURCE_COUNT).collect();
+        let retry_interval = config.settings.suspicion_timeout.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        let mut round = Round::new(now, draw_unique_value(), topic.clone(), guest_sources, retry_interval);
+        round.add_daemon(status.name, Some(self.network.get_address()));
+        config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
+        status.daemons.into_iter().for_each(|daemon| round.add_daemon(daemon.name, None));
+        Some(round)
+    }
+
+    fn build_response(&mut self, now: Time, Request { id, addressee, topic, needs_guests }: Request) -> Response {
+        let report = match topic {
+            Topic::Summary => Report::Summary(Box::new(self.build_summary())),
+            Topic::SlowReaders => {
+                let mut clients = self.clients.list_clients();
+                clients.retain(|client| client.queued_bytes > 0);
+                clients.sort_unstable_by_key(|client| Reverse(client.queued_bytes));
+                clients.truncate(MAX_SLOW_READER_COUNT);
+                Report::SlowReaders(clients)
+            }
+            Topic::BeginTraffic { interval } => {
+                let start = now + TRAFFIC_MARGIN;
+                self.node.begin_traffic_counts(now, start..start + interval.min(MAX_TRAFFIC_INTERVAL));
+                Report::BeginTraffic
+            }
+            Topic::Traffic => Report::Traffic(self.node.get_group_traffic(now)),
+            Topic::MemberCounts(groups) => {
+                Report::MemberCounts(groups.iter().map(|group| self.node.count_local_members(group)).collect())
+            }
+        };
+        let guests = if needs_guests { self.node.list_guests() } else { Vec::new() };
+        Response { id, addressee, name: self.config.node.name.clone(), guests, report }
+    }
+
+    fn build_summary(&mut self) -> DaemonSummary {
+        let (status, counters) = (self.node.get_status(), self.clients.get_counters());
+        let refusal = status.refusals.iter().find(|refusal| refusal.is_received);
+        let problems = (self.reload_error.iter().map(|error| format!("reload failed: {error}")))
+            .chain(refusal.map(ToString::to_string))
+            .chain(self.describe_faults().lines().map(str::to_owned))
+            .collect();
+        DaemonSummary {
+            state: status.state,
+            role: status.role,
+            generation: status.generation,
+            build_info: get_build_info().clone(),
+            key_fingerprints: self.config.list_key_fingerprints(),
+            hosts_digest: format!("{:08x}", self.node.get_hosts_digest() as u32),
+            client_count: counters.client_count,
+            slow_reader_count: counters.slow_reader_count,
+            problems,
+        }
+    }
+
+    /// Omits the daemons that are active beside this one, because their mismatch has ended.
+    pub(super) fn list_incompatible_peers(&self, status: &Status) -> Vec<IncompatiblePeer> {
+        let mut peers = self.network.get_rejections().iterate_recent_peers(read_clock()).peekable();
+        if peers.peek().is_none() {
+            return Vec::new();
+        }
+        let names: HashMap<_, _> = self.config.node.hosts.iter().map(|host| (host.address, &host.name)).collect();
+        let active_daemons =
+            status.daemons.iter().filter(|daemon| !daemon.is_suspended && status.state == State::Active);
+        let active_names: HashSet<_> = active_daemons.map(|daemon| &daemon.name).collect();
+        let peers = peers.map(|(address, cause)| IncompatiblePeer {
+            name: names.get(&Some(address)).map(|&name| name.clone()),
+            address,
+            cause,
+        });
+        let mut peers: Vec<_> =
+            peers.filter(|peer| peer.name.as_ref().is_none_or(|name| !active_names.contains(name))).collect();
+        peers.sort_by_key(|peer| peer.name.is_none());
+        peers
+    }
+}

@@ -1,0 +1,17 @@
+# Run with `promtool test rules packaging/prometheus/alerts-test.yml`.
+rule_files: [alerts.yml]
+tests:
+  - name: The critical alert fires when no daemon is active, and when every daemon is down.
+    interval: 1m
+    input_series:
+      - { series: 'ordercast_active{job="ordercast", instance="a"}', values: "1 1 0 0 0 1 1 stale" }
+      - { series: 'ordercast_active{job="ordercast", instance="b"}', values: "0 0 0 0 0 0 0 stale" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: OrdercastNoQuorum, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: OrdercastNoQuorum
+        exp_alerts: &firing
+          - exp_labels: { severity: critical, job: ordercast }
+            exp_annotations: { summary: "No daemon is active, so nothing is ordered." }
+      - { eval_time: 6m, alertname: OrdercastNoQuorum, exp_alerts: [] }
+      - { eval_time: 9m, alertname: OrdercastNoQuorum, exp_alerts: *firing }
