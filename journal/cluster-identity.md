@@ -42,3 +42,4 @@ Wrong guess: refusing the clone would protect the healthy hosts. With random nei
 won the pre-vote and excluded the rest. A daemon with a shared address is now not promoted, and its pre-votes are ignored. All 40 seeds then left the other hosts alone.
 
 Not solved: a clone that takes every neighbor entry before any member has asked the original is indistinguishable from a replacement machine. It takes over once, and the original is then refused and reported.
+In 32 runs with real namespaces and alternating neighbor entries, a clone took over in one, and no healthy host was suspended in any.
