@@ -14,7 +14,7 @@ from typing import Any
 
 import ordercast
 
-EVENT_TYPES = {
+EVENT_TYPES: dict[type, str] = {
     ordercast.Message: "message",
     ordercast.View: "view",
     ordercast.JoinRefused: "join_refused",

@@ -1,5 +1,6 @@
 //! `ordercast listen`.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
@@ -32,6 +33,9 @@ pub struct ListenArgs {
     /// Print one JSON object per line
     #[arg(long)]
     json: bool,
+    /// Print each member's direct address, which `send` accepts, instead of its name
+    #[arg(long)]
+    addresses: bool,
     /// Unread bytes at which the daemon disconnects the listener. The daemon may grant less
     #[arg(long, value_name = "BYTES", default_value_t = 64 << 20)]
     receive_limit: usize,
@@ -50,7 +54,8 @@ pub fn run_listen(args: ListenArgs) -> anyhow::Result<()> {
             Err(_) => break,
         }
     }
-    let mut printer = Printer { is_json: args.json, batch: Vec::new() };
+    let mut printer =
+        Printer { is_json: args.json, labels: Labels { shows_addresses: args.addresses }, batch: Vec::new() };
     let Err(error) = print_events(&mut connection, &mut printer);
     if let Some(error) = error.downcast_ref() {
         printer.append_disconnect(error)?;
@@ -85,14 +90,17 @@ fn print_events(connection: &mut Connection, printer: &mut Printer) -> anyhow::R
 /// Formats events, and writes only whole lines.
 struct Printer {
     is_json: bool,
+    labels: Labels,
     batch: Vec<u8>,
 }
 
 impl Printer {
     fn append_event(&mut self, event: EventRef<'_>) -> anyhow::Result<()> {
         match event {
-            EventRef::Message(message) if self.is_json => self.append_json(&JsonEvent::from_message(message))?,
-            EventRef::View(view) if self.is_json => self.append_json(&JsonEvent::from_view(view)?)?,
+            EventRef::Message(message) if self.is_json => {
+                self.append_json(&JsonEvent::from_message(message, self.labels))?
+            }
+            EventRef::View(view) if self.is_json => self.append_json(&JsonEvent::from_view(view, self.labels)?)?,
             EventRef::Message(message) => self.append_message_text(message)?,
             EventRef::View(view) => self.append_view_text(view)?,
             EventRef::JoinRefused { group, reason } => bail!("cannot join {group:?}: {reason}"),
@@ -122,7 +130,7 @@ impl Printer {
             append_escaped(batch, group.as_bytes())?;
         }
         write!(batch, "\t{}\t", VariantName(content.service))?;
-        append_escaped(batch, sender.name.as_bytes())?;
+        append_escaped(batch, self.labels.format_member(sender).as_bytes())?;
         batch.push(b'\t');
         append_escaped(batch, content.payload)?;
         batch.push(b'\n');
@@ -130,11 +138,11 @@ impl Printer {
     }
 
     fn append_view_text(&mut self, view: View<'_>) -> anyhow::Result<()> {
-        let changed = join_names(list_names(view.changed, |_| true)?);
+        let changed = join_names(self.labels.list_members(view.changed, |_| true)?.iter().map(AsRef::as_ref));
         write!(self.batch, "{}\t{}\t{}\t{changed}", view.position, escape_text(view.group), view.cause)?;
-        let members = list_names(view.snapshot, |_| true)?;
+        let members = self.labels.list_members(view.snapshot, |_| true)?;
         if !members.is_empty() {
-            write!(self.batch, " (members: {})", join_names(members))?;
+            write!(self.batch, " (members: {})", join_names(members.iter().map(AsRef::as_ref)))?;
         }
         Ok(writeln!(self.batch)?)
     }
@@ -156,7 +164,7 @@ impl Printer {
 enum JsonEvent<'a> {
     Message {
         position: u64,
-        sender: &'a str,
+        sender: Cow<'a, str>,
         #[serde(serialize_with = "serialize_groups")]
         groups: GroupNames<'a>,
         service: Service,
@@ -168,16 +176,16 @@ enum JsonEvent<'a> {
     Membership {
         position: u64,
         group: &'a str,
-        joined: Vec<&'a str>,
-        left: Vec<&'a str>,
+        joined: Vec<Cow<'a, str>>,
+        left: Vec<Cow<'a, str>>,
         cause: ViewCause,
         /// Only in the listener's own join.
         #[serde(skip_serializing_if = "Vec::is_empty")]
-        members: Vec<&'a str>,
+        members: Vec<Cow<'a, str>>,
         #[serde(skip_serializing_if = "Vec::is_empty")]
-        suspended: Vec<&'a str>,
+        suspended: Vec<Cow<'a, str>>,
         #[serde(skip_serializing_if = "Vec::is_empty")]
-        resumed: Vec<&'a str>,
+        resumed: Vec<Cow<'a, str>>,
     },
     Disconnect {
         reason: &'a str,
@@ -185,27 +193,27 @@ enum JsonEvent<'a> {
 }
 
 impl<'a> JsonEvent<'a> {
-    fn from_message(Message { position, sender, content }: Message<'a>) -> Self {
+    fn from_message(Message { position, sender, content }: Message<'a>, labels: Labels) -> Self {
         let payload = simdutf8::basic::from_utf8(content.payload).ok();
         let payload_base64 = payload.is_none().then(|| BASE64_STANDARD.encode(content.payload));
-        let (sender, groups, service) = (sender.name, content.groups, content.service);
+        let (sender, groups, service) = (labels.format_member(sender), content.groups, content.service);
         Self::Message { position, sender, groups, service, payload, payload_base64 }
     }
 
-    fn from_view(view: View<'a>) -> Result<Self, DecodeError> {
+    fn from_view(view: View<'a>, labels: Labels) -> Result<Self, DecodeError> {
         let View { position, group, cause, changed, snapshot, .. } = view;
         Ok(Self::Membership {
             position,
             group,
-            joined: list_names(changed, |_| cause == ViewCause::Join)?,
-            left: list_names(changed, |_| cause.is_removal())?,
+            joined: labels.list_members(changed, |_| cause == ViewCause::Join)?,
+            left: labels.list_members(changed, |_| cause.is_removal())?,
             cause,
-            members: list_names(snapshot, |_| true)?,
+            members: labels.list_members(snapshot, |_| true)?,
             suspended: match cause {
-                ViewCause::Suspended => list_names(changed, |_| true)?,
-                _ => list_names(snapshot, |member| member.is_suspended)?,
+                ViewCause::Suspended => labels.list_members(changed, |_| true)?,
+                _ => labels.list_members(snapshot, |member| member.is_suspended)?,
             },
-            resumed: list_names(changed, |_| cause == ViewCause::Resumed)?,
+            resumed: labels.list_members(changed, |_| cause == ViewCause::Resumed)?,
         })
     }
 }
@@ -214,6 +222,28 @@ fn serialize_groups<S: Serializer>(groups: &GroupNames<'_>, serializer: S) -> Re
     serializer.collect_seq(*groups)
 }
 
-fn list_names<'a>(members: Members<'a>, is_listed: impl Fn(&Member) -> bool) -> Result<Vec<&'a str>, DecodeError> {
-    members.filter_map(|member| member.map(|member| is_listed(&member).then_some(member.name)).transpose()).collect()
+/// How the output identifies a member.
+#[derive(Clone, Copy)]
+struct Labels {
+    shows_addresses: bool,
+}
+
+impl Labels {
+    fn format_member(self, member: Member<'_>) -> Cow<'_, str> {
+        // The members of `$daemons` whose names start with `@` are daemons, which have no address.
+        if self.shows_addresses && !member.name.starts_with('@') {
+            member.format_direct_address().into()
+        } else {
+            member.name.into()
+        }
+    }
+
+    fn list_members<'a>(
+        self,
+        members: Members<'a>,
+        is_listed: impl Fn(&Member) -> bool,
+    ) -> Result<Vec<Cow<'a, str>>, DecodeError> {
+        let listed_members = members.filter(|member| member.as_ref().map_or(true, &is_listed));
+        listed_members.map(|member| Ok(self.format_member(member?))).collect()
+    }
 }

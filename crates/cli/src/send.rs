@@ -1,8 +1,10 @@
 //! `ordercast send`.
 
-use std::io::{self, BufReader};
+use std::ffi::OsString;
+use std::io::{self, BufReader, IsTerminal};
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ordercast::{ConnectOptions, Connection, Error, Service};
 
 use crate::lines::LineReader;
@@ -19,38 +21,96 @@ pub struct SendArgs {
     /// Deliver each message only after every active daemon holds it
     #[arg(long)]
     safe: bool,
-    /// The destinations of each message
-    #[arg(value_name = "GROUP", required = true)]
+    /// Send TEXT as one message, and do not read standard input
+    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+    message: Option<OsString>,
+    /// The longest wait for the connection, for one message's acceptance, or for the ordering at the end
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    /// A destination, even if it resembles a text or a member's name
+    #[arg(long = "group", value_name = "GROUP")]
+    literal_groups: Vec<String>,
+    /// The destinations of each message: groups, or the direct addresses that `listen --addresses` prints
+    #[arg(value_name = "GROUP", required_unless_present = "literal_groups")]
     groups: Vec<String>,
 }
 
 pub fn run_send(args: SendArgs) -> anyhow::Result<()> {
-    let service = if args.safe { Service::Safe } else { Service::Agreed };
-    let mut connection = args.client.connect_client(ConnectOptions::new())?;
-    let mut lines = LineReader::new(BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin().lock()));
-    let mut accepted_count = 0_u64;
-    let input_result = loop {
-        let payload = match lines.read_line() {
-            Ok(Some(payload)) => payload,
-            result => break result,
-        };
-        connection
-            .send_blocking(service, &args.groups, payload, None)
-            .map_err(|error| explain_error(&mut connection, error, accepted_count))?;
-        accepted_count += 1;
+    let text_hint = args.groups.iter().skip(1).find(|group| group.contains(char::is_whitespace)).map(|group| {
+        format!("{group:?} is taken as a group. Pass a text with --message, or such a group with --group")
+    });
+    if let Some(hint) = &text_hint {
+        ensure!(args.message.is_some() || !io::stdin().is_terminal(), "{hint}");
+        eprintln!("warning: {hint}");
+    }
+    for group in args.groups.iter().filter(|group| group.find('@').is_some_and(|index| index > 0)) {
+        eprintln!(
+            "warning: {group:?} is taken as a group, not as a member's name. \
+             Pass a member's address from `listen --addresses`, or such a group with --group"
+        );
+    }
+    let options = args.timeout.into_iter().fold(ConnectOptions::new(), ConnectOptions::timeout);
+    let mut sender = Sender {
+        connection: args.client.connect_client(options)?,
+        service: if args.safe { Service::Safe } else { Service::Agreed },
+        groups: [args.groups, args.literal_groups].concat(),
+        timeout: args.timeout,
+        accepted_count: 0,
     };
-    connection.flush(None).map_err(|error| explain_error(&mut connection, error, accepted_count))?;
-    input_result.with_context(|| format!("stopped with {accepted_count} messages sent and ordered"))?;
+    if let Some(message) = args.message {
+        sender.send_message(message.as_encoded_bytes())?;
+        return sender.flush_messages();
+    }
+    sender.send_input_lines()?;
+    ensure!(text_hint.is_none() || sender.accepted_count > 0, "no line was sent, because standard input is empty");
     Ok(())
 }
 
-/// Adds the outcome of the input to `error`, and replaces `Error::Closing` with the reason for closing.
-fn explain_error(connection: &mut Connection, mut error: Error, accepted_count: u64) -> anyhow::Error {
-    while matches!(error, Error::Closing) {
-        error = connection.receive_ref(None).err().unwrap_or(error);
+struct Sender {
+    connection: Connection,
+    service: Service,
+    groups: Vec<String>,
+    timeout: Option<Duration>,
+    accepted_count: u64,
+}
+
+impl Sender {
+    fn send_input_lines(&mut self) -> anyhow::Result<()> {
+        let mut lines = LineReader::new(BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin().lock()));
+        let input_result = loop {
+            match lines.read_line() {
+                Ok(Some(payload)) => self.send_message(payload)?,
+                result => break result,
+            }
+        };
+        self.flush_messages()?;
+        input_result.with_context(|| format!("stopped with {} messages sent and ordered", self.accepted_count))?;
+        Ok(())
     }
-    anyhow::Error::new(error).context(match accepted_count {
-        0 => "no line was sent".to_owned(),
-        _ => format!("a prefix of the first {accepted_count} lines is ordered, and no later line was sent"),
-    })
+
+    fn send_message(&mut self, payload: &[u8]) -> anyhow::Result<()> {
+        let result = self.connection.send_blocking(self.service, &self.groups, payload, self.timeout);
+        result.map_err(|error| self.explain_error(error))?;
+        self.accepted_count += 1;
+        Ok(())
+    }
+
+    fn flush_messages(&mut self) -> anyhow::Result<()> {
+        self.connection.flush(self.timeout).map_err(|error| self.explain_error(error))
+    }
+
+    /// Adds the outcome of the input to `error`, and replaces `Error::Closing` with the reason for closing.
+    fn explain_error(&mut self, mut error: Error) -> anyhow::Error {
+        while matches!(error, Error::Closing) {
+            error = self.connection.receive_ref(self.timeout).err().unwrap_or(error);
+        }
+        let outcome = match (self.accepted_count, &error) {
+            (0, _) => "no line was sent".to_owned(),
+            (count, Error::Timeout) => {
+                format!("the first {count} lines can still be ordered, and no later line was sent")
+            }
+            (count, _) => format!("a prefix of the first {count} lines is ordered, and no later line was sent"),
+        };
+        anyhow::Error::new(error).context(outcome)
+    }
 }

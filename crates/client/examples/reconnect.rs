@@ -1,5 +1,5 @@
-//! A subscriber falls behind, receives the notice, and reconnects. The library never does this by itself, because a new
-//! connection has missed events: the application must discard or refresh the state that it derived from them.
+//! A subscriber falls behind, receives the notice, and reconnects. The new connection has missed events, so the
+//! application must refresh the state that it derived from them. `ReconnectingConnection` does the other steps itself.
 //!
 //! Usage: `cargo run --example reconnect [SOCKET_PATH]`
 

@@ -13,6 +13,7 @@ mod maintenance;
 mod messaging;
 mod monitoring;
 mod network_changes;
+mod send_arguments;
 mod service_faults;
 mod snapshots;
 mod stops;

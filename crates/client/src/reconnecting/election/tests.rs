@@ -68,6 +68,8 @@ fn terms_never_overlap_and_tokens_increase() {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut candidates: Vec<_> = (0..1 + seed % 4).map(|id| Candidate::new(id, random.u64(..LEASE_MS))).collect();
         let (mut log, mut last_token) = (Vec::new(), 0);
+        // A candidate whose daemon has failed may not know of it, and keeps its term until the expiry.
+        let mut removed_elections = Vec::new();
         for now_ms in 0..40_000 {
             let index = random.usize(..candidates.len());
             match random.u32(..if now_ms < 35_000 { 1500 } else { 1 }) {
@@ -75,7 +77,9 @@ fn terms_never_overlap_and_tokens_increase() {
                 7 => {
                     let cause = random.choice([ViewCause::Disconnect, ViewCause::DaemonFailed]).unwrap();
                     log.push((candidates[index].connection_id, Item::View(cause)));
-                    candidates[index] = Candidate::new(10 + now_ms, random.u64(..LEASE_MS));
+                    let successor = Candidate::new(10 + now_ms, random.u64(..LEASE_MS));
+                    let removed = std::mem::replace(&mut candidates[index], successor);
+                    removed_elections.extend((cause == ViewCause::DaemonFailed).then_some(removed.election));
                 }
                 _ => {}
             }
@@ -87,7 +91,8 @@ fn terms_never_overlap_and_tokens_increase() {
                 }
             }
             let now = Duration::from_millis(now_ms);
-            let leader_count = candidates.iter().filter_map(|candidate| candidate.election.get_token(now)).count();
+            let elections = candidates.iter().map(|candidate| &candidate.election).chain(&removed_elections);
+            let leader_count = elections.filter_map(|election| election.get_token(now)).count();
             assert!(leader_count == 1 || leader_count == 0 && now_ms < 38_000, "seed {seed}: {leader_count} leaders");
         }
     }
