@@ -42,7 +42,8 @@ def convert_to_json(value: object) -> object:
     if isinstance(value, ordercast.Member):
         return {**value._asdict(), "direct_address": value.direct_address}
     if isinstance(value, ordercast.ReconnectingEvent):
-        fields = {name: convert_to_json(getattr(value, name)) for name in value.__match_args__}
+        names: tuple[str, ...] = value.__match_args__
+        fields = {name: convert_to_json(getattr(value, name)) for name in names}
         return {"type": EVENT_TYPES[type(value)], **fields}
     if isinstance(value, Exception):
         return format_error(value)

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from . import _codec
 from ._channel import Channel, Operation, Payload, SocketPath
 from ._events import Event, Member, Service
+from ._mixins import AsyncMixin
 from ._schedulers import TaskScheduler
 
 
-class AsyncConnection(Channel):
+class AsyncConnection(Channel, AsyncMixin[Event]):
     """An asyncio connection, which `connect_async` returns. Several tasks of one event loop can use it at once.
 
     The methods are those of `Connection`. Cancelling a call loses no event. A cancelled request is either sent
@@ -65,18 +66,6 @@ class AsyncConnection(Channel):
     def close(self) -> None:
         """See `Connection.close`."""
         self._close_connection()
-
-    def __aiter__(self) -> "AsyncConnection":
-        return self
-
-    async def __anext__(self) -> Event:
-        return await self.receive()
-
-    async def __aenter__(self) -> "AsyncConnection":
-        return self
-
-    async def __aexit__(self, *exception_info: object) -> None:
-        self.close()
 
     async def _fill_event_queue(self, timeout: float | None) -> None:
         # Without this, a socket that always has data would starve the other tasks.

@@ -1,14 +1,15 @@
 """The blocking connection."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from . import _codec
 from ._channel import Channel, Operation, Payload, SocketPath
 from ._events import Event, Member, Service
+from ._mixins import BlockingMixin
 from ._schedulers import ThreadScheduler
 
 
-class Connection(Channel):
+class Connection(Channel, BlockingMixin[Event]):
     """A blocking connection, which `connect` returns. Several threads can use it at once.
 
     Timeouts are in seconds, and `None` waits without a limit. Iteration yields events until it raises a
@@ -75,16 +76,6 @@ class Connection(Channel):
             return
         with self._lock:
             self._close_connection()
-
-    def __iter__(self) -> Iterator[Event]:
-        while True:
-            yield self.receive()
-
-    def __enter__(self) -> "Connection":
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
 
     def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()

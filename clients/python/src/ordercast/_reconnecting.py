@@ -1,13 +1,14 @@
 """The blocking and the asyncio connection that reconnect, report each gap, and take part in leader elections."""
 
 import asyncio
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable
 from typing import TypeVar
 
 from . import _codec
 from ._channel import Payload, SocketPath, Wait
 from ._election import GROUP_SUFFIX
 from ._events import Member, ReconnectingEvent, Service
+from ._mixins import AsyncMixin, BlockingMixin
 from ._reconnector import DEFAULT_LEASE, Reconnector, check_application_group
 from ._schedulers import TaskScheduler, ThreadScheduler
 
@@ -56,7 +57,7 @@ class _ReconnectingBase:
         self._reconnector.channel._socket.require_owner()
 
 
-class ReconnectingConnection(_ReconnectingBase):
+class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]):
     """A blocking connection that reconnects and rejoins its groups during `receive`. It never resends a message.
 
     Several threads can use it at once.
@@ -109,16 +110,6 @@ class ReconnectingConnection(_ReconnectingBase):
             self._reconnector.close_connection()
             self._scheduler.wake_waiters(is_ended=True)
 
-    def __iter__(self) -> Iterator[ReconnectingEvent]:
-        while True:
-            yield self.receive()
-
-    def __enter__(self) -> "ReconnectingConnection":
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
-
     def _create_scheduler(self) -> Callable[[], None]:
         self._scheduler = ThreadScheduler()
         return self._scheduler.wake_waiters
@@ -134,7 +125,7 @@ class ReconnectingConnection(_ReconnectingBase):
             return self._scheduler.run_operation(operation)
 
 
-class AsyncReconnectingConnection(_ReconnectingBase):
+class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEvent]):
     """`ReconnectingConnection` for the tasks of the running event loop. Cancelling a call loses no event."""
 
     async def receive(self, timeout: float | None = None) -> ReconnectingEvent:
@@ -180,18 +171,6 @@ class AsyncReconnectingConnection(_ReconnectingBase):
     def close(self) -> None:
         """See `ReconnectingConnection.close`."""
         self._reconnector.close_connection()
-
-    def __aiter__(self) -> "AsyncReconnectingConnection":
-        return self
-
-    async def __anext__(self) -> ReconnectingEvent:
-        return await self.receive()
-
-    async def __aenter__(self) -> "AsyncReconnectingConnection":
-        return self
-
-    async def __aexit__(self, *exception_info: object) -> None:
-        self.close()
 
     def _create_scheduler(self) -> Callable[[], None]:
         self._scheduler = TaskScheduler()
