@@ -148,6 +148,7 @@ fn restored_ring_member_that_has_missed_its_own_token_visits_leaves_the_ring() {
         let (mut simulation, snapshot, host) = take_snapshot(role_index);
         simulation.run_for(SECOND);
         simulation.restore_snapshot(snapshot, Duration::ZERO);
+        simulation.cluster.parameters.read_budget = usize::MAX;
         let fault = simulation.cluster.inject_fault(Fault::Pause(vec![host]));
         simulation.run_for(pause);
         simulation.cluster.heal_fault(fault);
