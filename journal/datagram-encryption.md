@@ -39,7 +39,7 @@ It must belong to the daemon's user: root can read a file that another user prep
 
 ## Format
 
-The overhead is 29 bytes: a version, a 64-bit session id, a 32-bit nonce and the tag.
+The overhead was 29 bytes: a version, a 64-bit session id, a 32-bit nonce and the tag. [A digest in the nonce](snapshot-restore.md#nonces) later added 8.
 
 - **A key per session, not random nonces.** Random 96-bit nonces under one cluster key allow 2^32 datagrams in all, which 9 ring members would send in
   under an hour. A session ends after 2^31 datagrams or 2^38 bytes.

@@ -79,3 +79,30 @@ Wrong guesses:
 - One failure does not outlast the lease. In virtual time the longest wait after a ring member's crash is 130 to 140 ms.
 - A ring whose rotation exceeds a third to a half of the lease orders nothing, and reports that.
 - The argument needs both generations to have the same `hosts` and `suspicion_timeout`, and clocks that run at about the same rate. Order within a generation does not depend on the lease.
+
+## A pause that the clock omits
+
+A hypervisor can pause its guests and hide that from `CLOCK_BOOTTIME`. Five ring members of 11 daemons then resumed after 14 s with a valid lease, and ordered messages beside the generation that had replaced them.
+
+**No protocol closes this without a round trip to a majority.** Take a set of daemons that can commit and is a minority of the hosts, and pause it just before a message is sent to it. If no clock advances and no datagram
+arrives, its state is the same as without the pause. It orders the message in both runs or in neither, so it must hear from a majority after each send. Messages can share that round trip, but each waits for one.
+The alternative is to found no generation without a majority of the old ring, which makes the crash of five daemons permanent.
+
+| Option | Result |
+| --- | --- |
+| The lease also counts what the wall clock gains on `CLOCK_BOOTTIME` | Chosen. It works once a hypervisor or a guest agent has corrected the wall clock. It costs one clock read per iteration |
+| A daemon answers a datagram for its earlier incarnation with its present generation, and that ends the receiver's lease | Chosen. It needs no clock |
+| Let the wall clock drive the lease alone | Not built. A step back would extend the lease, and a step forward would shorten the wait of a new generation |
+| The TSC, or `CLOCK_MONOTONIC_RAW` | Not built. `CLOCK_BOOTTIME` derives from the same counter |
+| Verify all leaves again after each reformation | Not built. It adds a round to every failover, and the members in the test could commit without a reformation |
+| A peer's pre-vote states how long it has seen no token | Not built. The token precedes that datagram in the socket's queue |
+
+Both signals only advance the time against which a lease expires, so a false one costs one round of verification, and never an early end of a wait.
+
+| Omitted from | Send | Messages that the old generation delivered, of 5 | Before |
+| --- | --- | --- | --- |
+| `CLOCK_BOOTTIME` | Queued during the pause | 0 in 2 runs | 5 in 1 run |
+| Every clock | 30 ms after the pause | 0 in 4 runs | 5 in 2 runs |
+| Every clock | Queued during the pause | 1, 5, 5 and 5 | Not run |
+
+The last row is the case of the proof: the members take the records before any answer can arrive.

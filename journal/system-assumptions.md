@@ -61,7 +61,7 @@ until they answer. With `CLOCK_MONOTONIC` in the daemon, the test fails. A hyper
 | A write of 0 to an eventfd never blocks, and wakes epoll | `eventfd_write` | eventfd(2) does not promise the wake-up. The client tests depend on it |
 | A sealed status page cannot be mapped writable, and `MADV_REMOVE` frees shared pages | fcntl(2), madvise(2) | `F_SEAL_FUTURE_WRITE` is what needs Linux 5.1 |
 | Waits are retried after SIGSTOP and SIGCONT | signal(7) | |
-| One key encrypts at most 2^34 blocks, with unique nonces | RFC 8446, section 5.5, as quoted in TLS libraries | The limit there is 2^34.5. Each process, thread and rollover derives a new key. Restoring one memory snapshot of a running daemon twice would repeat nonces |
+| One key encrypts at most 2^34 blocks, with unique nonces | RFC 8446, section 5.5, as quoted in TLS libraries | The limit there is 2^34.5. Each process, thread and rollover derives a new key. A restored memory snapshot [repeats a nonce only for the same datagram](snapshot-restore.md#nonces) |
 | `/metrics` is OpenMetrics | Prometheus 2.42, and the strict parser of Python's `prometheus_client` | Both read all 40 families, and the 13 alert rules evaluate. `promtool check metrics` assumes the older format, and misses the counters' descriptions |
 | The notifications and the unit's restrictions suit systemd | sd_notify(3), and the package in a Debian 12 virtual machine | Run: start, reload, a refused reload, key rotation, adding and retiring a host, restart, SIGKILL, the watchdog, reinstallation and purge. All passed again at 4d19a43 |
 
