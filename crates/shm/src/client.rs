@@ -95,7 +95,8 @@ impl ClientChannel {
     pub fn get_credit(&self) -> Credit {
         let confirmed_bytes = self.requests.get_word(word::CONFIRMED_BYTES).load(SeqCst);
         let is_daemon_full = self.status.is_daemon_full(self.sent_bytes.saturating_sub(confirmed_bytes));
-        Credit { confirmed_bytes, is_daemon_full }
+        let denied_send_count = self.events.queue.get_word(word::DENIED_SEND_COUNT).load(SeqCst);
+        Credit { confirmed_bytes, is_daemon_full, denied_send_count }
     }
 
     #[inline]

@@ -62,6 +62,10 @@ pub struct EventSender {
 }
 
 impl EventSender {
+    pub fn set_denied_send_count(&mut self, denied_send_count: u64) {
+        self.queue.get_word(word::DENIED_SEND_COUNT).store(denied_send_count, SeqCst);
+    }
+
     /// Publishes the pushed frames and then the notice. Both outlive the daemon, in the client's mapping.
     pub fn send_notice(&mut self, reason: NoticeReason) {
         // Only a client that corrupted its header can make this fail.

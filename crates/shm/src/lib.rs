@@ -29,6 +29,8 @@ mod word {
     pub const NOTICE: usize = FIRST_FREE_WORD;
     /// Event queue, written by the client: not zero if it reassembles fragments.
     pub const ACCEPTS_FRAGMENTS: usize = FIRST_FREE_WORD + 1;
+    /// Event queue, written by the daemon before it confirms them: number of denied sends.
+    pub const DENIED_SEND_COUNT: usize = FIRST_FREE_WORD + 2;
     /// Request queue, written by the daemon: total cost of the ordered requests.
     pub const CONFIRMED_BYTES: usize = FIRST_FREE_WORD;
     /// Request queue: if not zero, the daemon clears it and signals once `CONFIRMED_BYTES` reaches it.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::event::define_byte_enum;
-use crate::frame::{split_frame, write_frame};
+use crate::frame::{HEADER_BYTES, split_frame, write_frame};
 use crate::limits::MAX_CLIENT_NAME_BYTES;
 use crate::reader::{DecodeError, Reader, write_name};
 
@@ -72,6 +72,36 @@ pub struct Hello<'a> {
     pub name: &'a str,
 }
 
+/// The bits with which a client announces the frames and values that it knows beyond the first set of version 1.
+pub mod capability {
+    /// [`SendDenial`](crate::session::SendDenial), [`JoinRefusal::AccessDenied`](crate::session::JoinRefusal) and
+    /// [`Credit::denied_send_count`](crate::session::Credit).
+    pub const DENIALS: u32 = 1;
+}
+
+impl Hello<'_> {
+    /// Appends a complete frame that announces [`capability`] bits.
+    pub fn write_with_capabilities(&self, capabilities: u32, output: &mut Vec<u8>) {
+        write_frame(output, HELLO_FRAME, |output| {
+            output.extend_from_slice(&PROTOCOL_VERSION.to_le_bytes());
+            self.write_fields(output);
+            output.extend_from_slice(&capabilities.to_le_bytes());
+        });
+    }
+
+    /// Returns the [`capability`] bits of `frame`, from which `self` was decoded. The field is optional.
+    pub fn read_capabilities(&self, frame: &[u8]) -> u32 {
+        const FIXED_BYTES: usize = HEADER_BYTES + 11;
+        Reader(frame.get(FIXED_BYTES + self.name.len()..).unwrap_or_default()).read_u32().unwrap_or(0)
+    }
+
+    fn write_fields(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&[self.transport as u8, self.receives_own_messages.into()]);
+        output.extend_from_slice(&self.receive_limit_bytes.to_le_bytes());
+        write_name(output, self.name);
+    }
+}
+
 /// A client's first frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opening<'a> {
@@ -87,11 +117,7 @@ impl<'a> Opening<'a> {
         write_frame(output, frame_type, |output| {
             output.extend_from_slice(&PROTOCOL_VERSION.to_le_bytes());
             match self {
-                Self::Hello(hello) => {
-                    output.extend_from_slice(&[hello.transport as u8, hello.receives_own_messages.into()]);
-                    output.extend_from_slice(&hello.receive_limit_bytes.to_le_bytes());
-                    write_name(output, hello.name);
-                }
+                Self::Hello(hello) => hello.write_fields(output),
                 Self::Query(body) => output.extend_from_slice(body),
             }
         });

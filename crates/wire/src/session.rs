@@ -14,6 +14,7 @@ pub const LEAVE_FRAME: u8 = 0x05;
 pub const FLUSH_FRAME: u8 = 0x06;
 pub const JOIN_REFUSED_FRAME: u8 = 0x12;
 pub const NOTICE_FRAME: u8 = 0x13;
+pub const SEND_DENIED_FRAME: u8 = 0x14;
 pub const CREDIT_FRAME: u8 = 0x23;
 pub const FRAGMENT_FRAME: u8 = 0x24;
 
@@ -79,6 +80,8 @@ define_byte_enum! {
         MembershipLimit = 0,
         /// The group name starts with `@`.
         InvalidGroupName = 1,
+        /// The daemon's access rules do not allow the join.
+        AccessDenied = 2,
     }
 }
 
@@ -119,6 +122,34 @@ pub fn write_join_refusal(output: &mut Vec<u8>, group: &str, reason: JoinRefusal
     });
 }
 
+/// The daemon's access rules do not allow a send. It reaches none of its groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SendDenial<'a> {
+    /// The number of send frames before it on the connection.
+    pub send_index: u64,
+    /// The first of its groups that is not allowed.
+    pub group: &'a str,
+}
+
+impl<'a> SendDenial<'a> {
+    /// Appends a complete frame.
+    pub fn write(&self, output: &mut Vec<u8>) {
+        write_frame(output, SEND_DENIED_FRAME, |output| {
+            output.extend_from_slice(&self.send_index.to_le_bytes());
+            output.extend_from_slice(self.group.as_bytes());
+        });
+    }
+
+    /// Decodes a complete frame.
+    pub fn decode(frame: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = match split_frame(frame)? {
+            (SEND_DENIED_FRAME, body) => Reader(body),
+            (frame_type, _) => return Err(DecodeError::UnexpectedFrame(frame_type)),
+        };
+        Ok(Self { send_index: reader.read_u64()?, group: reader.read_text("group name")? })
+    }
+}
+
 /// The state of a connection's send window. On a socket it is also the heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Credit {
@@ -126,6 +157,8 @@ pub struct Credit {
     pub confirmed_bytes: u64,
     /// Whether the client must refuse sends, because the daemon's send buffer has no space for this connection.
     pub is_daemon_full: bool,
+    /// The connection's [`SendDenial`]s so far, which this can overtake. The frame omits 0.
+    pub denied_send_count: u64,
 }
 
 /// A frame that only the socket transport uses. Shared memory has header words for the same information.
@@ -145,6 +178,9 @@ impl<'a> ControlFrame<'a> {
             Self::Credit(credit) => write_frame(output, CREDIT_FRAME, |output| {
                 output.extend_from_slice(&credit.confirmed_bytes.to_le_bytes());
                 output.push(credit.is_daemon_full.into());
+                if credit.denied_send_count > 0 {
+                    output.extend_from_slice(&credit.denied_send_count.to_le_bytes());
+                }
             }),
             Self::Notice(reason) => write_frame(output, NOTICE_FRAME, |output| output.push(*reason as u8)),
             Self::Fragment(bytes) => {
@@ -160,9 +196,11 @@ impl<'a> ControlFrame<'a> {
         let (frame_type, body) = split_frame(frame)?;
         let mut reader = Reader(body);
         Ok(Some(match frame_type {
-            CREDIT_FRAME => {
-                Self::Credit(Credit { confirmed_bytes: reader.read_u64()?, is_daemon_full: reader.read_u8()? != 0 })
-            }
+            CREDIT_FRAME => Self::Credit(Credit {
+                confirmed_bytes: reader.read_u64()?,
+                is_daemon_full: reader.read_u8()? != 0,
+                denied_send_count: if reader.0.is_empty() { 0 } else { reader.read_u64()? },
+            }),
             NOTICE_FRAME => Self::Notice(reader.read_u8()?.try_into()?),
             FRAGMENT_FRAME => Self::Fragment(body),
             _ => return Ok(None),

@@ -1,5 +1,6 @@
 //! The limits that a daemon applies to its clients together.
 
+mod access;
 #[allow(dead_code, reason = "the connection tests use the rest")]
 #[path = "../support/daemon.rs"]
 mod daemon;

@@ -32,7 +32,7 @@ fn short_lived_senders_are_refused_and_then_rejected() {
         assert!(accepted_count < 40, "the daemon holds {accepted_count} messages");
     };
     assert_eq!(reason, RejectReason::ResourceLimit);
-    let refusal = ControlFrame::Credit(Credit { confirmed_bytes: 0, is_daemon_full: true });
+    let refusal = ControlFrame::Credit(Credit { is_daemon_full: true, ..Credit::default() });
     assert_eq!(ControlFrame::decode(&last_following_bytes), Ok(Some(refusal)));
 
     let _peer = TestDaemon::start(&peer_config);

@@ -9,10 +9,12 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use ordercast_core::Time;
 use ordercast_wire::buffer::ReadOutcome;
 use ordercast_wire::event::{NoticeReason, ViewCause};
+use ordercast_wire::session::Credit;
 use rustix::io::ioctl_fionread;
 
 use super::credit::RequestCredit;
 use super::deferred::DeferredFrames;
+use super::denials::AccessState;
 use super::input::{Input, InputError};
 use super::output::Output;
 use super::request_budget::RequestCharge;
@@ -68,6 +70,7 @@ pub struct Connection {
     pub credit: RequestCredit,
     pub sent_count: u64,
     pub input: Input,
+    pub access: AccessState,
     pub request_charge: RequestCharge,
     pub phase: Phase,
     pub stream: UnixStream,
@@ -108,6 +111,7 @@ impl Connection {
             credit: RequestCredit::default(),
             sent_count: 0,
             input: Input::Socket(Default::default()),
+            access: AccessState::default(),
             request_charge: RequestCharge::default(),
             phase: Phase::Handshake,
             stream,
@@ -118,6 +122,12 @@ impl Connection {
             accepted_at: now,
             refused_count: 0,
         }
+    }
+
+    /// Returns the values for a credit frame, except `is_daemon_full`.
+    pub fn get_credit(&self) -> Credit {
+        let (confirmed_bytes, denied_send_count) = (self.credit.confirmed_bytes, self.access.denied_send_count);
+        Credit { confirmed_bytes, is_daemon_full: false, denied_send_count }
     }
 
     /// Returns the bytes of unread events, without those in the kernel's socket buffer.
@@ -209,7 +219,7 @@ impl Connection {
 
     pub fn push_notice_if_due(&mut self) {
         if let Some(reason) = self.deferred_notice.take_if(|_| self.deferred.byte_count == 0) {
-            self.output.push_notice(self.credit.confirmed_bytes, reason);
+            self.output.push_notice(self.get_credit(), reason);
         }
     }
 

@@ -151,11 +151,12 @@ impl Clients {
 
     fn flush_socket(&mut self, key: ClientKey) {
         let connection = &mut self.connections[key];
+        let credit = connection.get_credit();
         let Output::Socket(output) = &mut connection.output else { return };
         let mut result = Ok(());
         // The first write can take the previous credit frame, which lets the second have a new one.
         for _ in 0..2 {
-            output.push_credit_if_due(connection.credit.confirmed_bytes, self.options.limits.send_window_bytes);
+            output.push_credit_if_due(credit, self.options.limits.send_window_bytes);
             result = output.write_backlog(&connection.stream);
         }
         if result.is_ok() && output.awaits_socket_space != output.has_backlog() {

@@ -12,7 +12,7 @@ use ordercast_shm::DaemonChannel;
 use ordercast_wire::DecodeError;
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::handshake::{
-    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, check_client_name,
+    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, capability, check_client_name,
     convert_to_reply_frame,
 };
 
@@ -143,7 +143,10 @@ impl Clients {
             return Ok(());
         };
         match Opening::decode(&frame).map_err(InputError::from)? {
-            Opening::Hello(hello) => self.register_client(key, hello, node),
+            Opening::Hello(hello) => {
+                connection.access.accepts_denials = hello.read_capabilities(&frame) & capability::DENIALS != 0;
+                self.register_client(key, hello, node)
+            }
             Opening::Query(body) => {
                 self.serial_number += 1;
                 connection.phase = Phase::Query { serial_number: self.serial_number };

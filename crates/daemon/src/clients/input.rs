@@ -18,6 +18,8 @@ pub enum InputError {
     UnexpectedSocketData,
     #[error("a frame stayed incomplete for {timeout:?} while request_budget_bytes was exceeded")]
     FrameStalled { timeout: Duration },
+    #[error("the access rules deny a send to {group:?}, and the client has not announced the capability `denials`")]
+    SendDenied { group: String },
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]

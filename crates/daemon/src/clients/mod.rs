@@ -3,10 +3,13 @@
 //! The event loop calls [`Clients::poll_input`], then `Node::poll_output`, then [`Clients::flush_output`]. Each call
 //! does a bounded amount of work, and none blocks.
 
+mod access;
 mod connection;
+mod credentials;
 mod credit;
 mod deferred;
 mod delivery;
+mod denials;
 mod handshake;
 mod input;
 mod listener;
@@ -30,6 +33,8 @@ use ordercast_core::{ClientKey, Node, Time};
 use ordercast_shm::{StatusPage, prefetch_value};
 use slab::Slab;
 
+use access::AccessPolicy;
+pub use access::AccessRule;
 use connection::{Connection, Phase};
 use deferred::SharedFrames;
 pub use handshake::Query;
@@ -75,6 +80,8 @@ pub struct Clients {
     /// The connections that the node knows, by client name.
     sessions: HashMap<String, ClientKey>,
     schedule: Schedule,
+    /// `None` allows every request.
+    access_policy: Option<AccessPolicy>,
     remnants: Remnants,
     request_budget: RequestBudget,
     queries: VecDeque<Query>,
@@ -95,10 +102,11 @@ pub struct Clients {
 
 impl Clients {
     /// Listens at `options.socket_path`. It replaces the socket file of a daemon that no longer runs.
-    pub fn bind(options: ClientOptions, now: Time) -> io::Result<Self> {
+    pub fn bind(mut options: ClientOptions, now: Time) -> io::Result<Self> {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         Ok(Self {
             listener: Listener::bind(&options.socket_path, options.socket_mode, &epoll)?,
+            access_policy: options.access_rules.take().map(AccessPolicy::new),
             options,
             epoll,
             epoll_events: vec![EpollEvent::empty(); MAX_EPOLL_EVENT_COUNT],

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use super::AccessRule;
+
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     pub socket_path: PathBuf,
@@ -11,6 +13,8 @@ pub struct ClientOptions {
     pub daemon_name: String,
     pub removal_timeout: Duration,
     pub limits: ClientLimits,
+    /// The initial rules. `None` allows every request.
+    pub access_rules: Option<Vec<AccessRule>>,
 }
 
 impl ClientOptions {

@@ -41,11 +41,10 @@ impl Output {
         !events.has_retained_space(frame_bytes, is_fragment)
     }
 
-    pub fn push_notice(&mut self, confirmed_bytes: u64, reason: NoticeReason) {
+    pub fn push_notice(&mut self, credit: Credit, reason: NoticeReason) {
         match self {
             Self::Socket(output) if output.notice_frames.is_empty() => {
-                ControlFrame::Credit(Credit { confirmed_bytes, is_daemon_full: false })
-                    .write(&mut output.notice_frames);
+                ControlFrame::Credit(credit).write(&mut output.notice_frames);
                 ControlFrame::Notice(reason).write(&mut output.notice_frames);
                 output.backlog.get_tail().extend_from_slice(&output.notice_frames);
             }
@@ -171,14 +170,14 @@ impl SocketOutput {
     }
 
     /// Appends a credit frame if the client needs one, unless the backlog already has one or the notice.
-    pub fn push_credit_if_due(&mut self, confirmed_bytes: u64, send_window_bytes: usize) {
-        let unreported_bytes = confirmed_bytes - self.reported_credit.confirmed_bytes;
+    pub fn push_credit_if_due(&mut self, credit: Credit, send_window_bytes: usize) {
+        let unreported_bytes = credit.confirmed_bytes - self.reported_credit.confirmed_bytes;
         let is_due = self.is_credit_due
             || self.is_daemon_full != self.reported_credit.is_daemon_full
             || unreported_bytes > send_window_bytes as u64 / 4
             || (unreported_bytes > 0 && self.reported_credit.confirmed_bytes < self.flush_bytes);
         if is_due && self.credit_end_bytes == 0 && self.notice_frames.is_empty() {
-            self.reported_credit = Credit { confirmed_bytes, is_daemon_full: self.is_daemon_full };
+            self.reported_credit = Credit { is_daemon_full: self.is_daemon_full, ..credit };
             ControlFrame::Credit(self.reported_credit).write(self.backlog.get_tail());
             self.credit_end_bytes = self.backlog.get_bytes().len();
             self.is_credit_due = false;

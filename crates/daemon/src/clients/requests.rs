@@ -3,9 +3,10 @@
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::Request;
-use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes, write_join_refusal};
+use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
 use super::Clients;
+use super::connection::Connection;
 use super::input::{Input, InputError};
 use super::output::Output;
 
@@ -146,8 +147,9 @@ impl Clients {
 
     /// Handles the next frame, and returns its cost.
     fn submit_request(&mut self, key: ClientKey, node: &mut Node) -> Result<usize, InputError> {
-        let connection = &mut self.connections[key];
-        let request = match ClientFrame::decode(connection.input.take_frame(&mut self.request_frame)?)? {
+        let Connection { input, access, stream, credit, sent_count, .. } = &mut self.connections[key];
+        let frame = input.take_frame(&mut self.request_frame)?;
+        let request = match ClientFrame::decode(frame)? {
             ClientFrame::Request(request) => request,
             ClientFrame::Flush { refused_count } => {
                 self.handle_flush(key, refused_count);
@@ -155,24 +157,31 @@ impl Clients {
             }
         };
         let cost_bytes = request.get_cost_bytes();
+        if let Some(policy) = &mut self.access_policy
+            && let Some(group) = access.load_permissions(policy, stream).find_denied_group(request)
+        {
+            let group = group.to_owned();
+            match request {
+                Request::Send(_) => self.deny_send(key, group, cost_bytes)?,
+                _ => self.deny_join(key, &group),
+            }
+            return Ok(cost_bytes);
+        }
         match (request, node.submit_request(key, request)) {
             (Request::Send(_), result) => {
                 result.expect("only a join can fail");
-                connection.credit.add_request(cost_bytes);
-                connection.sent_count += 1;
+                credit.add_request(cost_bytes);
+                *sent_count += 1;
                 self.counters.sent_count += 1;
             }
-            (_, Ok(())) => connection.credit.add_request(cost_bytes),
+            (_, Ok(())) => credit.add_request(cost_bytes),
             (Request::Join(group) | Request::Leave(group), Err(error)) => {
                 let reason = match error {
                     JoinError::MembershipLimit(_) => JoinRefusal::MembershipLimit,
                     JoinError::InvalidGroupName => JoinRefusal::InvalidGroupName,
                 };
-                let mut frame = Vec::new();
-                write_join_refusal(&mut frame, group, reason);
-                self.deliver_frame(key, &frame);
-                self.connections[key].credit.add_refusal(cost_bytes);
-                self.report_confirmation(key);
+                let group = group.to_owned();
+                self.refuse_join(key, &group, reason);
             }
         }
         Ok(cost_bytes)

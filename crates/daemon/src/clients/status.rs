@@ -41,6 +41,9 @@ pub struct ClientCounters {
     pub remnant_count: u64,
     pub sent_count: u64,
     pub refused_count: u64,
+    /// Requests that the access rules did not allow.
+    pub denied_join_count: u64,
+    pub denied_send_count: u64,
     pub delivered_count: u64,
     pub delivered_bytes: u64,
     /// Signals to shared-memory clients.

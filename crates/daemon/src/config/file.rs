@@ -9,7 +9,7 @@ use ordercast_core::{Settings, Tuning};
 use serde::de::{self, Deserializer, MapAccess, Visitor};
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::clients::ClientLimits;
+use crate::clients::{AccessRule, ClientLimits};
 
 /// The UDP port of a host whose address has none.
 pub const DEFAULT_PORT: u16 = 4813;
@@ -44,6 +44,8 @@ pub struct ConfigFile {
     /// The value of `hosts` before a change of several names.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub previous_hosts: Vec<HostEntry>,
+    /// Without it, every client may join and send to every group.
+    pub access: Option<Vec<AccessRule>>,
     pub limits: LimitsSection,
     pub tuning: TuningSection,
     pub shaper: Option<ShaperSection>,
@@ -70,6 +72,7 @@ impl Default for ConfigFile {
             multicast_address: None,
             hosts: Vec::new(),
             previous_hosts: Vec::new(),
+            access: None,
             limits: LimitsSection::default(),
             tuning: TuningSection::default(),
             shaper: None,

@@ -25,6 +25,7 @@ pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
 
+pub use crate::clients::AccessRule;
 use crate::clients::{ClientLimits, ClientOptions};
 use crate::envelope;
 
@@ -80,6 +81,7 @@ impl Config {
             socket_mode: self.socket_mode,
             daemon_name: self.node.name.clone(),
             removal_timeout: self.node.settings.removal_timeout,
+            access_rules: self.file.access.clone(),
             limits: ClientLimits {
                 max_client_count: limits.max_client_count,
                 receive_limit_bytes: limits.receive_limit_bytes,

@@ -6,7 +6,7 @@ use anyhow::ensure;
 
 use super::{Config, ConfigFile, ConfigSource};
 
-const RELOADED_KEYS: [&str; 5] = ["address", "hosts", "key_file", "log_level", "previous_hosts"];
+const RELOADED_KEYS: [&str; 6] = ["access", "address", "hosts", "key_file", "log_level", "previous_hosts"];
 
 impl ConfigSource {
     /// Returns the current configuration of the daemon that started with `initial`, and the keys whose new values

@@ -145,6 +145,7 @@ impl EventLoop {
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         set_log_level(config.file.log_level);
+        self.clients.set_access_rules(config.file.access.take());
         self.network.set_cluster_keys(config.keys.clone());
         self.config.keys = config.keys;
         tracing::info!(

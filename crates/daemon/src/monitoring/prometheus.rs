@@ -74,6 +74,8 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("accepted_sends", clients.sent_count, "Messages accepted from local clients."),
         ("refused_sends", clients.refused_count, "Sends refused at a buffer limit."),
         ("group_table_refusals", protocol.group_table_refusal_count, "Joins refused at max_group_table_bytes."),
+        ("denied_joins", clients.denied_join_count, "Joins that the access rules did not allow."),
+        ("denied_sends", clients.denied_send_count, "Sends that the access rules did not allow."),
         ("delivered_events", clients.delivered_count, "Events queued for local clients."),
         ("delivered_bytes", clients.delivered_bytes, "Bytes of events queued for local clients."),
         ("client_wakeups", clients.wakeup_count, "Wake-ups of local clients."),

@@ -1,0 +1,96 @@
+//! Applies the access rules to requests, and tells clients of the requests that had no effect.
+
+use std::os::unix::net::UnixStream;
+use std::rc::{Rc, Weak};
+
+use ordercast_core::ClientKey;
+use ordercast_wire::request::Request;
+use ordercast_wire::session::{JoinRefusal, SendDenial, write_join_refusal};
+
+use super::Clients;
+use super::access::{AccessPolicy, AccessRule, Permissions};
+use super::credentials::read_credentials;
+use super::input::InputError;
+use super::output::Output;
+
+#[derive(Default)]
+pub struct AccessState {
+    /// The policy owns them, so they expire with it.
+    permissions: Weak<Permissions>,
+    /// Whether the client has announced the capability `DENIALS`.
+    pub accepts_denials: bool,
+    /// Whether the log has a denial under the present rules.
+    has_logged_denial: bool,
+    pub denied_send_count: u64,
+}
+
+impl AccessState {
+    /// Evaluates `policy` at a connection's first request under it. Allows nothing if the credentials cannot be read.
+    #[inline]
+    pub fn load_permissions(&mut self, policy: &mut AccessPolicy, stream: &UnixStream) -> Rc<Permissions> {
+        self.permissions.upgrade().unwrap_or_else(|| {
+            let Ok(credentials) = read_credentials(stream) else { return Rc::default() };
+            let permissions = policy.get_permissions(&credentials);
+            (self.permissions, self.has_logged_denial) = (Rc::downgrade(&permissions), false);
+            permissions
+        })
+    }
+}
+
+impl Clients {
+    /// Applies to each request that is submitted from now on. `None` allows everything.
+    pub fn set_access_rules(&mut self, rules: Option<Vec<AccessRule>>) {
+        self.access_policy = rules.map(AccessPolicy::new);
+    }
+
+    #[cold]
+    pub(super) fn deny_join(&mut self, key: ClientKey, group: &str) {
+        self.log_denial(key, "join", group);
+        self.counters.denied_join_count += 1;
+        let accepts_denials = self.connections[key].access.accepts_denials;
+        self.refuse_join(
+            key,
+            group,
+            if accepts_denials { JoinRefusal::AccessDenied } else { JoinRefusal::InvalidGroupName },
+        );
+    }
+
+    /// Fails if the client cannot be told of the denial, since it would then take the message for ordered.
+    #[cold]
+    pub(super) fn deny_send(&mut self, key: ClientKey, group: String, cost_bytes: usize) -> Result<(), InputError> {
+        self.log_denial(key, "send", &group);
+        self.counters.denied_send_count += 1;
+        let connection = &mut self.connections[key];
+        let (access, mut frame) = (&mut connection.access, Vec::new());
+        if !access.accepts_denials {
+            return Err(InputError::SendDenied { group });
+        }
+        SendDenial { send_index: connection.sent_count + access.denied_send_count, group: &group }.write(&mut frame);
+        access.denied_send_count += 1;
+        if let Output::Queue(events) = &mut connection.output {
+            events.set_denied_send_count(access.denied_send_count);
+        }
+        self.refuse_request(key, cost_bytes, &frame);
+        Ok(())
+    }
+
+    pub(super) fn refuse_join(&mut self, key: ClientKey, group: &str, reason: JoinRefusal) {
+        let mut frame = Vec::new();
+        write_join_refusal(&mut frame, group, reason);
+        self.refuse_request(key, Request::Join(group).get_cost_bytes(), &frame);
+    }
+
+    fn refuse_request(&mut self, key: ClientKey, cost_bytes: usize, frame: &[u8]) {
+        self.deliver_frame(key, frame);
+        self.connections[key].credit.add_refusal(cost_bytes);
+        self.report_confirmation(key);
+    }
+
+    fn log_denial(&mut self, key: ClientKey, request: &str, group: &str) {
+        let connection = &mut self.connections[key];
+        if !std::mem::replace(&mut connection.access.has_logged_denial, true) {
+            let uid = read_credentials(&connection.stream).ok().map(|credentials| credentials.uid);
+            tracing::warn!(client = ?connection.name, uid, request, ?group, "the access rules denied a request");
+        }
+    }
+}
