@@ -24,7 +24,7 @@ pub struct BenchArgs {
     /// Run the workload on another system, which must be installed. It needs root
     #[cfg(feature = "peers")]
     #[arg(long, value_enum, value_name = "NAME")]
-    #[arg(conflicts_with_all = ["merge", "hosts", "ring_size", "transport", "generator_wake_interval_us"])]
+    #[arg(conflicts_with_all = ["merge", "hosts", "ring_size", "replica_count", "transport", "generator_wake_interval_us"])]
     pub(crate) peer: Option<crate::peer::Peer>,
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]

@@ -20,9 +20,11 @@ pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
         let outcomes = list_outcomes(&args.daemon.query_survey(Topic::Summary)?);
         lines.extend(outcomes.iter().map(|(outcome, names)| format!("{outcome}:\t{names}")));
     }
-    let leaves = report.status.daemons.iter().filter(|daemon| daemon.role == Role::Leaf && !daemon.is_suspended);
-    let leaves = join_names(leaves.map(|daemon| &daemon.name));
-    let lists = [("ring", join_names(&report.status.ring)), ("leaves", leaves)];
+    let [replicas, leaves] = [Role::Replica, Role::Leaf].map(|role| {
+        let daemons = report.status.daemons.iter().filter(|daemon| daemon.role == role && !daemon.is_suspended);
+        join_names(daemons.map(|daemon| &daemon.name))
+    });
+    let lists = [("ring", join_names(&report.status.ring)), ("replicas", replicas), ("leaves", leaves)];
     lines
         .extend(lists.iter().filter(|(_, names)| !names.is_empty()).map(|(label, names)| format!("{label}:\t{names}")));
     if !report.recent_events.is_empty() {
@@ -111,6 +113,9 @@ fn describe_event(event: &Event) -> String {
         }
         Event::Suspension { daemon, reason } => {
             format!("suspension of {} ({})", escape_text(daemon), VariantName(reason))
+        }
+        Event::Demotion { daemon, reason } => {
+            format!("demotion of {} ({})", escape_text(daemon), VariantName(reason))
         }
         Event::Resumption { daemon } => format!("resumption of {}", escape_text(daemon)),
         Event::Removal { daemon, reason } => format!("removal of {} ({})", escape_text(daemon), VariantName(reason)),

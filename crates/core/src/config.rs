@@ -48,6 +48,10 @@ pub struct Tuning {
     pub max_membership_count: usize,
     /// Size of the cluster's group table beyond which the joins of local clients are refused.
     pub max_group_table_bytes: u64,
+    /// The number of replicas, with the ring members, while this daemon leads the ring. `None` is automatic.
+    pub replica_count: Option<usize>,
+    /// Whether this daemon stays a leaf, unless it founds a generation and no other can replace it.
+    pub is_leaf_only: bool,
     /// Payload bytes that the UDP socket can queue. The ring's window adapts to the smallest value among its members.
     pub receive_buffer_bytes: usize,
     /// Least average time between two batches that a ring member sends to any of its leaves. It grows under load.
@@ -65,6 +69,8 @@ impl Default for Tuning {
             retention_bytes: 256 << 20,
             max_membership_count: 1_000_000,
             max_group_table_bytes: crate::sequencer::DEFAULT_GROUP_TABLE_BYTES,
+            replica_count: None,
+            is_leaf_only: false,
             receive_buffer_bytes: 4 << 20,
             stream_batch_spacing: Duration::from_micros(20),
             is_accelerated: true,

@@ -5,10 +5,12 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::descriptor::PayloadRef;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::sequencer::{DaemonSet, StopState};
@@ -61,7 +63,11 @@ pub(crate) enum ClusterItem {
     /// The list that the generation uses for quorum, after each change, and after the admission of a daemon with another.
     Hosts(HostList),
     Ring(RingState),
-    /// A suspension, resumption or removal.
+    /// The names and addresses of the replicas outside the ring.
+    Followers(Vec<(String, SocketAddr)>),
+    /// The path from the daemon's upstream to the ring has changed, and may have lost records.
+    Resubmit,
+    /// A suspension, resumption, removal or demotion.
     Event(Event),
     /// A change of [`DenseGroups`](crate::sequencer::DenseGroups).
     DenseGroup {
@@ -72,41 +78,89 @@ pub(crate) enum ClusterItem {
     Stop(StopState),
 }
 
-/// An item as ring members retain it. The frame is `head` followed by `body`, which usually is part of a log entry.
+#[derive(Clone, Serialize, Deserialize)]
+enum Content {
+    /// The frame is `head` followed by `body`, which usually is part of a log entry.
+    Frame { head: SmallVec<[u8; 32]>, body: Bytes },
+    /// A message frame whose body is outside the log.
+    Payload(PayloadRef),
+}
+
+/// An item as replicas retain it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Item {
     pub position: u64,
     pub destinations: DaemonSet,
-    head: SmallVec<[u8; 32]>,
-    pub body: Bytes,
+    content: Content,
+}
+
+/// Returns the start of a frame, up to its body of `body_bytes`.
+#[inline]
+fn build_head(item_type: u8, position: u64, fields: &[u64], body_bytes: usize) -> SmallVec<[u8; 32]> {
+    let length = HEADER_BYTES - LENGTH_BYTES + 8 * (1 + fields.len()) + body_bytes;
+    let mut head = SmallVec::new();
+    head.extend_from_slice(&(length as u32).to_le_bytes());
+    head.push(item_type);
+    head.extend_from_slice(&position.to_le_bytes());
+    fields.iter().for_each(|field| head.extend_from_slice(&field.to_le_bytes()));
+    head
 }
 
 impl Item {
     /// `fields` follow the position in the frame.
     #[inline]
     pub fn new(item_type: u8, position: u64, fields: &[u64], body: Bytes, destinations: DaemonSet) -> Self {
-        let length = HEADER_BYTES - LENGTH_BYTES + 8 * (1 + fields.len()) + body.len();
-        let mut head = SmallVec::new();
-        head.extend_from_slice(&(length as u32).to_le_bytes());
-        head.push(item_type);
-        head.extend_from_slice(&position.to_le_bytes());
-        fields.iter().for_each(|field| head.extend_from_slice(&field.to_le_bytes()));
-        Self { position, destinations, head, body }
+        let head = build_head(item_type, position, fields, body.len());
+        Self { position, destinations, content: Content::Frame { head, body } }
     }
 
     /// Wraps a complete frame.
     pub fn from_frame(position: u64, frame: Vec<u8>, destinations: DaemonSet) -> Self {
-        Self { position, destinations, head: SmallVec::new(), body: frame.into() }
+        Self { position, destinations, content: Content::Frame { head: SmallVec::new(), body: frame.into() } }
     }
 
     #[inline]
-    pub fn write(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(&self.head);
-        output.extend_from_slice(&self.body);
+    pub fn from_payload(position: u64, payload: PayloadRef, destinations: DaemonSet) -> Self {
+        Self { position, destinations, content: Content::Payload(payload) }
     }
 
+    #[inline]
+    pub fn get_payload_ref(&self) -> Option<&PayloadRef> {
+        match &self.content {
+            Content::Frame { .. } => None,
+            Content::Payload(payload) => Some(payload),
+        }
+    }
+
+    /// `payload` is what [`Self::get_payload_ref`] names, or empty if that is `None`.
+    #[inline]
+    pub fn write(&self, output: &mut Vec<u8>, payload: &[u8]) {
+        match &self.content {
+            Content::Frame { head, body } => {
+                output.extend_from_slice(head);
+                output.extend_from_slice(body);
+            }
+            Content::Payload(_) => {
+                output.extend_from_slice(&build_head(MESSAGE_FRAME, self.position, &[], payload.len()));
+                output.extend_from_slice(payload);
+            }
+        }
+    }
+
+    /// Copies the body, because a slice would keep its whole log entry allocated.
+    pub fn detach_from_entry(&mut self) {
+        if let Content::Frame { body, .. } = &mut self.content {
+            *body = Bytes::copy_from_slice(body);
+        }
+    }
+
+    /// A payload outside the log counts too, so that the limits hold on each of its holders.
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.body.len()
+        size_of::<Self>()
+            + match &self.content {
+                Content::Frame { body, .. } => body.len(),
+                Content::Payload(payload) => payload.byte_count as usize,
+            }
     }
 }

@@ -74,7 +74,10 @@ impl Lifecycle {
                     }
                     (Kind::StreamUp, Some(upstream)) => upstream.handle_stream_datagram(context, header, body)?,
                     (Kind::StreamUp, None) => {}
-                    _ => participant.replica.handle_transfer(context, source, header, body)?,
+                    (Kind::FeedDown, _) if header.incarnation != participant.identity.incarnation => {
+                        participant.announce_generation(context, source)
+                    }
+                    _ => participant.replica.handle_channel_datagram(context, source, header, body)?,
                 }
             }
             _ => {}

@@ -15,7 +15,7 @@ use crate::discovery::Discovery;
 use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
-use crate::replica::Replica;
+use crate::replica::{Replica, Upstream, compute_replica_count};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
@@ -139,7 +139,10 @@ impl Node {
     /// is restored from a memory snapshot would otherwise repeat incarnations, generations and connection ids.
     pub fn set_seed(&mut self, seed: u64) {
         self.random.seed(seed);
-        self.lifecycle.clients.restart_ids(self.random.u64(..));
+        // An incarnation has stated its first id.
+        if self.lifecycle.get_participant().is_none() {
+            self.lifecycle.clients.restart_ids(self.random.u64(..));
+        }
     }
 
     /// The result of the last [`Node::poll_output`].
@@ -235,9 +238,11 @@ impl Node {
     }
 
     pub fn get_role(&self) -> Role {
-        let is_member =
-            self.lifecycle.get_participant().is_some_and(|participant| participant.replica.get_member().is_some());
-        if is_member { Role::RingMember } else { Role::Leaf }
+        match self.lifecycle.get_participant().map(|participant| &participant.replica) {
+            Some(replica) if replica.get_member().is_some() => Role::RingMember,
+            Some(replica) if replica.get_upstream().is_some() => Role::Replica,
+            _ => Role::Leaf,
+        }
     }
 
     pub fn get_state(&self) -> State {
@@ -261,10 +266,13 @@ impl Node {
             delivery.and_then(|delivery| delivery.quorum.as_ref()),
         );
         let members = ring.map_or(&[][..], |ring| &ring.members);
-        let member_names: hashbrown::HashSet<_> = members.iter().map(|(name, _)| name.as_str()).collect();
+        let followers = delivery.map_or(&[][..], |delivery| &delivery.followers);
+        let roles = [(followers, Role::Replica), (members, Role::RingMember)].into_iter();
+        let roles: hashbrown::HashMap<_, _> =
+            roles.flat_map(|(replicas, role)| replicas.iter().map(move |(name, _)| (name.as_str(), role))).collect();
         let daemons: Vec<_> = (delivery.into_iter().flat_map(|delivery| delivery.groups.iterate_daemons()))
             .map(|(name, is_suspended)| {
-                let role = if member_names.contains(name) { Role::RingMember } else { Role::Leaf };
+                let role = roles.get(name).copied().unwrap_or(Role::Leaf);
                 DaemonStatus { name: name.into(), role, is_suspended }
             })
             .collect();
@@ -281,10 +289,13 @@ impl Node {
             position: delivery.map_or(0, |delivery| delivery.position),
             upstream: members
                 .iter()
+                .chain(followers)
                 .find(|(_, address)| Some(*address) == upstream_address)
                 .map(|(name, _)| name.clone()),
             ring: members.iter().map(|(name, _)| name.clone()).collect(),
             is_ring_complete: members.len() >= self.config.settings.ring_size.min(active_host_count).max(1),
+            replica_count: roles.len(),
+            target_replica_count: compute_replica_count(&self.config).min(active_host_count),
             active_daemon_count,
             configured_daemon_count: quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count),
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
@@ -302,12 +313,12 @@ impl Node {
     pub fn get_counters(&self) -> Counters {
         let replica = self.lifecycle.get_participant().map(|participant| &participant.replica);
         let member = replica.and_then(Replica::get_member);
-        let store = replica.and_then(Replica::get_upstream).map(|upstream| &upstream.machine.store);
+
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
             group_table_bytes: member.map_or(0, |member| member.upstream.machine.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
-            retained_bytes: store.map_or(0, |store| (store.archive.byte_count + store.recent_bytes) as u64),
+            retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
             ..self.counters.clone()
         }
     }

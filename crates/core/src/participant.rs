@@ -11,7 +11,7 @@ use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::{Clients, Delivery};
 use crate::discovery::send_probe;
 use crate::host_list::HostList;
-use crate::replica::{Member, Replica};
+use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
@@ -60,6 +60,8 @@ impl Participant {
             failure_domain: config.failure_domain.clone(),
             hosts_digest: applicant.hosts_digest,
             first_origin_seq: clients.origin.first_seq,
+            first_connection_id: clients.first_id,
+            is_leaf_only: config.tuning.is_leaf_only,
             offer_position,
         };
         Self {
@@ -107,6 +109,16 @@ impl Participant {
         self.uplink.as_ref().filter(|_| !self.is_uplink_local).map(|uplink| uplink.peer)
     }
 
+    /// Returns the upstream, or some ring member if this daemon or its upstream is a follower.
+    fn find_member_address(&self) -> Option<SocketAddr> {
+        let upstream = self.uplink.as_ref()?.peer;
+        if !self.delivery.followers.iter().any(|&(_, address)| address == upstream) {
+            return self.get_upstream_address();
+        }
+        let members = &self.delivery.ring.as_ref()?.members;
+        members.get(self.identity.incarnation as usize % members.len().max(1)).map(|&(_, address)| address)
+    }
+
     /// Switches to the upstream of attachment `number`, unless this daemon already follows that one or a later one.
     fn follow_attachment(
         &mut self,
@@ -124,6 +136,9 @@ impl Participant {
         }
         self.uplink = Some(Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number));
         self.is_uplink_local = is_local;
+        if !is_local {
+            self.replica.handle_attachment(context, number);
+        }
         clients.origin.restart_submission();
     }
 
@@ -163,6 +178,11 @@ impl Participant {
             (Control::ActiveGeneration(generation), Some(_)) if generation != self.generation => {
                 context.expire_leases()
             }
+            (Control::ActiveGeneration(generation), None) if generation != self.generation => {
+                if let Some(member) = self.find_member_address().filter(|_| self.replica.get_upstream().is_some()) {
+                    context.send_control(member, &Control::ActiveGeneration(generation));
+                }
+            }
             (Control::Ring { generation, epoch, sender_index, message }, _) => {
                 self.replica.handle_ring_message(context, source, (generation, epoch), sender_index.into(), message);
             }
@@ -172,7 +192,9 @@ impl Participant {
                 self.replica.handle_decision(context, config);
             }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
-            (Control::Stopping(report), Some(member)) => member.upstream.handle_stop_report(report),
+            (Control::Stopping(report), _) => {
+                self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_stop_report(report))
+            }
             // The request keeps its identity, so another member can take it over without evicting an admission.
             (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
                 self.contact = source
@@ -187,9 +209,9 @@ impl Participant {
             {
                 if let Some(member) = member {
                     member.handle_reattach(context, address, incarnation, position);
-                } else if let Some(upstream) = self.get_upstream_address().filter(|_| !is_forwarded) {
+                } else if let Some(member) = self.find_member_address().filter(|_| !is_forwarded) {
                     context.send_control(
-                        upstream,
+                        member,
                         &Control::Reattach { generation, incarnation, address, position, is_forwarded: true },
                     );
                 }
@@ -198,8 +220,8 @@ impl Participant {
         }
     }
 
-    /// Answers a ring member that counts on an earlier incarnation of this daemon.
-    fn announce_generation(&self, context: &mut Context, member: SocketAddr) {
+    /// Answers a replica that counts on an earlier incarnation of this daemon.
+    pub fn announce_generation(&self, context: &mut Context, member: SocketAddr) {
         if self.delivery.has_quorum() {
             context.send_control(member, &Control::ActiveGeneration(self.generation));
         }
@@ -221,7 +243,7 @@ impl Participant {
                 position: member.upstream.machine.sequencer.position,
             }),
             None => self
-                .get_upstream_address()
+                .find_member_address()
                 .filter(|_| context.now - self.heard_at < context.get_suspicion_timeout())
                 .map(Control::Redirect),
         };
@@ -231,7 +253,7 @@ impl Participant {
     }
 
     pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
-        if self.is_rolled_back || self.replica.get_member().is_some_and(Member::is_rolled_back) {
+        if self.is_rolled_back || self.replica.is_rolled_back() {
             // The lost past may have submitted the clients' requests, so the next incarnation must not.
             self.delivery.has_seen_quorum = true;
             if !std::mem::replace(&mut self.is_removed, true) {
@@ -248,7 +270,7 @@ impl Participant {
             if self.delivery.position > position {
                 self.progress_at = context.now;
                 // A member's stream is ahead of its log only if another member serves it, as a leaf.
-                self.replica.retire_before(context.now, self.delivery.ring.as_ref().map_or(0, |ring| ring.epoch));
+                self.replica.retire_before(context, self.delivery.ring.as_ref().map_or(0, |ring| ring.epoch));
             }
         }
         self.submit_records(context, clients);
@@ -278,13 +300,13 @@ impl Participant {
         self.exchange_locally(context, clients);
     }
 
-    /// A ring member is its own upstream, through the same channel as a leaf's but without datagrams.
+    /// A replica is its own upstream, through the same channel as a leaf's but without datagrams.
     fn exchange_locally(&mut self, context: &mut Context, clients: &mut Clients) {
-        let Some(member) = self.replica.get_member_mut() else { return };
-        let is_working = member.is_working(context);
-        let Some(number) = member.upstream.get_local_channel().map(|channel| channel.number) else { return };
+        let is_working = self.replica.is_working(context);
+        let Some(upstream) = self.replica.get_upstream_mut() else { return };
+        let Some(number) = upstream.get_local_channel().map(|channel| channel.number) else { return };
         self.follow_attachment(context, clients, self.identity.address, number, true);
-        let channel = self.replica.get_member_mut().and_then(|member| member.upstream.get_local_channel());
+        let channel = self.replica.get_upstream_mut().and_then(|upstream| upstream.get_local_channel());
         if let (Some(channel), Some(uplink)) =
             (channel, self.uplink.as_mut().filter(|uplink| uplink.number == number && self.is_uplink_local))
         {
@@ -338,7 +360,7 @@ impl Participant {
             return;
         }
         if context.check_interval(&mut self.request_at, suspicion_timeout) {
-            // The ring that this daemon last knew may have been replaced. A leaf forwards the request to its upstream.
+            // The ring that this daemon last knew may have been replaced. Any other daemon forwards the request.
             let member = self
                 .delivery
                 .ring

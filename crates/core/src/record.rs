@@ -12,10 +12,11 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 use crate::datagram::{Identity, Malformed, append_encoded};
 use crate::rollback::Checksums;
 use crate::sequencer::{Slot, StopReport};
-use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
+use crate::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
 /// A longer body is split into fragments, so that every record fits one entry.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 10;
+const MAX_ACKS_PER_RECORD: usize = 700;
 const CHECKSUMS_OFFSET: usize = HEADER_BYTES + 16;
 const BODY_OFFSET: usize = CHECKSUMS_OFFSET + size_of::<Checksums>();
 pub(crate) const MAX_RECORD_BYTES: usize = BODY_OFFSET + MAX_BODY_BYTES;
@@ -26,7 +27,9 @@ pub(crate) const INCARNATION_OFFSET: usize = HEADER_BYTES;
 #[repr(u8)]
 pub(crate) enum RecordType {
     Control,
-    /// A leading part of the body of the origin's next record of another type.
+    /// The first part of the body of the origin's next record that is no fragment.
+    FirstFragment,
+    /// A further part of that.
     Fragment,
     /// The sender as a `Member`, then the `Content`.
     Message,
@@ -40,12 +43,25 @@ pub(crate) enum RecordType {
     Stop,
     /// The origin's `HostList`.
     HostList,
+    /// An upstream's replacement for messages of several origins. See [`descriptor`](crate::descriptor).
+    Descriptors,
 }
 
 impl RecordType {
     #[inline]
     pub fn decode(value: u8) -> Result<Self, Malformed> {
         Self::try_read_from_bytes(&[value]).map_err(|_| Malformed)
+    }
+
+    #[inline]
+    pub fn is_fragment(self) -> bool {
+        matches!(self, Self::FirstFragment | Self::Fragment)
+    }
+
+    /// Whether only a replica writes such a record.
+    #[inline]
+    pub fn is_from_replica(self) -> bool {
+        matches!(self, Self::Control | Self::Descriptors)
     }
 }
 
@@ -113,6 +129,8 @@ pub(crate) enum StateChange {
     Suspend(SuspensionReason),
     Resume,
     Remove(RemovalReason),
+    /// Makes a follower a leaf. A suspension or a removal does that too.
+    Demote(DemotionReason),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,16 +150,22 @@ pub(crate) enum ControlRecord {
     Acknowledge(Vec<(Slot, u64, u64)>),
     /// Daemons that change together cause one view in each group, however many they are.
     ChangeState(StateChange, Vec<Attachment>),
-    /// Moves a suspended daemon to the ring member with this incarnation.
+    /// Moves a suspended daemon to the replica with this incarnation.
     Reattach(Attachment, u64),
     /// The first entry of each epoch. Every member derives it from the decision.
     RingChange(RingChange),
+    /// Makes leaves that have loaded a snapshot replicas.
+    AddFollowers(Vec<Attachment>),
     /// Sets a ring member's `leaf_share`, and moves leaves accordingly.
     SetLeafShare(Attachment, u8),
     ReportStop(StopReport),
 }
 
 impl ControlRecord {
+    pub fn from_acks(acks: &[(Slot, u64, u64)]) -> impl Iterator<Item = Self> {
+        acks.chunks(MAX_ACKS_PER_RECORD).map(|acks| Self::Acknowledge(acks.to_vec()))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::new();
         write_frame(&mut output, RecordType::Control as u8, |output| append_encoded(output, self));

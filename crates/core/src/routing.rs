@@ -56,6 +56,17 @@ impl<'a> Route<'a> {
         Ok(Self { sender_id, is_safe: service == Service::Safe as u8, group_count, names: reader })
     }
 
+    /// The route of an agreed message. `names` is a result of [`Self::get_encoded_names`].
+    #[inline]
+    pub fn from_names(sender_id: u64, names: &'a [u8]) -> Self {
+        Self { sender_id, is_safe: false, group_count: u8::MAX, names: Reader(names) }
+    }
+
+    #[inline]
+    pub fn get_encoded_names(self) -> &'a [u8] {
+        &self.names.0[..self.iterate_names().map(|name| 1 + name.len()).sum()]
+    }
+
     #[inline]
     pub fn iterate_names(mut self) -> impl Iterator<Item = &'a [u8]> {
         (0..self.group_count).map_while(move |_| self.names.read_name_bytes().ok())

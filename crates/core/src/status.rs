@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     RingMember,
+    /// It follows the log outside the ring, holds payloads and serves leaves.
+    Replica,
     Leaf,
 }
 
@@ -45,12 +47,16 @@ pub struct Status {
     pub ring_epoch: u64,
     /// Position of the last item that this daemon has processed.
     pub position: u64,
-    /// The ring member that serves this leaf.
+    /// The replica that serves this leaf.
     pub upstream: Option<String>,
     /// Names of the ring members, in token order.
     pub ring: Vec<String>,
     /// Whether the ring has `ring_size` members, or else every active daemon that is not a guest.
     pub is_ring_complete: bool,
+    /// The ring members and the other replicas.
+    pub replica_count: usize,
+    /// What that is once the cluster has recovered from every failure, by this daemon's configuration.
+    pub target_replica_count: usize,
     pub active_daemon_count: usize,
     /// Length of the host list that the cluster uses for quorum.
     pub configured_daemon_count: usize,
@@ -151,6 +157,10 @@ pub struct Counters {
     pub channel_retransmission_count: u64,
     /// Token visits at which backpressure held back client records.
     pub throttled_visit_count: u64,
+    /// Requests for a payload that no push had brought in time.
+    pub payload_fetch_count: u64,
+    /// Batches of payloads that were sent to a further backup, because one was late.
+    pub backup_bypass_count: u64,
     /// Ring changes in the cluster that this daemon has seen.
     pub reformation_count: u64,
     /// Suspensions in the cluster that this daemon has seen.
@@ -199,6 +209,18 @@ pub enum SuspensionReason {
     Lagging,
     /// A reformation excluded it.
     ExcludedFromRing,
+    /// Its upstream cannot get the payload of its next message from any replica.
+    PayloadUnavailable,
+}
+
+/// Why a replica outside the ring has become a leaf again, without a suspension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DemotionReason {
+    /// Its reports do not arrive.
+    Unresponsive,
+    /// It applies the log too slowly.
+    Lagging,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +248,10 @@ pub enum Event {
     },
     Resumption {
         daemon: String,
+    },
+    Demotion {
+        daemon: String,
+        reason: DemotionReason,
     },
     Removal {
         daemon: String,

@@ -13,6 +13,7 @@ use crate::datagram::Control;
 use crate::delivery::Clients;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::participant::Participant;
+use crate::replica::Upstream;
 use crate::sequencer::{StopReport, StopStage, StopState};
 
 /// In suspicion timeouts: the limit of each wait on which no accepted request of a stopping daemon depends.
@@ -29,6 +30,8 @@ pub(crate) struct Stop {
     progress: Option<(u64, Time)>,
     /// The lowest `StopState::running_count`, and when it was reached.
     last_stop: Option<(usize, Time)>,
+    /// Since when only its payloads have kept this replica from leaving.
+    handover_at: Option<Time>,
     /// When the request for removal was queued.
     requested_at: Option<Time>,
 }
@@ -45,6 +48,7 @@ impl Stop {
             report_at: Time(0),
             progress: None,
             last_stop: None,
+            handover_at: None,
             requested_at: None,
         }
     }
@@ -123,7 +127,13 @@ impl Lifecycle {
         }
         stop.send_report(context, participant, is_drained);
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
-        if is_drained && can_depart {
+        // Other replicas copy the payloads that a suspended daemon still needs.
+        let is_holding_payloads = participant.replica.get_upstream().is_some_and(Upstream::is_holding_payloads);
+        if is_drained
+            && can_depart
+            && (!is_holding_payloads
+                || context.check_deadline(*stop.handover_at.get_or_insert(context.now) + get_short_timeout(context)))
+        {
             self.clients.submit_stop();
             stop.requested_at = Some(context.now);
             context.wake_now();

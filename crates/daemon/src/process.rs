@@ -68,8 +68,8 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
         loop {
             thread::sleep(MEMORY_RELEASE_INTERVAL);
             _ = controller.call_function(Duration::MAX, move |event_loop| {
-                // A ring member soon reuses its free memory, and the release would delay the token.
-                if event_loop.get_role() != Role::RingMember {
+                // A replica soon reuses its free memory, and the release would delay other daemons.
+                if event_loop.get_role() == Role::Leaf {
                     event_loop.compact_idle_sessions();
                     release_free_memory();
                 }

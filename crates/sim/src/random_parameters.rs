@@ -64,6 +64,12 @@ fn draw_settings(rng: &mut Rng, host_count: usize) -> Settings {
     Settings { ring_size, commit_copies, suspicion_timeout, removal_timeout, max_datagram_bytes }
 }
 
+/// Half of the runs have the automatic number, and a quarter make nearly every daemon a replica.
+pub(crate) fn draw_replica_count(rng: &mut Rng, host_count: usize) -> Option<usize> {
+    let counts = [None, None, Some(host_count.clamp(12, 100)), Some(rng.usize(4..=host_count.clamp(7, 100)))];
+    draw_element(rng, &counts)
+}
+
 pub(crate) fn draw_tuning(rng: &mut Rng) -> Tuning {
     let default = Tuning::default();
     let mut draw_limit = |default: usize, min: u64| match draw_chance(rng, 0.25) {
@@ -77,6 +83,8 @@ pub(crate) fn draw_tuning(rng: &mut Rng) -> Tuning {
         max_group_table_bytes: default.max_group_table_bytes,
         receive_buffer_bytes: draw_limit(default.receive_buffer_bytes, 100 << 10),
         stream_batch_spacing: default.stream_batch_spacing * draw_element(rng, &[0, 1, 1, 8]),
+        replica_count: default.replica_count,
+        is_leaf_only: false,
         is_accelerated: draw_chance(rng, 0.8),
         multicast_address: draw_chance(rng, 0.2).then_some(MULTICAST_ADDRESS),
     }

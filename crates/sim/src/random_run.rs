@@ -8,7 +8,7 @@ use ordercast_core::{Settings, Tuning};
 use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
-use crate::random_parameters::{draw_parameters, draw_tuning, draw_workload};
+use crate::random_parameters::{draw_parameters, draw_replica_count, draw_tuning, draw_workload};
 use crate::reformation_faults::run_reformation_faults;
 use crate::slow_link_faults::run_slow_link_faults;
 use crate::{NetworkParameters, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
@@ -37,7 +37,8 @@ pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
 /// Like [`run_seed`], but the caller decides whether one daemon has a crowd of clients.
 pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) -> Report {
     let rng = &mut Rng::with_seed(seed);
-    let parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
+    let mut parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
+    parameters.tuning.replica_count = draw_replica_count(&mut Rng::with_seed(!seed), parameters.host_count);
     let crowd_size = if has_crowd { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);

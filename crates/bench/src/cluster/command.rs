@@ -23,6 +23,9 @@ pub struct DaemonArgs {
     /// Number of daemons that circulate the token, or `all`
     #[arg(long, value_name = "N|all")]
     pub ring_size: Option<RingSize>,
+    /// Number of replicas, with the ring members [default: one for each host, from 20 hosts]
+    #[arg(long, value_name = "N")]
+    pub replica_count: Option<usize>,
     /// Set a key of every daemon's configuration file, such as tuning.accelerated=false (repeatable)
     #[arg(long = "daemon-set", value_name = "KEY=VALUE")]
     pub daemon_overrides: Vec<Override>,
@@ -32,7 +35,12 @@ impl DaemonArgs {
     /// Returns options that run the current executable.
     pub fn create_options(&self, directory: PathBuf, daemon_count: usize) -> Result<ClusterOptions> {
         let defaults = ClusterOptions::new(std::env::current_exe()?, directory, daemon_count);
-        Ok(ClusterOptions { ring_size: self.ring_size, daemon_overrides: self.daemon_overrides.clone(), ..defaults })
+        Ok(ClusterOptions {
+            ring_size: self.ring_size,
+            replica_count: self.replica_count,
+            daemon_overrides: self.daemon_overrides.clone(),
+            ..defaults
+        })
     }
 }
 

@@ -18,6 +18,7 @@ pub struct ClusterOptions {
     pub directory: PathBuf,
     pub daemon_count: usize,
     pub ring_size: Option<RingSize>,
+    pub replica_count: Option<usize>,
     /// Changes to every daemon's configuration file.
     pub daemon_overrides: Vec<Override>,
     pub shaper: Option<ShaperSection>,
@@ -56,6 +57,7 @@ impl ClusterOptions {
             directory: directory.into(),
             daemon_count,
             ring_size: None,
+            replica_count: None,
             daemon_overrides: Vec::new(),
             shaper: None,
             failure_domain_count: 0,
@@ -80,6 +82,7 @@ impl ClusterOptions {
             key_file: Some(KEY_FILE_NAME.into()),
             metrics_address: Some("127.0.0.1:0".to_owned()),
             ring_size: self.ring_size.unwrap_or(defaults.ring_size),
+            replica_count: self.replica_count,
             hosts: addresses.iter().enumerate().map(create_entry).collect(),
             shaper: self.shaper.clone(),
             ..defaults

@@ -14,11 +14,15 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PARALLEL_QUERY_COUNT: usize = 64;
 
 impl LocalCluster {
-    /// Waits until every daemon is active, sees all others as active and has a complete ring.
+    /// Waits until every daemon is active, sees all others as active and knows of every replica.
     /// Returns the time since the first process was started.
     pub fn wait_until_formed(&mut self, timeout: Duration) -> Result<Duration> {
         let daemon_count = self.options.daemon_count;
-        let is_formed = |status: &Status| has_stable_membership(status, daemon_count) && status.is_ring_complete;
+        let is_formed = |status: &Status| {
+            has_stable_membership(status, daemon_count)
+                && status.is_ring_complete
+                && status.replica_count >= status.target_replica_count
+        };
         let result = self.wait_for_status(self.get_local_indices(), timeout, is_formed);
         result.context("the cluster did not form")?;
         Ok(self.start_time.elapsed())

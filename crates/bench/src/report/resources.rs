@@ -35,6 +35,7 @@ pub struct Resources {
 #[derive(Debug, Serialize)]
 pub struct Roles {
     pub ring_member: RoleUsage,
+    pub replica: RoleUsage,
     pub leaf: RoleUsage,
     pub generator: RoleUsage,
 }
@@ -108,6 +109,7 @@ impl Resources {
             max_daemon_received_mbit_s: compute_max_mbit_s("network.received_bytes"),
             roles: Roles {
                 ring_member: summarize_role(&daemons, Role::RingMember),
+                replica: summarize_role(&daemons, Role::Replica),
                 leaf: summarize_role(&daemons, Role::Leaf),
                 generator,
             },

@@ -77,9 +77,12 @@ impl Report {
     fn write_resources(&self, output: &mut Formatter<'_>) -> fmt::Result {
         let (resources, roles) = (&self.resources, &self.resources.roles);
         writeln!(output, "\nrole          count   cores: mean     max   total   peak RSS, MiB: mean     max")?;
-        for (name, usage) in
-            [("ring member", &roles.ring_member), ("leaf", &roles.leaf), ("generator", &roles.generator)]
-        {
+        for (name, usage) in [
+            ("ring member", &roles.ring_member),
+            ("replica", &roles.replica),
+            ("leaf", &roles.leaf),
+            ("generator", &roles.generator),
+        ] {
             let RoleUsage { process_count, cpu_cores: cpu, peak_rss_mib: rss, .. } = usage;
             if *process_count > 0 {
                 writeln!(
@@ -114,10 +117,15 @@ impl Report {
                 last.descriptor_count
             )?;
         }
-        writeln!(output, "\n{:<42} {:>14} {:>14} {:>14}", "counter", "all daemons", "ring members", "leaves")?;
+        writeln!(
+            output,
+            "\n{:<42} {:>14} {:>14} {:>14} {:>14}",
+            "counter", "all daemons", "ring members", "replicas", "leaves"
+        )?;
         for (name, count) in resources.counters.iter().filter(|(_, count)| **count > 0) {
-            let [ring, leaves] = [&roles.ring_member, &roles.leaf].map(|usage| usage.counters.get(name).unwrap_or(&0));
-            writeln!(output, "{name:<42} {count:>14} {ring:>14} {leaves:>14}")?;
+            let [ring, replicas, leaves] =
+                [&roles.ring_member, &roles.replica, &roles.leaf].map(|usage| usage.counters.get(name).unwrap_or(&0));
+            writeln!(output, "{name:<42} {count:>14} {ring:>14} {replicas:>14} {leaves:>14}")?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! The receiver requests missing ranges as soon as reordering cannot explain them. The sender's timer only covers the
 //! loss of a whole batch or of its acknowledgement.
 
+mod message;
 mod receiver;
 mod sender;
 
@@ -16,6 +17,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelBody, ChannelHeader, Kind, Malformed, MissingRange};
 use crate::rollback::Watermark;
+pub(crate) use message::{decode_message, write_message};
 use receiver::Receiver;
 use sender::Sender;
 
@@ -74,7 +76,7 @@ impl Channel {
             received_pacing_us: 0,
             is_delivery_behind: false,
             watermark: Watermark::default(),
-            sender: Sender::new(window_bytes, kind == Kind::StreamUp),
+            sender: Sender::new(window_bytes, matches!(kind, Kind::StreamUp | Kind::Link)),
             receiver: Receiver::default(),
             kind,
             ack_at: Time::NEVER,
@@ -110,6 +112,9 @@ impl Channel {
         self.received_pacing_us = header.pacing_us.get();
         if header.kind == Kind::StreamDown {
             self.sender.peer_ack_delay = Duration::from_micros(self.received_pacing_us.into());
+        }
+        if is_between_replicas(header.kind) {
+            self.sender.peer_ack_delay = get_ack_delay(self.received_pacing_us);
         }
         if header.kind == Kind::StreamUp {
             self.is_delivery_behind = header.is_delivery_behind;
@@ -157,10 +162,9 @@ impl Channel {
     }
 
     fn schedule_ack(&mut self, now: Time) {
-        // An acknowledgement takes the waiting items along, so an early one would defeat the pacing of batches.
-        let delay = UPSTREAM_ACK_DELAY + 2 * Duration::from_micros(self.pacing_us.into());
-        let is_delayed =
-            self.kind == Kind::StreamDown && self.receiver.received_offset - self.acked_offset < MAX_UNACKED_BYTES;
+        let delay = get_ack_delay(self.pacing_us);
+        let is_delayed = (self.kind == Kind::StreamDown || is_between_replicas(self.kind))
+            && self.receiver.received_offset - self.acked_offset < MAX_UNACKED_BYTES;
         self.ack_at = self.ack_at.min(if is_delayed { now + delay } else { now });
     }
 
@@ -275,4 +279,14 @@ impl Channel {
 
 fn get_segment_bytes(context: &Context) -> usize {
     context.config.settings.max_datagram_bytes - size_of::<ChannelHeader>()
+}
+
+/// Such a channel usually has data in both directions, which carries the acknowledgements.
+fn is_between_replicas(kind: Kind) -> bool {
+    matches!(kind, Kind::FeedDown | Kind::FeedUp | Kind::Link)
+}
+
+/// An acknowledgement takes the waiting data along, so an early one would defeat the pacing of batches.
+fn get_ack_delay(pacing_us: u16) -> Duration {
+    UPSTREAM_ACK_DELAY + 2 * Duration::from_micros(pacing_us.into())
 }

@@ -26,8 +26,8 @@ pub(crate) struct Sender {
     /// The bytes from `acked_offset`.
     queue: ByteQueue,
     window_bytes: usize,
-    /// Whether this is one of the many leaves that send to one upstream.
-    is_leaf: bool,
+    /// Whether this is one of many daemons that send to one peer.
+    is_one_of_many: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -61,11 +61,11 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(window_bytes: usize, is_leaf: bool) -> Self {
+    pub fn new(window_bytes: usize, is_one_of_many: bool) -> Self {
         Self {
             queue: ByteQueue::default(),
             window_bytes,
-            is_leaf,
+            is_one_of_many,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -106,6 +106,12 @@ impl Sender {
     #[inline]
     pub fn reserve_frame(&mut self) -> Option<&mut Vec<u8>> {
         (!self.is_window_full()).then(|| self.queue.get_tail())
+    }
+
+    /// Like [`Self::reserve_frame`], for a caller that bounds the queue itself.
+    #[inline]
+    pub fn get_tail(&mut self) -> &mut Vec<u8> {
+        self.queue.get_tail()
     }
 
     #[inline]
@@ -175,7 +181,7 @@ impl Sender {
         let mut max_interval = context.get_max_retry_interval();
         // The probes of hundreds of leaves would keep an overloaded upstream from recovering. One that works again sends
         // heartbeats, whose answers show it what is missing.
-        if self.is_leaf {
+        if self.is_one_of_many {
             let backoff = self.round_trip.get_mean().max((context.now - self.advanced_at) / 4);
             max_interval = backoff.clamp(max_interval, 5 * context.get_suspicion_timeout());
         }

@@ -22,6 +22,9 @@ pub(crate) struct Identity {
     pub hosts_digest: u64,
     /// The `origin_seq` of the incarnation's first record.
     pub first_origin_seq: u64,
+    /// Its connection ids count up from about this one.
+    pub first_connection_id: u64,
+    pub is_leaf_only: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
 }

@@ -7,8 +7,8 @@ use crate::reformation::ReformationMessage;
 #[rustfmt::skip]
 pub const DATAGRAM_KINDS: &[&str] = &[
     "Probe", "Offer", "Join", "Reattach", "Removed", "Decided", "Token", "Progress", "RepairRequest", "PreVote",
-    "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown",
-    "TransferUp",
+    "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown", "TransferUp",
+    "FeedDown", "FeedUp", "Link",
 ];
 
 /// Returns the name of a datagram's message type. Closely related types share one name.
@@ -21,6 +21,9 @@ pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
             Kind::StreamDown => "StreamDown",
             Kind::StreamUp => "StreamUp",
             Kind::TransferDown => "TransferDown",
+            Kind::FeedDown => "FeedDown",
+            Kind::FeedUp => "FeedUp",
+            Kind::Link => "Link",
             _ => "TransferUp",
         },
         Err(Malformed) => "Malformed",

@@ -30,6 +30,12 @@ pub(crate) enum Kind {
     TransferDown = 5,
     /// A learner's acknowledgements.
     TransferUp = 6,
+    /// Committed entries, from a feeder to its follower.
+    FeedDown = 7,
+    /// A follower's records and reports.
+    FeedUp = 8,
+    /// Payloads between two replicas, in either direction.
+    Link = 9,
 }
 
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -64,9 +70,9 @@ pub(crate) struct EntryHeader {
 pub(crate) struct ChannelHeader {
     pub kind: Kind,
     pub body: ChannelBody,
-    /// The incarnation of the leaf or learner.
+    /// The incarnation of the leaf, learner or follower. On a link, the generation.
     pub incarnation: U64,
-    /// The attachment or transfer. A higher number replaces a lower one.
+    /// The attachment, transfer, feed or link. A higher number replaces a lower one.
     pub number: U64,
     /// Offset of the data in the sender's byte stream.
     pub offset: U64,

@@ -105,7 +105,7 @@ pub(crate) struct Clients {
     ids_by_client: Vec<Option<u64>>,
     ids_by_name: HashMap<Box<str>, u64>,
     /// Connection ids count up from this random value.
-    first_id: u64,
+    pub first_id: u64,
     id_count: u64,
     group_windows: GroupWindows,
     /// The ended connections without an unordered request. They share the next disconnect record.

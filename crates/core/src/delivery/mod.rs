@@ -9,6 +9,8 @@ mod origin;
 mod safe_payloads;
 mod traffic;
 
+use std::net::SocketAddr;
+
 use ordercast_wire::Reader;
 use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
 use ordercast_wire::frame::{peek_frame, split_frame};
@@ -57,6 +59,7 @@ pub(crate) struct Delivery {
     pub has_seen_quorum: bool,
     pub is_suspended: bool,
     pub ring: Option<RingState>,
+    pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
     dense_groups: DenseGroups,
     safe_payloads: SafePayloads,
@@ -195,6 +198,8 @@ impl Delivery {
                 self.ring = Some(ring);
             }
             ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
+            ClusterItem::Followers(followers) => self.followers = followers,
+            ClusterItem::Resubmit => clients.origin.restart_submission(),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event

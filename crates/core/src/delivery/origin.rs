@@ -46,8 +46,11 @@ impl Origin {
     /// Appends a record whose body is the concatenation of `parts`, and returns its `origin_seq`.
     pub fn push_record(&mut self, record_type: RecordType, parts: &[&[u8]]) -> u64 {
         if parts.iter().map(|part| part.len()).sum::<usize>() > MAX_BODY_BYTES {
-            for fragment in parts.iter().flat_map(|part| part.chunks(MAX_BODY_BYTES)) {
-                self.push_record(RecordType::Fragment, &[fragment]);
+            for (index, fragment) in parts.iter().flat_map(|part| part.chunks(MAX_BODY_BYTES)).enumerate() {
+                self.push_record(
+                    if index == 0 { RecordType::FirstFragment } else { RecordType::Fragment },
+                    &[fragment],
+                );
             }
             return self.push_record(record_type, &[]);
         }
@@ -56,7 +59,7 @@ impl Origin {
             write_origin_record(self.records.get_tail(), record_type, self.next_seq, previous_checksum, parts);
         self.checksums.push_back(checksum);
         self.next_seq += 1;
-        if !matches!(record_type, RecordType::Fragment | RecordType::HostList) {
+        if !record_type.is_fragment() && record_type != RecordType::HostList {
             self.requests_end_seq = self.next_seq;
         }
         self.next_seq - 1

@@ -9,8 +9,8 @@ use crate::sequencer::Sequencer;
 use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::DaemonStream;
 
-/// Multiplies the silence limit of a member's leaves while its own link is lossy.
-const LOSSY_LINK_FACTOR: u32 = 4;
+/// In silence limits: how long a stream may wait for a payload. Failed holders are replaced well within it.
+const PAYLOAD_LIMIT_COUNT: u32 = 5;
 /// In suspicion timeouts: how long a burst may delay a leaf's data.
 const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
 /// In suspicion timeouts: how long a stream's path counts as new.
@@ -57,11 +57,7 @@ fn compute_silence_limit(
     conditions: &RingConditions,
     stream: &DaemonStream,
 ) -> Duration {
-    let mut limit = conditions.silence_limit;
-    // A member that loses datagrams itself is the likelier cause, and will probably leave the ring first.
-    if conditions.is_link_lossy {
-        limit *= LOSSY_LINK_FACTOR;
-    }
+    let mut limit = conditions.get_peer_silence_limit();
     // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
     let is_path_new = stream.channel.heard_at.is_none()
         || context.now - stream.opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();
@@ -69,6 +65,10 @@ fn compute_silence_limit(
         limit = limit * 5 / 2;
     }
     limit + 2 * stream.channel.sender.round_trip.get_min()
+}
+
+pub(super) fn is_payload_overdue(context: &Context, conditions: &RingConditions, stream: &DaemonStream) -> bool {
+    stream.get_payload_wait(context.now) > PAYLOAD_LIMIT_COUNT * conditions.silence_limit
 }
 
 /// Whether the daemon answers, but the records that it sends again and again do not arrive.
@@ -144,7 +144,7 @@ pub(super) fn assess_suspended_daemon(
     stream.healthy_since = None;
     let removal_timeout = context.config.settings.removal_timeout;
     match () {
-        _ if stream.is_local => Assessment::Unchanged,
+        _ if stream.is_local && stream.get_payload_wait(now).is_zero() => Assessment::Unchanged,
         _ if stall_time > removal_timeout => Assessment::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
         _ if stall_time + suspicion_timeout / 2 > removal_timeout => Assessment::Imminent(ChangeKind::Remove),
         _ if is_answering && stall_time < suspicion_timeout => Assessment::Imminent(ChangeKind::Resume),

@@ -1,6 +1,7 @@
-//! Frees the state of a former ring member or learner in steps. At once, it would get the daemon suspended.
+//! Frees the state of a former replica or learner in steps. At once, it would get the daemon suspended.
 
 use crate::context::Context;
+use crate::payload::PayloadExchange;
 use crate::sequencer::Sequencer;
 use crate::stream::ItemStore;
 
@@ -14,6 +15,10 @@ pub(super) struct Garbage(Vec<Box<dyn Iterator<Item = ()> + Send>>);
 impl Garbage {
     pub fn add_state(&mut self, sequencer: Option<Sequencer>, store: ItemStore) {
         self.0.push(Box::new(sequencer.into_iter().flat_map(Sequencer::into_garbage).chain(store.into_garbage())));
+    }
+
+    pub fn add_payloads(&mut self, exchange: PayloadExchange) {
+        self.0.push(Box::new(exchange.store.into_garbage()));
     }
 
     #[inline]

@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
-use super::Machine;
+use super::{Machine, Upstream};
 use crate::Time;
-use crate::channel::Channel;
+
 use crate::context::Context;
 use crate::ring::{LeaseReport, Ring, Token};
 use crate::sequencer::{GuestMembers, Sequencer, Slot};
 use crate::status::Event;
-use crate::stream::Streams;
 
 /// The lease must outlast the longest silence limit, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
@@ -70,6 +69,10 @@ impl NewVoters {
         self.0.push((slot, deadline));
     }
 
+    pub fn count_waiting(&self, context: &Context) -> usize {
+        self.0.iter().filter(|&&(_, deadline)| deadline > context.get_real_time()).count()
+    }
+
     fn get_last_deadline(&self) -> Time {
         self.0.last().map_or(Time(0), |&(_, deadline)| deadline)
     }
@@ -93,7 +96,6 @@ impl NewVoters {
 /// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` are those of
 /// [`Context::get_lease_time`].
 pub(super) struct QuorumLease {
-    round: u16,
     round_started_at: Time,
     real_round_started_at: Time,
     /// The end of the lease on this member's leaves. `None` until its first token visit.
@@ -112,7 +114,6 @@ impl QuorumLease {
     /// `real_prepared_at` precedes the decision of this member's first epoch.
     pub fn new(context: &Context, real_prepared_at: Time) -> Self {
         Self {
-            round: 1,
             round_started_at: context.now,
             real_round_started_at: context.get_lease_time(),
             real_expires_at: None,
@@ -128,20 +129,16 @@ impl QuorumLease {
         self.real_expires_at = self.real_expires_at.map(|expires_at| expires_at.min(self.real_ring_expires_at));
     }
 
-    /// Runs at a token visit. Ends the round if every active leaf has answered in it.
-    pub fn verify_leaves(&mut self, context: &Context, sequencer: &Sequencer, streams: &mut Streams) {
-        // The echo of the round shows that an answer is not a stale datagram.
+    /// Runs at a token visit. Ends the round if every daemon that depends on `upstream` has answered in it.
+    pub fn verify_daemons(&mut self, context: &Context, upstream: &mut Upstream) {
         let fresh_from = self.round_started_at + context.get_suspicion_timeout() / 2;
-        let mut leaves = (streams.as_slice().iter())
-            .filter(|stream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot));
-        let has_answered =
-            |channel: &Channel| channel.heard_at >= Some(fresh_from) && channel.echoed_round == Some(self.round);
-        if context.now >= fresh_from && leaves.all(|stream| has_answered(&stream.channel)) {
-            (self.round, self.is_reduced) = (self.round.wrapping_add(1), false);
-            self.real_expires_at = Some(self.real_round_started_at + get_lease_duration(context, sequencer));
+        if context.now >= fresh_from && upstream.are_daemons_verified(fresh_from) {
+            upstream.begin_lease_round();
+            self.is_reduced = false;
+            self.real_expires_at =
+                Some(self.real_round_started_at + get_lease_duration(context, &upstream.machine.sequencer));
             (self.round_started_at, self.real_round_started_at) = (context.now, context.get_lease_time());
         }
-        streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.round);
     }
 
     /// Adds this member's report to `token`, and returns whether the member may order client records at this visit.

@@ -35,6 +35,7 @@ pub(crate) struct Member {
 
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
+    visit_count: u64,
 }
 
 impl Member {
@@ -50,6 +51,7 @@ impl Member {
 
             planner: Planner::default(),
             pinned_seq: None,
+            visit_count: 0,
             ring,
             upstream,
         }
@@ -119,13 +121,13 @@ impl Member {
         match sequencer.find_slot(incarnation) {
             Some(slot) => {
                 let conditions = self.circulation.get_conditions(context);
-                self.upstream.monitor.request_reattachment(
-                    context,
-                    sequencer,
-                    &conditions,
-                    slot,
-                    self.upstream.incarnation,
-                )
+                let other_slot = context
+                    .random
+                    .choice(&sequencer.replicas.holder_order)
+                    .filter(|_| !sequencer.are_members_upstreams());
+                let upstream = other_slot
+                    .map_or(self.upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
+                self.upstream.monitor.request_reattachment(context, sequencer, &conditions, slot, upstream)
             }
             // A member that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {
@@ -138,6 +140,8 @@ impl Member {
     /// Returns the next ring if this member has just decided it.
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
         self.circulation.poll_entries(context, &self.ring);
+        // Their records can join this visit.
+        self.upstream.feeds.receive_messages(context);
         self.circulation.poll_retransmission(context, &mut self.ring);
         if !self.reformation.is_token_stopped() {
             self.visit_token(context);
@@ -147,24 +151,27 @@ impl Member {
             return Some(decision);
         }
         self.apply_entries(context);
-
+        let conditions = self.circulation.get_conditions(context);
+        self.upstream.poll_intake(context, &conditions);
         // A member without a working ring stays silent, so that its leaves look for another.
         if self.is_working(context) {
-            let conditions = self.circulation.get_conditions(context);
-            self.upstream.serve_streams(context, &conditions, self.ring.index == Some(0));
+            self.upstream.serve_daemons(context, &self.ring, &conditions, self.visit_count);
         }
+        self.upstream.exchange.send_messages(context);
         if self.ring.index == Some(0) && !self.reformation.is_in_progress() {
-            let plan = self.planner.poll_plan(context, &self.ring, &mut self.upstream.machine, &mut self.circulation);
+            let plan = self.planner.poll_plan(context, &self.ring, &mut self.upstream, &mut self.circulation);
             if let Some(plan) = plan {
                 self.reformation.begin_planned(context, &self.ring, plan);
             }
         }
         let pinned_seq = self.planner.get_pinned_seq().or(self.pinned_seq);
-        self.ring.trim_log(self.get_stable_seq().min(pinned_seq.unwrap_or(u64::MAX)));
+        let has_followers = !self.upstream.machine.sequencer.replicas.followers.is_empty();
+        self.ring.trim_log(self.get_stable_seq().min(pinned_seq.unwrap_or(u64::MAX)), has_followers);
         if !self.reformation.is_token_stopped() && self.circulation.is_possibly_idle() && self.has_work() {
             self.circulation.request_token(context, &self.ring);
         }
         if self.upstream.streams.as_slice().len() == 1
+            && !has_followers
             && !self.reformation.is_in_progress()
             && let Some(idle_time) = self.circulation.get_idle_time(context, &self.ring)
         {
@@ -196,23 +203,21 @@ impl Member {
 
     /// Whether this member needs the token to keep moving.
     fn has_work(&self) -> bool {
-        self.upstream.has_control_records() || self.upstream.streams.has_records()
+        self.upstream.has_control_records() || self.upstream.has_records()
     }
 
     fn visit_token(&mut self, context: &mut Context) {
         if !self.circulation.has_token() {
             return;
         }
-        let Some(budget_bytes) = self.circulation.begin_visit(
-            context,
-            &self.ring,
-            self.has_work(),
-            self.upstream.streams.get_record_bytes(),
-        ) else {
+        let Some(budget_bytes) =
+            self.circulation.begin_visit(context, &self.ring, self.has_work(), self.upstream.get_record_bytes())
+        else {
             return;
         };
+        self.visit_count += 1;
         let max_entry_bytes = get_max_entry_bytes(context);
-        let expected_bytes = self.upstream.streams.get_record_bytes().min(budget_bytes) + CONTROL_RECORD_BYTES;
+        let expected_bytes = self.upstream.get_record_bytes().min(budget_bytes) + CONTROL_RECORD_BYTES;
         let mut entries: Vec<Vec<u8>> = Vec::new();
         let mut add_record = |record: &[u8]| match entries.last_mut() {
             Some(entry) if entry.len() + record.len() <= max_entry_bytes => entry.extend_from_slice(record),
@@ -235,19 +240,13 @@ impl Member {
         }
         // Until the ring change is applied, the leaves of a former member have no upstream that verifies them.
         if sequencer.ring.epoch == self.ring.config.epoch {
-            self.lease.verify_leaves(context, sequencer, &mut self.upstream.streams);
+            self.lease.verify_daemons(context, &mut self.upstream);
         }
         let has_lease =
             self.lease.visit_token(context, &mut self.upstream.machine, &self.ring, self.circulation.get_token_mut());
-        let sequencer = &self.upstream.machine.sequencer;
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
-        self.upstream.streams.take_records(
-            context,
-            sequencer,
-            if has_lease { budget_bytes } else { 0 },
-            is_bulk_paused,
-            add_record,
-        );
+        self.upstream.take_records(context, if has_lease { budget_bytes } else { 0 }, is_bulk_paused, add_record);
+        let sequencer = &self.upstream.machine.sequencer;
         let mut load = self.upstream.measure_load(context, &conditions);
         load.queueing = self.leaf_share.measure_queueing(&self.upstream.streams);
         self.circulation.is_link_degraded = self.link_check.check_degradation(
@@ -257,9 +256,9 @@ impl Member {
             &self.circulation,
             &self.leaf_share,
         );
-        load.is_backlog_full |= self.is_log_full();
-        let is_busy =
-            self.upstream.streams.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
+        let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
+        load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
+        let is_busy = self.upstream.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
         let progress_seq =

@@ -1,8 +1,11 @@
-//! A daemon's part in the ring: as a learner, a member, or a former member that still serves the log.
+//! A daemon's part in the replication: as a learner, a follower, a member, or a former one that still serves the log and
+//! its payloads.
 
 mod assessment;
 mod batcher;
 mod demotions;
+mod follower;
+mod follower_selection;
 mod garbage;
 mod health;
 mod leaf_share;
@@ -22,12 +25,15 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::host_list::HostList;
 use crate::item::Item;
+use crate::payload::PayloadExchange;
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
+use follower::Follower;
+pub(crate) use follower_selection::compute_replica_count;
 use garbage::Garbage;
 use lease::NewVoters;
 pub(crate) use lease::get_max_lease_duration;
@@ -56,7 +62,7 @@ impl Machine {
         context: &mut Context,
         ring: &Ring,
         budget_bytes: usize,
-        mut visit_item: impl FnMut(&Item),
+        mut visit_item: impl FnMut(&mut Context, &Sequencer, &Item),
     ) {
         let mut work_bytes = 0;
         while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes {
@@ -69,11 +75,13 @@ impl Machine {
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
-                for item in self.sequencer.effects.items.drain(..) {
+                let mut items = std::mem::take(&mut self.sequencer.effects.items);
+                for item in items.drain(..) {
                     work_bytes += size_of::<Item>() + item.get_memory_bytes();
-                    visit_item(&item);
+                    visit_item(context, &self.sequencer, &item);
                     self.store.push_item(item);
                 }
+                self.sequencer.effects.items = items;
             }
             if self.entry_offset >= entry.len() {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
@@ -100,6 +108,7 @@ enum Stage {
     #[default]
     None,
     Learner(Box<Learner>),
+    Follower(Box<Follower>),
     Member(Box<Member>),
     /// Members of the next epoch may need this log's entries up to the cut.
     Retired {
@@ -118,6 +127,10 @@ pub(crate) struct Replica {
     min_transfer_number: u64,
     /// The last decision that this daemon has made as a coordinator, until every member has been sent it.
     announcement: Option<Broadcast>,
+    /// Likewise for the feed that makes a learner a follower.
+    min_feed_number: u64,
+    /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
+    former_exchange: Option<(PayloadExchange, Time)>,
     garbage: Garbage,
 }
 
@@ -128,6 +141,8 @@ impl Replica {
             stage: Stage::None,
             min_transfer_number: 0,
             announcement: None,
+            min_feed_number: 0,
+            former_exchange: None,
             garbage: Garbage::default(),
         }
     }
@@ -152,12 +167,38 @@ impl Replica {
         ring.install_config(context.now, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
-        self.stage = Stage::Member(Box::new(Member::new(
-            context,
-            ring,
-            Upstream::new(context.now, self.incarnation, machine),
-            context.get_lease_time(),
-        )));
+        let upstream = self.create_upstream(context, machine);
+        self.stage = Stage::Member(Box::new(Member::new(context, ring, upstream, context.get_lease_time())));
+    }
+
+    fn create_upstream(&mut self, context: &mut Context, machine: Machine) -> Upstream {
+        let mut upstream = Upstream::new(context, self.incarnation, machine);
+        if let Some((exchange, expires_at)) = self.former_exchange.take() {
+            upstream.exchange.store.inherit_payloads(exchange.store, expires_at);
+        }
+        upstream
+    }
+
+    fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
+        self.garbage.add_state(Some(upstream.machine.sequencer), upstream.machine.store);
+        if upstream.exchange.has_links() {
+            self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
+        }
+    }
+
+    /// Whether this incarnation has done something as a replica that this process has not.
+    pub fn is_rolled_back(&self) -> bool {
+        self.get_member().is_some_and(Member::is_rolled_back)
+            || self.get_upstream().is_some_and(|upstream| upstream.has_ack_of_unsent_data)
+    }
+
+    /// Whether this daemon is a replica in contact with a working ring.
+    pub fn is_working(&self, context: &Context) -> bool {
+        match &self.stage {
+            Stage::Follower(follower) => follower.is_working(context),
+            Stage::Member(member) => member.is_working(context),
+            _ => false,
+        }
     }
 
     pub fn get_member(&self) -> Option<&Member> {
@@ -175,17 +216,26 @@ impl Replica {
     }
 
     pub fn get_upstream(&self) -> Option<&Upstream> {
-        self.get_member().map(|member| &member.upstream)
+        match &self.stage {
+            Stage::Follower(follower) => Some(&follower.upstream),
+            Stage::Member(member) => Some(&member.upstream),
+            _ => None,
+        }
     }
 
     pub fn get_upstream_mut(&mut self) -> Option<&mut Upstream> {
-        self.get_member_mut().map(|member| &mut member.upstream)
+        match &mut self.stage {
+            Stage::Follower(follower) => Some(&mut follower.upstream),
+            Stage::Member(member) => Some(&mut member.upstream),
+            _ => None,
+        }
     }
 
     fn get_ring_mut(&mut self) -> Option<&mut Ring> {
         match &mut self.stage {
             Stage::None => None,
             Stage::Learner(learner) => learner.ring.as_mut(),
+            Stage::Follower(follower) => Some(&mut follower.ring),
             Stage::Member(member) => Some(&mut member.ring),
             Stage::Retired { ring, .. } => Some(ring),
         }
@@ -248,17 +298,20 @@ impl Replica {
                 member.begin_epoch(context);
                 Stage::Member(member)
             }
+            Stage::Follower(follower) if is_member => {
+                let Follower { ring, upstream, real_ordered_at, .. } = *follower;
+                Stage::Member(Box::new(Member::new(context, ring, upstream, real_ordered_at)))
+            }
+            stage @ Stage::Follower(_) => stage,
             Stage::Learner(mut learner) if is_member => match learner.take_replica() {
-                Some((ring, machine)) => Stage::Member(Box::new(Member::new(
-                    context,
-                    ring,
-                    Upstream::new(context.now, incarnation, machine),
-                    learner.real_loaded_at,
-                ))),
+                Some((ring, machine)) => {
+                    let upstream = self.create_upstream(context, machine);
+                    Stage::Member(Box::new(Member::new(context, ring, upstream, learner.real_loaded_at)))
+                }
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
-                None => self.end_stage(context.now, Stage::Learner(learner)),
+                None => self.end_stage(context, Stage::Learner(learner)),
             },
-            stage => self.end_stage(context.now, stage),
+            stage => self.end_stage(context, stage),
         };
         // A daemon that retired two epochs behind is still a member of the one that it missed.
         if let Stage::Retired { ring, voter, .. } = &mut self.stage {
@@ -270,13 +323,17 @@ impl Replica {
         context.wake_now();
     }
 
-    /// Discards the state of a member or learner, and returns the stage that follows.
-    fn end_stage(&mut self, now: Time, stage: Stage) -> Stage {
+    /// Discards the state of a replica or learner, and returns the stage that follows.
+    fn end_stage(&mut self, context: &Context, stage: Stage) -> Stage {
         match stage {
             Stage::Member(member) => {
-                self.garbage.add_state(Some(member.upstream.machine.sequencer), member.upstream.machine.store);
+                self.discard_upstream(context, member.upstream);
                 let voter = Voter { reformation: member.reformation, circulation: member.circulation };
-                Stage::Retired { ring: Box::new(member.ring), since: now, voter: Some(Box::new(voter)) }
+                Stage::Retired { ring: Box::new(member.ring), since: context.now, voter: Some(Box::new(voter)) }
+            }
+            Stage::Follower(follower) => {
+                self.discard_upstream(context, follower.upstream);
+                Stage::None
             }
             Stage::Learner(learner) => {
                 learner.discard_state(&mut self.garbage);
@@ -286,20 +343,70 @@ impl Replica {
         }
     }
 
-    fn replace_stage(&mut self, now: Time, stage: Stage) {
+    fn replace_stage(&mut self, context: &Context, stage: Stage) {
         let previous_stage = std::mem::replace(&mut self.stage, stage);
-        self.end_stage(now, previous_stage);
+        self.end_stage(context, previous_stage);
     }
 
     /// Ends a membership before `epoch`. The daemons that could have sent the decision may no longer have a log.
-    pub fn retire_before(&mut self, now: Time, epoch: u32) {
+    pub fn retire_before(&mut self, context: &Context, epoch: u32) {
         if self.get_member().is_some_and(|member| member.ring.config.epoch < epoch) {
             let stage = std::mem::take(&mut self.stage);
-            self.stage = self.end_stage(now, stage);
+            self.stage = self.end_stage(context, stage);
         }
     }
 
-    pub fn handle_transfer(
+    /// Notes that another replica serves this daemon under attachment `number`.
+    pub fn handle_attachment(&mut self, context: &Context, number: u64) {
+        self.min_feed_number = self.min_feed_number.max(number);
+        if matches!(&self.stage, Stage::Follower(follower) if follower.first_number < number) {
+            self.replace_stage(context, Stage::None);
+        }
+    }
+
+    /// Handles a datagram of any channel but a stream.
+    pub fn handle_channel_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        match (header.kind, self.get_upstream_mut()) {
+            (Kind::Link, Some(upstream)) => upstream.exchange.handle_datagram(context, source, header, body),
+            (Kind::Link, None) => (self.former_exchange.as_mut())
+                .map_or(Ok(()), |(exchange, _)| exchange.handle_datagram(context, source, header, body)),
+            (Kind::FeedUp, upstream) => {
+                upstream.map_or(Ok(()), |upstream| upstream.handle_feed_datagram(context, source, header, body))
+            }
+            (Kind::FeedDown, _) => self.handle_feed(context, source, header, body),
+            _ => self.handle_transfer(context, source, header, body),
+        }
+    }
+
+    fn handle_feed(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let number = header.number.get();
+        if number >= self.min_feed_number
+            && let Stage::Learner(learner) = &mut self.stage
+            && let Some((ring, machine)) = learner.take_replica()
+        {
+            let real_loaded_at = learner.real_loaded_at;
+            let upstream = self.create_upstream(context, machine);
+            self.stage =
+                Stage::Follower(Box::new(Follower::new(context, ring, upstream, source, number, real_loaded_at)));
+        }
+        let Stage::Follower(follower) = &mut self.stage else { return Ok(()) };
+        self.min_feed_number = self.min_feed_number.max(number.saturating_add(1));
+        follower.handle_datagram(context, source, header, body)
+    }
+
+    fn handle_transfer(
         &mut self,
         context: &mut Context,
         source: SocketAddr,
@@ -314,7 +421,7 @@ impl Replica {
         let number = header.number.get();
         if header.incarnation == self.incarnation && number >= self.min_transfer_number {
             self.min_transfer_number = number.saturating_add(1);
-            self.replace_stage(context.now, Stage::Learner(Box::new(Learner::new(source, self.incarnation, number))));
+            self.replace_stage(context, Stage::Learner(Box::new(Learner::new(source, self.incarnation, number))));
         }
         match &mut self.stage {
             Stage::Learner(learner) if learner.channel.is_addressed_by(header) => {
@@ -332,6 +439,17 @@ impl Replica {
                 learner.poll_output(context).is_err()
                     || context.check_deadline(learner.channel.heard_at.unwrap_or_default() + removal_timeout)
             }
+            Stage::Follower(follower) => match follower.poll_output(context) {
+                Ok(None) => follower.has_ended(),
+                Ok(Some(config)) => {
+                    self.handle_decision(context, config);
+                    false
+                }
+                Err(Malformed) => {
+                    context.counters.malformed_datagram_count += 1;
+                    true
+                }
+            },
             Stage::Member(member) => {
                 if let Some(decision) = member.poll_output(context) {
                     self.announcement = Some(member.announce_decision(context.now, &decision));
@@ -348,9 +466,17 @@ impl Replica {
             }
         };
         if has_ended {
-            self.replace_stage(context.now, Stage::None);
+            self.replace_stage(context, Stage::None);
         }
         self.announcement.take_if(|announcement| announcement.poll_output(context));
+        if let Some((exchange, _)) = &mut self.former_exchange {
+            exchange.receive_messages(context, None);
+            exchange.send_messages(context);
+        }
+        if let Some((exchange, _)) = self.former_exchange.take_if(|(_, expires_at)| context.check_deadline(*expires_at))
+        {
+            self.garbage.add_payloads(exchange);
+        }
         self.garbage.free_values(context);
     }
 }

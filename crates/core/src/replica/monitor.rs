@@ -1,5 +1,6 @@
 //! Watches the daemons that an upstream serves, and produces its control records.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
@@ -7,6 +8,7 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use super::Machine;
 use super::assessment::{
     Assessment, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
+    is_payload_overdue,
 };
 use super::stalls::Stalls;
 use crate::Time;
@@ -15,14 +17,14 @@ use crate::datagram::Identity;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeRequests, Load, RingConditions};
 use crate::sequencer::{Sequencer, Slot, StopReport};
-use crate::status::RemovalReason;
+use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::{Archive, DaemonStream, Streams};
 
 /// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
-const MAX_ACKS_PER_RECORD: usize = 700;
+
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
@@ -60,8 +62,8 @@ impl Monitor {
         }
     }
 
-    /// The previous epoch may have lost this member's last records.
-    pub fn begin_epoch(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) {
+    /// A change of the ring or of a feed may have lost this upstream's last records.
+    pub fn repeat_acks(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) {
         self.ack_at = now;
         for stream in streams.as_mut_slice() {
             stream.reported_position = sequencer.acked_positions[usize::from(stream.attachment.slot)];
@@ -83,22 +85,29 @@ impl Monitor {
         }
     }
 
-    /// Takes over a suspended daemon that makes no progress with its upstream.
+    /// Moves a suspended daemon that makes no progress with its upstream to the one with incarnation `upstream`.
     pub fn request_reattachment(
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
         slot: Slot,
-        own_incarnation: u64,
+        upstream: u64,
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_suspicion_timeout() + conditions.get_token_timeout();
         if self.stalls.needs_other_upstream(context, slot, timeout)
-            && sequencer.get_daemon(slot).upstream != own_incarnation
+            && sequencer.get_daemon(slot).upstream != upstream
             && self.requests.len() < MAX_DAEMON_COUNT
         {
-            self.requests.push(ControlRecord::Reattach(sequencer.get_attachment(slot), own_incarnation));
+            self.requests.push(ControlRecord::Reattach(sequencer.get_attachment(slot), upstream));
+        }
+    }
+
+    /// Queues a record that its cause repeats, unless one of its kind is waiting.
+    pub fn queue_request(&mut self, record: ControlRecord) {
+        if self.requests.iter().all(|queued| discriminant(queued) != discriminant(&record)) {
+            self.requests.push(record);
         }
     }
 
@@ -217,7 +226,7 @@ impl Monitor {
                 let consumed_position = stream.channel.watermark.consumed_position.get();
                 acks.push((stream.attachment.slot, stream.report_progress(), consumed_position));
             }
-            records.extend(acks.chunks(MAX_ACKS_PER_RECORD).map(|acks| ControlRecord::Acknowledge(acks.to_vec())));
+            records.extend(ControlRecord::from_acks(&acks));
         }
         records
     }
@@ -248,8 +257,7 @@ impl Monitor {
         let now = context.now;
         self.detect_bursts(context, streams, conditions);
         // After a stall of the ring, this member may be the one that was cut off.
-        let has_stalled = now - std::mem::replace(&mut self.visited_at, now)
-            > context.get_suspicion_timeout() / 2 + 3 * conditions.rotation_time;
+        let has_stalled = conditions.is_stall(context, now - std::mem::replace(&mut self.visited_at, now));
         let token_timeout = conditions.get_token_timeout();
         let has_reported_loss = |stream: &&DaemonStream| {
             stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
@@ -270,6 +278,8 @@ impl Monitor {
                     stream,
                     self.stalls.get_stall_time(context, slot),
                 )
+            } else if is_payload_overdue(context, conditions, stream) {
+                Assessment::Due(StateChange::Suspend(SuspensionReason::PayloadUnavailable))
             } else {
                 stream.healthy_since = None;
                 if stream.is_local {

@@ -1,17 +1,18 @@
-//! The leader's choice of ring members: it promotes leaves, and takes stopping, slow or lossy members off the ring.
+//! The leader's choice of ring members: it promotes daemons, and takes stopping, slow or lossy members off the ring.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use hashbrown::HashMap;
-
-use super::Machine;
 use super::demotions::Demotions;
+use super::follower_selection::{compute_replica_count, select_followers};
 use super::health::Health;
 use super::transfer::{Snapshot, Transfer, get_first_transfer_number};
+use super::{Machine, Upstream};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Malformed};
+use crate::failure_domains::{count_by_domain, interleave_domains};
+use crate::record::ControlRecord;
 use crate::reformation::{Plan, get_min_member_count, restore_members};
 use crate::ring::{Circulation, Peer, Ring};
 use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer, Slot};
@@ -35,6 +36,8 @@ const SLOW_TIMEOUT_COUNT: u32 = 20;
 #[derive(Default)]
 pub(super) struct Planner {
     transfers: Vec<Transfer>,
+    /// Whether the learners become followers instead of members.
+    is_adding_followers: bool,
     transfer_count: u64,
     snapshot_bytes: usize,
     pub demotions: Demotions,
@@ -64,25 +67,10 @@ fn find_slow_index(sequencer: &Sequencer, members: &[Peer]) -> Option<usize> {
     (leaf_share <= MAX_SLOW_SHARE).then_some(index)
 }
 
-fn count_by_domain<'a>(sequencer: &'a Sequencer, peers: &[Peer]) -> HashMap<&'a str, usize> {
-    let mut counts = HashMap::new();
-    peers.iter().for_each(|&peer| *counts.entry(get_domain(sequencer, peer)).or_default() += 1);
-    counts
-}
-
-/// Spreads each domain's members evenly around the ring, so that one domain's loss spares any run of consecutive ones.
-fn interleave_domains(sequencer: &Sequencer, members: &mut [Peer]) {
-    let (counts, mut ranks) = (count_by_domain(sequencer, members), HashMap::<&str, usize>::new());
-    let keys: HashMap<_, _> = members
-        .iter()
-        .map(|&peer| {
-            let domain = get_domain(sequencer, peer);
-            let rank = *ranks.entry(domain).and_modify(|rank| *rank += 1).or_default();
-            (peer.incarnation, (((2 * rank + 1) << 16) / counts[domain], domain))
-        })
-        .collect();
+/// Spreads each domain's members evenly around the ring, and keeps the leader.
+fn order_members(sequencer: &Sequencer, members: &mut [Peer]) {
     let leader = members[0];
-    members.sort_by_key(|peer| keys[&peer.incarnation]);
+    interleave_domains(members, |peer| get_domain(sequencer, peer));
     let leader_index = members.iter().position(|peer| *peer == leader).unwrap_or(0);
     members.rotate_left(leader_index);
 }
@@ -116,9 +104,10 @@ impl Planner {
         &mut self,
         context: &mut Context,
         ring: &Ring,
-        machine: &mut Machine,
+        upstream: &mut Upstream,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
+        let machine = &mut upstream.machine;
         self.poll_transfers(context, ring, machine);
         let sequencer = &machine.sequencer;
         let interval = context.get_suspicion_timeout() / 10;
@@ -131,8 +120,10 @@ impl Planner {
         }
         // A guest on the ring is a member that `hosts` has ceased to list.
         let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
-        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter())
-            .partition(|peer| find_daemon(peer).is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping));
+        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
+            find_daemon(peer)
+                .is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping && !daemon.identity.is_leaf_only)
+        });
         let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
         let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
         let fault = self.health.find_fault(context, ring, circulation, !self.transfers.is_empty());
@@ -142,6 +133,14 @@ impl Planner {
         let is_committing = self.check_commit_progress(context, ring, circulation);
         let min_member_count = get_min_member_count(&context.config.settings, ring.get_member_count(), is_committing);
         self.drop_failed_transfers(context, ring, sequencer);
+        if self.is_adding_followers {
+            if members.len() == ring.get_member_count() && !self.transfers.is_empty() {
+                self.request_followers(context, upstream, circulation);
+                return None;
+            }
+            self.transfers.clear();
+            (self.is_adding_followers, self.ready_at) = (false, None);
+        }
         // After a failure, a snapshot would compete with the backlog that the stall has left.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
@@ -153,16 +152,33 @@ impl Planner {
         if slow_index.is_some() && !self.demotions.can_replace_member(context) {
             return None;
         }
+        // A follower has the state of a member already.
+        let mut promoted = Vec::new();
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
             let replaced = slow_index.filter(|_| is_replacement_due).map(|index| members[index]);
             let staying = members.iter().copied().filter(|&peer| Some(peer) != replaced);
-            let learners = self.select_learners(context, sequencer, staying);
+            let mut learners = self.select_learners(context, sequencer, staying);
+            let is_follower = |peer: &mut Peer| {
+                sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
+            };
+            promoted.extend(learners.extract_if(.., is_follower));
+            if members.len() == ring.get_member_count()
+                && promoted.is_empty()
+                && learners.is_empty()
+                && self.transfers.is_empty()
+            {
+                let replica_count = compute_replica_count(context.config);
+                let slots = select_followers(context, machine, &self.demotions, replica_count);
+                learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
+                self.is_adding_followers = !learners.is_empty();
+            }
             self.begin_transfers(context, ring, machine, learners);
         }
         let sequencer = &machine.sequencer;
         let max_lag = circulation.get_token_timeout(context) / 2;
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
-        let ready = self.take_ready_learners(context, max_lag, is_reforming);
+        let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
+        ready.extend(promoted);
         members.extend(&ready);
         // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
@@ -183,13 +199,24 @@ impl Planner {
             self.demotions.record_replacement(context.now, sequencer.find_slot(members.remove(index).incarnation)?);
         }
         while members.len() > context.config.settings.ring_size {
-            let counts = count_by_domain(sequencer, &members);
+            let counts = count_by_domain(&members, |peer| get_domain(sequencer, peer));
             let rank_member =
                 |peer| (counts[get_domain(sequencer, peer)], Reverse(sequencer.get_leaf_share(peer.incarnation)));
             members.remove((0..members.len()).max_by_key(|&index| rank_member(members[index]))?);
         }
-        interleave_domains(sequencer, &mut members);
+        order_members(sequencer, &mut members);
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason })
+    }
+
+    /// The transfers end once this member has applied the record.
+    fn request_followers(&mut self, context: &Context, upstream: &mut Upstream, circulation: &Circulation) {
+        let sequencer = &upstream.machine.sequencer;
+        let ready = self.take_ready_learners(context, circulation.get_token_timeout(context) / 2, false);
+        let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
+        let attachments = Vec::from_iter(slots.map(|slot| sequencer.get_attachment(slot)));
+        if !attachments.is_empty() {
+            upstream.monitor.queue_request(ControlRecord::AddFollowers(attachments));
+        }
     }
 
     fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, machine: &mut Machine) {
@@ -241,6 +268,9 @@ impl Planner {
         let now = context.now;
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
+            if self.is_adding_followers && !sequencer.is_promotable_leaf(slot) {
+                return false;
+            }
             let has_expired = now - transfer.started_at > 3 * context.config.settings.removal_timeout
                 || transfer.get_lag(now) > 30 * context.get_suspicion_timeout();
             let has_failed =
@@ -275,7 +305,7 @@ impl Planner {
         context.wake_now();
     }
 
-    /// Returns the listed hosts among the leaves that fill the ring, or that spread it better over failure domains.
+    /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.
     fn select_learners(
         &self,
         context: &Context,
@@ -285,11 +315,12 @@ impl Planner {
         let ring_size = context.config.settings.ring_size;
         let mut chosen: Vec<_> = members.chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
         let member_count = chosen.len() - self.transfers.len();
-        let mut counts = count_by_domain(sequencer, &chosen);
+        let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
 
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
-            .filter(|(_, daemon)| {
-                daemon.is_confirmed && !daemon.is_stopping && daemon.upstream != daemon.identity.incarnation
+            .filter(|&(slot, daemon)| {
+                let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
+                daemon.is_confirmed && !daemon.is_stopping && !daemon.identity.is_leaf_only && !is_member
             })
             // The failure of guests must not affect the hosts.
             .filter(|(_, daemon)| daemon.is_configured)
@@ -306,7 +337,7 @@ impl Planner {
             let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
                 let domain = daemon.identity.failure_domain.as_str();
                 let domain_rank = (affected_domains.contains(domain), Reverse(sequencer.get_domain_share(domain)));
-                (count_domain(daemon), domain_rank, daemon.failure_count, demoted_at)
+                (count_domain(daemon), daemon.feed.is_none(), domain_rank, daemon.failure_count, demoted_at)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

@@ -287,9 +287,10 @@ impl Learner {
         ring.poll_repair(context, context.get_max_retry_interval());
         if let Some(machine) = self.machine.as_mut().filter(|machine| machine.applied_seq < ring.get_deliverable_seq())
         {
-            machine.apply_entries(context, ring, MAX_STEP_BYTES, |_| {});
+            machine.apply_entries(context, ring, MAX_STEP_BYTES, |_, _, _| {});
             machine.sequencer.effects.changes.clear();
-            ring.trim_log(machine.applied_seq);
+            machine.store.archive.freed_payloads.clear();
+            ring.trim_log(machine.applied_seq, !machine.sequencer.replicas.followers.is_empty());
             if !self.channel.receiver.get_readable().is_empty() {
                 context.wake_now();
             }

@@ -1,7 +1,10 @@
 //! What every replica does, on the ring or not: it applies the committed log and serves the streams of its daemons.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
+
+use ordercast_wire::frame::peek_frame;
 
 use super::Machine;
 use super::monitor::Monitor;
@@ -9,6 +12,8 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Malformed};
+use crate::feed::{FeedStatus, Feeds};
+use crate::payload::PayloadExchange;
 use crate::record::ControlRecord;
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Change, StopReport};
@@ -24,6 +29,10 @@ pub(crate) struct Upstream {
     pub(super) incarnation: u64,
     pub(super) streams: Streams,
     pub(super) monitor: Monitor,
+    pub(super) feeds: Feeds,
+    pub(super) exchange: PayloadExchange,
+    /// The value that the leaves echo, and that the followers verify with their own leaves.
+    lease_round: u16,
     /// Whether a daemon has acknowledged data that only another process of this incarnation can have sent.
     pub(super) has_ack_of_unsent_data: bool,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
@@ -31,15 +40,23 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub(super) fn new(now: Time, incarnation: u64, machine: Machine) -> Self {
-        Self {
+    /// `machine` may already list this daemon as a replica.
+    pub(super) fn new(context: &mut Context, incarnation: u64, machine: Machine) -> Self {
+        let mut upstream = Self {
+            exchange: PayloadExchange::new(machine.sequencer.generation),
+            feeds: Feeds::default(),
+            lease_round: 1,
             machine,
             incarnation,
             streams: Streams::default(),
-            monitor: Monitor::new(now),
+            monitor: Monitor::new(context.now),
             has_ack_of_unsent_data: false,
             deliverable_times: VecDeque::new(),
-        }
+        };
+        let attachments =
+            Vec::from_iter(upstream.machine.sequencer.iterate_daemons().map(|(slot, _)| Change::Attached(slot)));
+        attachments.iter().chain([&Change::ReplicasChanged]).for_each(|change| upstream.apply_change(context, change));
+        upstream
     }
 
     pub fn handle_stream_datagram(
@@ -59,6 +76,28 @@ impl Upstream {
         }
     }
 
+    pub(super) fn handle_feed_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let Some(channel) = self.feeds.find_channel(source, header) else { return Ok(()) };
+        self.has_ack_of_unsent_data |= channel.acknowledges_unsent_data(header);
+        channel.handle_datagram(context, header, body)
+    }
+
+    /// Whether the log counts on this replica for a payload that some daemon still needs.
+    pub fn is_holding_payloads(&self) -> bool {
+        self.exchange.store.duty_count > 0
+    }
+
+    /// The size of the items that some daemon has not acknowledged, and of the payloads without an item.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.machine.store.archive.byte_count + self.machine.store.recent_bytes + self.exchange.store.unordered_bytes
+    }
+
     pub fn handle_stop_report(&mut self, report: StopReport) {
         if self.machine.sequencer.is_new_stop_report(report) {
             self.monitor.queue_stop_report(report);
@@ -74,8 +113,15 @@ impl Upstream {
     /// Applies a bounded part of the committed log, and returns the changes that the caller may also have to act on.
     pub(super) fn apply_entries(&mut self, context: &mut Context, ring: &Ring) -> Vec<Change> {
         let now = context.now;
-        self.machine
-            .apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |item| self.streams.fan_out_item(now, item));
+        self.feeds.receive_messages(context);
+        self.exchange.receive_messages(context, Some(&self.machine.sequencer));
+        self.machine.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, item| {
+            let payload = match item.get_payload_ref() {
+                Some(payload) => self.exchange.handle_item(context, sequencer, item, payload, &self.streams.served),
+                None => Some(&[][..]),
+            };
+            self.streams.fan_out_item(now, item, payload);
+        });
         let (applied_seq, deliverable_seq) = (self.machine.applied_seq, ring.get_deliverable_seq());
         self.deliverable_times.drain(..self.deliverable_times.partition_point(|&(seq, _)| seq <= applied_seq));
         if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
@@ -83,7 +129,13 @@ impl Upstream {
         }
         let changes = std::mem::take(&mut self.machine.sequencer.effects.changes);
         changes.iter().for_each(|change| self.apply_change(context, change));
-        self.streams.update_positions(context, &self.machine.sequencer, &self.machine.store);
+        if changes.iter().any(|change| matches!(change, Change::ReplicasChanged)) {
+            self.monitor.repeat_acks(now, &self.machine.sequencer, &mut self.streams);
+        }
+        let Machine { sequencer, store, .. } = &mut self.machine;
+        store.archive.freed_payloads.drain(..).for_each(|id| self.exchange.free_payload(id));
+        self.streams.update_positions(context, sequencer, store, &mut self.exchange);
+        self.exchange.poll_timers(context, sequencer, store);
         changes
     }
 
@@ -93,21 +145,107 @@ impl Upstream {
             Change::Attached(slot)
                 if sequencer.find_daemon(slot).is_some_and(|daemon| daemon.upstream == self.incarnation) =>
             {
-                self.streams.insert_stream(DaemonStream::new(context.now, sequencer, slot));
+                let mut stream = DaemonStream::new(context.now, sequencer, slot);
+                stream.channel.lease_round = self.lease_round;
+                self.streams.insert_stream(stream);
             }
             Change::Attached(slot) => _ = self.streams.remove_stream(slot),
             Change::Removed { slot, incarnation, address } if self.streams.remove_stream(slot) => {
                 context.send_control(address, &Control::Removed { incarnation });
             }
-            Change::RingChanged => self.monitor.begin_epoch(context.now, sequencer, &mut self.streams),
+            Change::ReplicasChanged => {
+                self.feeds.update_followers(context.now, sequencer, self.incarnation);
+                self.exchange.update_replicas(context, sequencer, sequencer.find_slot(self.incarnation));
+            }
             _ => {}
         }
     }
 
-    /// Sends the batches and heartbeats that are due. `is_leader` is whether this daemon leads the ring.
-    pub(super) fn serve_streams(&mut self, context: &mut Context, conditions: &RingConditions, is_leader: bool) {
+    /// Sends the entries, batches and heartbeats that are due. See [`FeedStatus::visit_count`].
+    pub(super) fn serve_daemons(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        conditions: &RingConditions,
+        visit_count: u64,
+    ) {
+        let status = FeedStatus { conditions: *conditions, visit_count, lease_round: self.lease_round };
+        self.feeds.send_messages(context, ring, self.machine.applied_seq, &status);
         self.streams.send_batches(context, self.get_apply_lag(context.now));
-        self.monitor.poll_timers(context, &mut self.machine, &mut self.streams, conditions, is_leader);
+        self.monitor.poll_timers(context, &mut self.machine, &mut self.streams, conditions, ring.index == Some(0));
+    }
+
+    /// Whether client records pass through the intake. Otherwise they go from the streams to the log as they are.
+    fn uses_intake(&self) -> bool {
+        !self.machine.sequencer.replicas.followers.is_empty() || !self.exchange.intake.is_empty()
+    }
+
+    pub(super) fn poll_intake(&mut self, context: &mut Context, conditions: &RingConditions) {
+        if self.uses_intake() {
+            let load = conditions.load.unwrap_or_default();
+            self.exchange.poll_intake(context, &self.machine.sequencer, &mut self.streams, load);
+        }
+    }
+
+    /// The size of the client records that wait for the log.
+    pub(super) fn get_record_bytes(&self) -> usize {
+        if self.uses_intake() {
+            self.exchange.intake.released.get_size() + self.feeds.get_record_bytes()
+        } else {
+            self.streams.get_record_bytes()
+        }
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        if self.uses_intake() { self.get_record_bytes() > 0 } else { self.streams.has_records() }
+    }
+
+    /// Passes client records to `add_record` until they amount to `budget_bytes`. See [`Streams::take_records`].
+    pub(super) fn take_records(
+        &mut self,
+        context: &mut Context,
+        budget_bytes: usize,
+        is_bulk_paused: bool,
+        mut add_record: impl FnMut(&[u8]),
+    ) {
+        if !self.uses_intake() {
+            return self.streams.take_records(
+                context,
+                &self.machine.sequencer,
+                budget_bytes,
+                is_bulk_paused,
+                add_record,
+            );
+        }
+        let (released, mut taken_bytes) = (&mut self.exchange.intake.released, 0);
+        while taken_bytes < budget_bytes {
+            let own_bytes =
+                peek_frame(released.get_bytes()).inspect(|record| add_record(record)).map_or(0, <[u8]>::len);
+            released.discard(own_bytes);
+            match own_bytes + self.feeds.take_record(&mut add_record).unwrap_or(0) {
+                0 => break,
+                record_bytes => taken_bytes += record_bytes,
+            }
+        }
+    }
+
+    pub(super) fn begin_lease_round(&mut self) {
+        self.lease_round = self.lease_round.wrapping_add(1);
+        self.streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.lease_round);
+    }
+
+    /// Whether every active leaf and every follower has answered in this lease round, each leaf at `fresh_from` or later.
+    pub(super) fn are_daemons_verified(&self, fresh_from: Time) -> bool {
+        let suspended = &self.machine.sequencer.suspended_daemons;
+        let mut leaves = self
+            .streams
+            .as_slice()
+            .iter()
+            .filter(|stream| !stream.is_local && !suspended.contains(stream.attachment.slot));
+        // The echo of the round shows that an answer is not a stale datagram.
+        let has_answered =
+            |channel: &Channel| channel.heard_at >= Some(fresh_from) && channel.echoed_round == Some(self.lease_round);
+        leaves.all(|stream| has_answered(&stream.channel)) && self.feeds.are_verified(self.lease_round)
     }
 
     pub(super) fn has_unapplied_entries(&self) -> bool {
@@ -115,28 +253,33 @@ impl Upstream {
     }
 
     /// How long the oldest unapplied entry has been deliverable.
-    fn get_apply_lag(&self, now: Time) -> Duration {
+    pub(super) fn get_apply_lag(&self, now: Time) -> Duration {
         self.deliverable_times.front().map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 
     /// Whether a control record cannot wait for the next periodic one.
     pub(super) fn has_control_records(&self) -> bool {
-        self.monitor.has_records() || self.monitor.has_urgent_acks(&self.machine.sequencer, &self.streams)
+        let sequencer = &self.machine.sequencer;
+        self.monitor.has_records()
+            || self.monitor.has_urgent_acks(sequencer, &self.streams)
+            || self.feeds.has_control_records(sequencer)
     }
 
     pub(super) fn take_control_records(&mut self, now: Time) -> Vec<ControlRecord> {
-        self.monitor.take_records(now, &self.machine.sequencer, &mut self.streams)
+        let mut records = self.monitor.take_records(now, &self.machine.sequencer, &mut self.streams);
+        records.extend(self.feeds.take_control_records());
+        records
     }
 
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
-        self.monitor.assess_daemons(context, &self.machine.sequencer, &mut self.streams, conditions)
+        let mut requests = self.monitor.assess_daemons(context, &self.machine.sequencer, &mut self.streams, conditions);
+        requests.merge(self.feeds.assess_followers(context, &self.machine.sequencer, conditions));
+        requests
     }
 
     pub(super) fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
         let mut load = self.monitor.measure_load(context, &self.machine.sequencer, &self.streams);
-        let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
-        load.is_backlog_full |=
-            self.get_apply_lag(context.now) > max_apply_lag || self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
-        load
+        load.is_backlog_full |= self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+        load.merge(self.feeds.measure_load(context, conditions))
     }
 }

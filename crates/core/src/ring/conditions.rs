@@ -5,6 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Load;
+use crate::context::Context;
+
+const LOSSY_LINK_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RingConditions {
@@ -21,6 +24,17 @@ pub(crate) struct RingConditions {
 }
 
 impl RingConditions {
+    /// The silence after which a peer is suspect. A daemon that loses datagrams itself is the likelier cause, and will
+    /// probably leave the ring first.
+    pub fn get_peer_silence_limit(&self) -> Duration {
+        self.silence_limit * if self.is_link_lossy { LOSSY_LINK_FACTOR } else { 1 }
+    }
+
+    /// Whether something that follows each visit of the token is overdue after `delay`.
+    pub fn is_stall(&self, context: &Context, delay: Duration) -> bool {
+        delay > context.get_suspicion_timeout() / 2 + 3 * self.rotation_time
+    }
+
     /// The time without progress after which the token counts as lost.
     pub fn get_token_timeout(&self) -> Duration {
         self.silence_limit + 3 * self.rotation_time

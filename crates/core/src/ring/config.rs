@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{ControlRecord, RingChange};
 use crate::status::ReformationReason;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Peer {
     pub incarnation: u64,
     pub address: SocketAddr,

@@ -35,6 +35,8 @@ pub(crate) use token::{LeaseReport, Load, Queueing, Summary, Token};
 
 /// Entries that every member holds are kept up to this size, for a learner that is about to be promoted.
 const LOG_TAIL_BYTES: usize = 2 << 20;
+/// Likewise for a follower that lags, or whose feeder fails. One that needs an older entry is demoted.
+const FEED_TAIL_BYTES: usize = 16 << 20;
 /// Limits the datagrams that a daemon in an earlier epoch sends or provokes with stale bulk data.
 const EPOCH_NOTICE_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -139,8 +141,14 @@ impl Ring {
     }
 
     /// Frees old entries up to `seq`, which nobody needs any more.
-    pub fn trim_log(&mut self, seq: u64) {
-        self.log.trim(seq, LOG_TAIL_BYTES);
+    pub fn trim_log(&mut self, seq: u64, has_followers: bool) {
+        self.log.trim(seq, if has_followers { FEED_TAIL_BYTES } else { LOG_TAIL_BYTES });
+    }
+
+    /// Keeps only the committed entries of a learner, which gets the next ones from its feed.
+    pub fn end_learning(&mut self) {
+        self.is_learner = false;
+        self.log.truncate(self.get_deliverable_seq());
     }
 
     pub fn handle_progress(&mut self, now: Time, hop: u64, commit_seq: u64) {

@@ -7,7 +7,7 @@ use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYT
 use serde::{Deserialize, Serialize};
 
 use super::groups::Connection;
-use super::{Change, DaemonSet, FULL_LEAF_SHARE, Sequencer, Slot};
+use super::{Change, DaemonSet, FULL_LEAF_SHARE, Feed, Sequencer, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::item::ClusterItem;
@@ -27,8 +27,13 @@ pub(crate) struct Daemon {
     /// Whether it has had the generation's host list, or the generation has ordered its proposal of another.
     pub(super) is_host_list_checked: bool,
     pub is_stopping: bool,
-    /// The incarnation of the ring member that serves it. A ring member serves itself.
+    /// The incarnation and the slot of the replica that serves it. A replica serves itself.
     pub upstream: u64,
+    pub upstream_slot: Slot,
+    /// The first position of its present or last term as a replica.
+    pub replica_position: u64,
+    /// Present for a follower.
+    pub feed: Option<Feed>,
     pub attachment_number: u64,
     /// Whether a failure caused the attachment, and may have affected this daemon too.
     pub is_suspect: bool,
@@ -45,6 +50,8 @@ pub(crate) struct Daemon {
     /// The fragments of a large record so far.
     #[serde(with = "serde_bytes")]
     pub(super) partial_body: Vec<u8>,
+    /// The `origin_seq` of the first of those, and the checksum before it.
+    pub(super) partial_start: Option<(u64, u32)>,
     /// The connections that are in a group, by id. A learner derives them from the groups.
     #[serde(skip)]
     pub(super) connections: BTreeMap<u64, Connection>,
@@ -150,6 +157,9 @@ impl Sequencer {
             is_host_list_checked: identity.hosts_digest == self.hosts.digest,
             is_stopping: false,
             upstream: incarnation,
+            upstream_slot: slot,
+            replica_position: 0,
+            feed: None,
             attachment_number: 0,
             is_suspect: false,
             leaf_share: FULL_LEAF_SHARE,
@@ -159,6 +169,7 @@ impl Sequencer {
             origin_checksum: 0,
             consumed_position: 0,
             partial_body: Vec::new(),
+            partial_start: None,
             connections: BTreeMap::new(),
             proposed_hosts: None,
             identity,
@@ -169,6 +180,9 @@ impl Sequencer {
         }
         self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), Some(slot));
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), Some(slot));
+        if !self.replicas.followers.is_empty() {
+            self.emit_cluster_item(self.describe_followers(), Some(slot));
+        }
         self.send_dense_groups(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
@@ -212,6 +226,13 @@ impl Sequencer {
     }
 
     pub(super) fn change_state(&mut self, change: StateChange, slots: &DaemonSet) {
+        let cause = match change {
+            StateChange::Suspend(_) => ViewCause::Suspended,
+            StateChange::Resume => ViewCause::Resumed,
+            StateChange::Remove(RemovalReason::GracefulStop) => ViewCause::DaemonStopped,
+            StateChange::Remove(_) => ViewCause::DaemonFailed,
+            StateChange::Demote(reason) => return self.demote_followers(slots, reason),
+        };
         let is_suspension = matches!(change, StateChange::Suspend(_));
         let slots: DaemonSet =
             slots.iterate_slots().filter(|&slot| !(is_suspension && self.suspended_daemons.contains(slot))).collect();
@@ -219,6 +240,7 @@ impl Sequencer {
         for slot in slots.iterate_slots() {
             let daemon = self.get_daemon(slot).identity.name.clone();
             self.suspended_daemons.remove(slot);
+            self.remove_follower(slot);
             events.push(match change {
                 StateChange::Suspend(reason) => {
                     self.suspended_daemons.insert(slot);
@@ -233,21 +255,17 @@ impl Sequencer {
                     self.all_daemons.remove(slot);
                     Event::Removal { daemon, reason }
                 }
+                StateChange::Demote(_) => unreachable!("a demotion causes no view"),
             });
         }
         events.into_iter().for_each(|event| self.emit_cluster_item(ClusterItem::Event(event), None));
-        let cause = match change {
-            StateChange::Suspend(_) => ViewCause::Suspended,
-            StateChange::Resume => ViewCause::Resumed,
-            StateChange::Remove(RemovalReason::GracefulStop) => ViewCause::DaemonStopped,
-            StateChange::Remove(_) => ViewCause::DaemonFailed,
-        };
         self.change_daemon_members(&slots, cause);
         if cause.is_removal() {
             slots.iterate_slots().for_each(|slot| self.free_slot(slot));
         }
         self.update_acked_floor();
         self.update_quorum();
+        self.update_topology();
     }
 
     pub(super) fn demote_daemon(&mut self, slot: Slot) {
@@ -272,8 +290,14 @@ impl Sequencer {
         self.slots_by_incarnation.remove(&incarnation);
         self.slots_by_name.remove(&name);
         self.acked_positions[usize::from(slot)] = u64::MAX;
-        self.safe.discard_origin(slot);
+        self.safe.discard_origin(slot, incarnation);
         self.stops.remove_slot(slot);
+        self.replicas.all.remove(slot);
+        self.replicas.holder_order.retain(|&holder| holder != slot);
+        // A former replica has links too.
+        if daemon.replica_position > 0 {
+            self.effects.changes.push(Change::ReplicasChanged);
+        }
         self.removals.push_back((name, self.position));
         if self.removals.len() > MAX_DAEMON_COUNT {
             self.forgotten_removal_position = self.removals.pop_front().map_or(0, |(_, position)| position);

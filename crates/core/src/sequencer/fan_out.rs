@@ -42,7 +42,7 @@ impl Sequencer {
         let (incarnation, _, body) = split_origin_record(record)?;
         let count_dense = |name: &[u8]| self.dense_groups.get_local_count(name);
         Ok(match RecordType::decode(record_type)? {
-            RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
+            RecordType::FirstFragment | RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
             RecordType::Message if !self.dense_groups.is_empty() => {
                 let names = Route::decode(body)?.iterate_names();
                 let delivery_count = names.map(count_dense).sum();

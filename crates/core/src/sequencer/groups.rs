@@ -61,7 +61,7 @@ pub(super) struct Connection {
 
 impl Sequencer {
     #[inline]
-    pub(super) fn route_message(&self, route: Route) -> DaemonSet {
+    pub fn route_message(&self, route: Route) -> DaemonSet {
         let mut destinations = DaemonSet::default();
         for name in route.iterate_names() {
             if let Some(group) = self.groups.get(name) {
@@ -73,6 +73,11 @@ impl Sequencer {
             }
         }
         destinations
+    }
+
+    /// Whether a client has joined a group. The table always has the group of the daemons.
+    pub fn has_client_groups(&self) -> bool {
+        self.groups.len() > 1
     }
 
     pub(super) fn count_members(&self, name: &[u8]) -> usize {

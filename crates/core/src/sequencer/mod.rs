@@ -6,10 +6,12 @@
 mod daemon_set;
 mod daemons;
 mod dense_groups;
+mod descriptors;
 mod export;
 mod fan_out;
 mod groups;
 mod quorum;
+mod replicas;
 mod safe;
 mod stops;
 mod topology;
@@ -25,6 +27,7 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::{Malformed, append_encoded};
+use crate::descriptor::decode_descriptors;
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
@@ -39,6 +42,7 @@ pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 use groups::Group;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
 pub(crate) use quorum::GuestMembers;
+use replicas::{Feed, Replicas};
 use safe::SafeMessages;
 use stops::Stops;
 pub(crate) use stops::{StopReport, StopStage, StopState};
@@ -58,6 +62,8 @@ pub(crate) enum Change {
         address: SocketAddr,
     },
     RingChanged,
+    /// The replicas, their feeds or the order of the holders.
+    ReplicasChanged,
 }
 
 /// What the sequencer has produced since the ring member last took it.
@@ -72,7 +78,7 @@ pub(crate) struct Effects {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sequencer {
-    generation: u64,
+    pub generation: u64,
     /// The position of the last item.
     pub position: u64,
     pub hosts: HostList,
@@ -95,7 +101,12 @@ pub(crate) struct Sequencer {
     pub acked_positions: Vec<u64>,
     /// The lowest position that an active daemon has acknowledged.
     pub acked_floor: u64,
-    attachment_count: u64,
+    /// The number of the last attachment or feed.
+    pub attachment_count: u64,
+    pub replicas: Replicas,
+    /// Whether the followers have changed within the present record.
+    #[serde(skip)]
+    is_topology_stale: bool,
     /// See [`Self::get_domain_share`].
     reduced_domain_shares: HashMap<String, u8>,
     /// The names of recently removed daemons with the positions of their removals, oldest first.
@@ -137,6 +148,8 @@ impl Sequencer {
             acked_positions: Vec::new(),
             acked_floor: position,
             attachment_count: 0,
+            replicas: Replicas::default(),
+            is_topology_stale: false,
             reduced_domain_shares: HashMap::new(),
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
@@ -155,8 +168,12 @@ impl Sequencer {
     pub fn prefetch_groups(&self, entry: &[u8]) {
         // Each record's length locates the next, so parsing a cold entry would also be a chain of misses.
         black_box(entry.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-        let messages = iterate_frames(entry).filter(|(record_type, _)| *record_type == RecordType::Message as u8);
-        let routes = messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok());
+        let filter_records =
+            |expected: RecordType| iterate_frames(entry).filter(move |(record_type, _)| *record_type == expected as u8);
+        let messages = filter_records(RecordType::Message);
+        let descriptors = filter_records(RecordType::Descriptors).filter_map(|(_, body)| decode_descriptors(body).ok());
+        let routes = (messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok()))
+            .chain(descriptors.flat_map(|(_, each)| each.flatten()).map(|each| Route::from_names(0, each.names)));
         prefetch_buckets(&self.groups, routes.flat_map(Route::iterate_names), |group| group.count_daemons() as usize);
     }
 
@@ -175,6 +192,9 @@ impl Sequencer {
             self.apply_control(postcard::from_bytes(record)?);
             return Ok(());
         }
+        if record_type == RecordType::Descriptors {
+            return self.apply_descriptors(record);
+        }
         let (incarnation, origin_seq, body) = split_origin_record(record)?;
         let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
         let daemon = self.get_daemon_mut(origin);
@@ -185,11 +205,12 @@ impl Sequencer {
         }
         daemon.origin_checksum = checksums.current.get();
         daemon.next_origin_seq = origin_seq.wrapping_add(1);
-        if record_type == RecordType::Fragment {
+        if record_type.is_fragment() {
+            daemon.partial_start.get_or_insert((origin_seq, checksums.previous.get()));
             daemon.partial_body.extend_from_slice(body);
             return Ok(());
         }
-        let body = if daemon.partial_body.is_empty() {
+        let body = if daemon.partial_start.take().is_none() {
             entry.slice_ref(body)
         } else {
             daemon.partial_body.extend_from_slice(body);
@@ -209,19 +230,20 @@ impl Sequencer {
             ControlRecord::Admit(identity) => self.admit_daemon(identity),
             ControlRecord::Acknowledge(positions) => self.record_acks(&positions),
             ControlRecord::ChangeState(change, attachments) => {
-                let is_suspension = matches!(change, StateChange::Suspend(_));
+                let is_for_active = matches!(change, StateChange::Suspend(_) | StateChange::Demote(_));
                 let slots = attachments
                     .into_iter()
                     .filter(|&attachment| self.is_current(attachment))
                     .map(|attachment| attachment.slot);
                 self.change_state(
                     change,
-                    &slots.filter(|&slot| is_suspension || self.suspended_daemons.contains(slot)).collect(),
+                    &slots.filter(|&slot| is_for_active || self.suspended_daemons.contains(slot)).collect(),
                 );
             }
             ControlRecord::Reattach(attachment, upstream) if self.is_current(attachment) => {
                 self.reattach_daemon(attachment.slot, upstream)
             }
+            ControlRecord::AddFollowers(attachments) => self.add_followers(&attachments),
             ControlRecord::RingChange(change) => self.change_ring(change),
             ControlRecord::SetLeafShare(attachment, share) if self.is_current(attachment) => {
                 self.set_leaf_share(attachment.slot, share)

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{DaemonSet, Sequencer, Slot};
+use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::SAFE_PAYLOAD_ITEM;
 use crate::record::RecordType;
 
@@ -23,22 +24,43 @@ struct UnreleasedMessage {
     body: Bytes,
 }
 
-/// The records that wait between one safe message of a connection and its next.
-type Followers = Vec<(RecordType, Bytes)>;
+/// A connection's record behind one of its safe messages.
+#[derive(Serialize, Deserialize)]
+enum WaitingRecord {
+    Inline(RecordType, Bytes),
+    /// With the message's group names.
+    Descriptor(PayloadRef, Bytes),
+}
 
 /// Each origin's send buffer bounds its share of these queues.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SafeMessages {
     /// Ascending in both `id` and `required_position`.
     unreleased: VecDeque<UnreleasedMessage>,
-    /// For each connection, one element for each of its unreleased messages.
-    followers: HashMap<(Slot, u64), VecDeque<Followers>>,
+    /// For each connection and each of its unreleased messages, the records up to its next one.
+    waiting_records: HashMap<(Slot, u64), VecDeque<Vec<WaitingRecord>>>,
+    /// The payloads of the waiting descriptors.
+    waiting_payloads: HashSet<PayloadId>,
 }
 
 impl SafeMessages {
     #[inline]
     pub(super) fn has_waiting_records(&self, origin: Slot, connection_id: u64) -> bool {
-        self.followers.contains_key(&(origin, connection_id))
+        self.waiting_records.contains_key(&(origin, connection_id))
+    }
+
+    pub(super) fn is_payload_waiting(&self, id: PayloadId) -> bool {
+        self.waiting_payloads.contains(&id)
+    }
+
+    fn push_waiting_record(&mut self, origin: Slot, connection_id: u64, record: WaitingRecord) {
+        let queue = self.waiting_records.get_mut(&(origin, connection_id));
+        queue.and_then(VecDeque::back_mut).expect("a record waits only behind a safe message").push(record);
+    }
+
+    pub(super) fn defer_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: Bytes) {
+        self.waiting_payloads.insert(payload.id);
+        self.push_waiting_record(origin, connection_id, WaitingRecord::Descriptor(payload, names));
     }
 
     /// The first and last position whose acknowledgement can release a message.
@@ -46,9 +68,10 @@ impl SafeMessages {
         Some(self.unreleased.front()?.required_position..=self.unreleased.back()?.required_position)
     }
 
-    pub(super) fn discard_origin(&mut self, slot: Slot) {
+    pub(super) fn discard_origin(&mut self, slot: Slot, incarnation: u64) {
         self.unreleased.retain(|message| message.origin != slot);
-        self.followers.retain(|(origin, _), _| *origin != slot);
+        self.waiting_records.retain(|(origin, _), _| *origin != slot);
+        self.waiting_payloads.retain(|id| id.incarnation != incarnation);
     }
 }
 
@@ -61,11 +84,10 @@ impl Sequencer {
         body: Bytes,
         is_safe: bool,
     ) {
-        let followers = self.safe.followers.entry((origin, connection_id)).or_default();
         if !is_safe {
-            return followers.back_mut().expect("a record waits only behind a safe message").push((record_type, body));
+            return self.safe.push_waiting_record(origin, connection_id, WaitingRecord::Inline(record_type, body));
         }
-        followers.push_back(Followers::new());
+        self.safe.waiting_records.entry((origin, connection_id)).or_default().push_back(Vec::new());
         let id = self.position + 1;
         self.safe.unreleased.push_back(UnreleasedMessage {
             id,
@@ -95,16 +117,25 @@ impl Sequencer {
             else {
                 break;
             };
-            let queue =
-                self.safe.followers.get_mut(&(origin, connection_id)).expect("defer_record has created the queue");
-            let followers = queue.pop_front().unwrap_or_default();
+            let queue = self
+                .safe
+                .waiting_records
+                .get_mut(&(origin, connection_id))
+                .expect("defer_record has created the queue");
+            let waiting_records = queue.pop_front().unwrap_or_default();
             if queue.is_empty() {
-                self.safe.followers.remove(&(origin, connection_id));
+                self.safe.waiting_records.remove(&(origin, connection_id));
             }
             // Origins validate their records, and every member skips a malformed one alike.
             let _ = self.order_record(origin, RecordType::Message, body, Some(id));
-            for (record_type, body) in followers {
-                let _ = self.order_record(origin, record_type, body, None);
+            for record in waiting_records {
+                match record {
+                    WaitingRecord::Inline(record_type, body) => _ = self.order_record(origin, record_type, body, None),
+                    WaitingRecord::Descriptor(payload, names) => {
+                        self.safe.waiting_payloads.remove(&payload.id);
+                        self.order_descriptor(origin, connection_id, payload, &names);
+                    }
+                }
             }
         }
     }

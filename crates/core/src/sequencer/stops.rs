@@ -44,6 +44,11 @@ pub(crate) struct Stops {
 }
 
 impl Stops {
+    #[inline]
+    pub(super) fn is_stopping(&self, slot: Slot) -> bool {
+        self.stopping.contains(slot)
+    }
+
     pub(super) fn remove_slot(&mut self, slot: Slot) {
         self.stopping.remove(slot);
         self.drained.remove(slot);
@@ -60,6 +65,9 @@ impl Sequencer {
     pub(super) fn record_stop_report(&mut self, report: StopReport) {
         let Some(slot) = self.find_slot(report.incarnation).filter(|_| self.is_new_stop_report(report)) else { return };
         self.stops.stopping.insert(slot);
+        if self.replicas.all.contains(slot) {
+            self.update_holder_order();
+        }
         if report.is_drained {
             self.stops.drained.insert(slot);
         }

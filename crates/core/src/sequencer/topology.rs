@@ -1,6 +1,7 @@
-//! The assignment of daemons to upstreams, at admission, at each ring change, and when a member's share changes.
+//! The assignment of daemons to upstreams, at admission, at each change of the replicas, and when a share changes.
 
 use std::cmp::Reverse;
+use std::net::IpAddr;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
@@ -11,10 +12,11 @@ use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
 
 pub(crate) const FULL_LEAF_SHARE: u8 = 8;
 
-/// A ring member that can take leaves, and the slots of those that it has.
+/// A replica that can take leaves, and the slots of those that it has.
 struct Upstream {
     incarnation: u64,
     failure_domain: String,
+    host: Option<IpAddr>,
     leaf_share: usize,
     max_leaf_count: usize,
     leaves: Vec<Slot>,
@@ -53,32 +55,44 @@ fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> 
 }
 
 impl Sequencer {
-    fn attach_daemon(&mut self, slot: Slot, upstream: u64) {
+    pub(super) fn attach_daemon(&mut self, slot: Slot, upstream: u64) {
         self.attachment_count += 1;
-        let attachment_number = self.attachment_count;
+        let (attachment_number, upstream_slot) = (self.attachment_count, self.find_slot(upstream).unwrap_or(slot));
+        let previous_slot = self.find_slot(self.get_daemon(slot).upstream);
+        let has_followers = !self.replicas.followers.is_empty();
+        let is_suspect =
+            has_followers && previous_slot.is_some_and(|previous| self.suspended_daemons.contains(previous));
         let daemon = self.get_daemon_mut(slot);
-        (daemon.upstream, daemon.attachment_number, daemon.is_suspect) = (upstream, attachment_number, false);
+        (daemon.upstream, daemon.upstream_slot) = (upstream, upstream_slot);
+        (daemon.attachment_number, daemon.is_suspect) = (attachment_number, is_suspect);
+        // A new epoch shortens the leases of the members, but a follower's can have been verified without this daemon.
+        if has_followers {
+            self.record_new_voter(slot);
+        }
         self.effects.changes.push(Change::Attached(slot));
     }
 
-    /// Lists the ring members in token order with their leaves, and the leaves whose upstream is not a member.
+    /// Lists the replicas that take leaves, each with its leaves, and the leaves of other upstreams.
     fn list_upstreams(&self) -> (Vec<Upstream>, Vec<Slot>) {
         let create_upstream = |&incarnation: &u64| {
             let daemon = self.find_slot(incarnation).map(|slot| self.get_daemon(slot));
             Upstream {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
+                host: daemon.map(|daemon| daemon.identity.address.ip()),
                 leaf_share: self.get_leaf_share(incarnation).into(),
                 max_leaf_count: 0,
                 leaves: Vec::new(),
             }
         };
-        let mut upstreams: Vec<_> = self.ring_members.iter().map(create_upstream).collect();
-        let indexes: hashbrown::HashMap<_, _> = self.ring_members.iter().copied().zip(0..).collect();
+        let members = self.ring_members.iter().filter(|_| self.are_members_upstreams());
+        let followers = self.replicas.followers.iterate_slots().map(|slot| &self.get_daemon(slot).identity.incarnation);
+        let upstreams = members.chain(followers).map(create_upstream);
+        let mut upstreams = Vec::from_iter(upstreams);
+        let indexes: hashbrown::HashMap<_, _> =
+            upstreams.iter().map(|upstream| upstream.incarnation).zip(0..).collect();
         let mut orphans = Vec::new();
-        for (slot, daemon) in
-            self.iterate_daemons().filter(|(_, daemon)| !indexes.contains_key(&daemon.identity.incarnation))
-        {
+        for (slot, daemon) in self.iterate_daemons().filter(|(slot, _)| !self.replicas.all.contains(*slot)) {
             indexes
                 .get(&daemon.upstream)
                 .map_or(&mut orphans, |&index: &usize| &mut upstreams[index].leaves)
@@ -87,21 +101,34 @@ impl Sequencer {
         (upstreams, orphans)
     }
 
+    /// Returns the only upstream on the host of the daemon in `slot`. Their stream uses no link, whatever its share.
+    fn find_host_upstream(&self, upstreams: &[Upstream], slot: Slot) -> Option<usize> {
+        if self.replicas.followers.is_empty() {
+            return None;
+        }
+        let host = Some(self.get_daemon(slot).identity.address.ip());
+        let mut indexes = (0..upstreams.len()).filter(|&index| upstreams[index].host == host);
+        indexes.next().filter(|_| indexes.next().is_none())
+    }
+
     /// The founder, which is admitted before its ring exists, serves itself.
     pub(super) fn attach_new_daemon(&mut self, slot: Slot) {
         let (mut upstreams, _) = self.list_upstreams();
         let daemon = self.get_daemon(slot);
         let daemon_count = (self.all_daemons.count_slots() as usize).next_multiple_of(upstreams.len().max(1));
         set_max_leaf_counts(&mut upstreams, daemon_count);
-        let upstream = find_near_upstream(&upstreams, daemon)
+        let upstream = self
+            .find_host_upstream(&upstreams, slot)
+            .or_else(|| find_near_upstream(&upstreams, daemon))
             .map(|index| &upstreams[index])
             .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.get_next_load()));
         self.attach_daemon(slot, upstream.map_or(daemon.upstream, |upstream| upstream.incarnation));
     }
 
     pub(super) fn reattach_daemon(&mut self, slot: Slot, upstream: u64) {
-        let is_leaf = !self.ring_members.contains(&self.get_daemon(slot).identity.incarnation);
-        if is_leaf && self.suspended_daemons.contains(slot) && self.ring_members.contains(&upstream) {
+        let is_replica =
+            self.find_slot(upstream).is_some_and(|upstream_slot| self.replicas.all.contains(upstream_slot));
+        if is_replica && self.suspended_daemons.contains(slot) && !self.replicas.all.contains(slot) {
             self.attach_daemon(slot, upstream);
         }
     }
@@ -125,6 +152,7 @@ impl Sequencer {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
+            self.replicas.all.remove(slot);
             self.record_domain_share(slot);
             self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
             if self.get_daemon(slot).is_stopping {
@@ -139,16 +167,17 @@ impl Sequencer {
         self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
         self.change_state(StateChange::Suspend(SuspensionReason::ExcludedFromRing), &silent);
         for incarnation in self.ring_members.clone() {
-            if let Some(slot) =
-                self.find_slot(incarnation).filter(|&slot| self.get_daemon(slot).upstream != incarnation)
-            {
-                self.attach_daemon(slot, incarnation);
+            if let Some(slot) = self.find_slot(incarnation) {
+                self.replicas.followers.remove(slot);
+                self.get_daemon_mut(slot).feed = None;
+                self.begin_replication(slot);
             }
         }
         for slot in self.balance_leaves() {
             self.get_daemon_mut(slot).is_suspect =
                 change.reason == ReformationReason::TokenTimeout || demoted.contains(slot);
         }
+        self.assign_feeders(true);
         self.effects.changes.push(Change::RingChanged);
     }
 
@@ -186,25 +215,34 @@ impl Sequencer {
     }
 
     /// Returns the leaves that have a new upstream.
-    fn balance_leaves(&mut self) -> Vec<Slot> {
+    pub(super) fn balance_leaves(&mut self) -> Vec<Slot> {
         let (mut upstreams, mut unassigned) = self.list_upstreams();
         let leaf_count = unassigned.len() + upstreams.iter().map(|upstream| upstream.leaves.len()).sum::<usize>();
+        // A suspended leaf stays, because a move would restart its catch-up.
+        let mut host_indexes = hashbrown::HashMap::new();
+        for slot in self.all_daemons.iterate_slots().filter(|&slot| !self.suspended_daemons.contains(slot)) {
+            host_indexes.extend(self.find_host_upstream(&upstreams, slot).map(|index| (slot, index)));
+        }
+        for (index, upstream) in upstreams.iter_mut().enumerate() {
+            unassigned.extend(
+                upstream.leaves.extract_if(.., |slot| host_indexes.get(slot).is_some_and(|&other| other != index)),
+            );
+        }
+        let mut moved = Vec::from_iter(unassigned.extract_if(.., |slot| host_indexes.contains_key(slot)));
+        moved.iter().for_each(|slot| self.attach_leaf(*slot, &mut upstreams[host_indexes[slot]]));
+        let is_fixed = |slot: &Slot| self.suspended_daemons.contains(*slot) || host_indexes.contains_key(slot);
         set_max_leaf_counts(&mut upstreams, leaf_count);
         let ring_domains: hashbrown::HashSet<_> =
             upstreams.iter().map(|upstream| upstream.failure_domain.clone()).collect();
         for upstream in &mut upstreams {
-            // A suspended leaf stays, because a move would restart its catch-up. The first to move are those whose
-            // domain has another ring member.
+            // The first to move are those whose domain has another upstream.
             upstream.leaves.sort_by_key(|&slot| {
                 let domain = &self.get_daemon(slot).identity.failure_domain;
-                (
-                    !self.suspended_daemons.contains(slot),
-                    *domain != upstream.failure_domain,
-                    ring_domains.contains(domain),
-                )
+                (!is_fixed(&slot), *domain != upstream.failure_domain, ring_domains.contains(domain))
             });
-            let suspended_count = upstream.leaves.partition_point(|&slot| self.suspended_daemons.contains(slot));
-            let kept_count = upstream.max_leaf_count.max(suspended_count).min(upstream.leaves.len());
+
+            let kept_count =
+                upstream.max_leaf_count.max(upstream.leaves.partition_point(is_fixed)).min(upstream.leaves.len());
             unassigned.extend(upstream.leaves.drain(kept_count..));
         }
         let mut distant_leaves = Vec::new();
@@ -218,7 +256,8 @@ impl Sequencer {
             let upstream = upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_room(), upstream.get_next_load()));
             self.attach_leaf(slot, upstream.expect("a ring has a member"));
         }
-        unassigned
+        moved.extend(unassigned);
+        moved
     }
 
     fn attach_leaf(&mut self, slot: Slot, upstream: &mut Upstream) {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::descriptor::PayloadId;
 use crate::item::Item;
 use crate::sequencer::{Sequencer, Slot};
 
@@ -59,12 +60,19 @@ pub(crate) struct Archive {
     /// The acknowledged positions that the last compaction began with, of the daemons that could need an item.
     compacted_positions: Vec<(Slot, u64)>,
     pub byte_count: usize,
+    /// The payloads of the items that were freed, here or before archiving. The caller takes them after each poll.
+    pub freed_payloads: Vec<PayloadId>,
 }
 
 impl Archive {
     pub fn push_item(&mut self, item: Item) {
         self.byte_count += item.get_memory_bytes();
         self.items.push_item(item);
+    }
+
+    #[inline]
+    pub(super) fn record_freed_item(&mut self, item: &Item) {
+        self.freed_payloads.extend(item.get_payload_ref().map(|payload| payload.id));
     }
 
     /// Takes the items of `older`, which precede those of this archive. Neither has been compacted yet.
@@ -98,11 +106,13 @@ impl Archive {
     }
 
     pub fn continue_compaction(&mut self, sequencer: &Sequencer) {
-        for item in std::iter::from_fn(|| self.items.pop_item()).take(STEP_ITEM_COUNT) {
+        for _ in 0..STEP_ITEM_COUNT {
+            let Some(item) = self.items.pop_item() else { break };
             if is_needed(&item, sequencer) {
                 self.kept_items.push_item(item);
             } else {
                 self.byte_count -= item.get_memory_bytes();
+                self.record_freed_item(&item);
             }
         }
         if self.items.chunks.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::ItemStore;
+use super::{ItemStore, PayloadSource};
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
@@ -18,6 +18,9 @@ const MAX_SCANNED_ITEM_COUNT: usize = 4096;
 /// apart. See `journal/failure-detection.md`.
 const MIN_PROGRESS_BYTES: u64 = 32 << 10;
 
+/// A stream that lacks a payload requests those of this many stored items at once.
+const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
+
 const PEAK_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Once the daemon has consumed the channel up to `offset`, it has all of its items up to `position`.
@@ -27,18 +30,20 @@ struct Checkpoint {
     created_at: Time,
 }
 
-/// A stream that takes its items from the store, because it is new or its window was full.
+/// A stream that takes its items from the store, because it is new, its window was full or a payload was missing.
 #[derive(Clone, Copy)]
 pub(super) struct Backlog {
     /// The channel has every item up to this position.
     pub position: u64,
     pub since: Time,
+    /// Since when the next item has lacked its payload.
+    pub blocked_since: Option<Time>,
 }
 
 pub(crate) struct DaemonStream {
     pub channel: Channel,
     pub attachment: Attachment,
-    /// Whether the daemon is this ring member itself.
+    /// Whether the daemon is this replica itself.
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
     /// At most one for each frame in the channel's window.
@@ -74,7 +79,7 @@ impl DaemonStream {
             ),
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
-            backlog: Some(Backlog { position, since: now }),
+            backlog: Some(Backlog { position, since: now, blocked_since: None }),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,
@@ -89,7 +94,7 @@ impl DaemonStream {
     }
 
     /// Appends items from the store. Returns whether the window has room for a further step.
-    pub(super) fn catch_up(&mut self, store: &ItemStore) -> bool {
+    pub(super) fn catch_up(&mut self, now: Time, store: &ItemStore, payloads: &mut impl PayloadSource) -> bool {
         let Some(backlog) = &mut self.backlog else { return false };
         for (scanned_count, item) in store.iterate_after(backlog.position).enumerate() {
             if scanned_count == MAX_SCANNED_ITEM_COUNT {
@@ -97,7 +102,14 @@ impl DaemonStream {
             }
             if item.destinations.contains(self.attachment.slot) {
                 let Some(output) = self.channel.sender.reserve_frame() else { return false };
-                item.write(output);
+                let Some(payload) = item.get_payload_ref().map_or(Some(&[][..]), |each| payloads.get_payload(each.id))
+                else {
+                    backlog.blocked_since.get_or_insert(now);
+                    request_payloads(store, backlog.position, self.attachment.slot, payloads);
+                    return false;
+                };
+                item.write(output, payload);
+                backlog.blocked_since = None;
             }
             backlog.position = item.position;
         }
@@ -140,6 +152,12 @@ impl DaemonStream {
     pub fn report_progress(&mut self) -> u64 {
         (self.reported_position, self.reported_offset) = (self.acked_position, self.channel.sender.acked_offset);
         self.acked_position
+    }
+
+    /// How long the next item has lacked its payload.
+    pub fn get_payload_wait(&self, now: Time) -> Duration {
+        let blocked_since = self.backlog.and_then(|backlog| backlog.blocked_since);
+        blocked_since.map_or(Duration::ZERO, |since| now - since.max(self.timers_started_at))
     }
 
     /// The age of the oldest item that the daemon has not acknowledged.
@@ -185,5 +203,14 @@ impl DaemonStream {
 
     pub fn is_window_full(&self) -> bool {
         self.channel.sender.is_window_full()
+    }
+}
+
+/// Requests the missing payloads of the items for `slot` after `position`, unless the first is already awaited.
+fn request_payloads(store: &ItemStore, position: u64, slot: Slot, payloads: &mut impl PayloadSource) {
+    let items = store.iterate_after(position).take(MAX_PREFETCHED_ITEM_COUNT);
+    let mut needed = items.filter(|item| item.destinations.contains(slot)).filter_map(|item| item.get_payload_ref());
+    if needed.next().is_some_and(|payload| payloads.request_payload(payload)) {
+        needed.for_each(|payload| _ = payloads.request_payload(payload));
     }
 }

@@ -1,4 +1,4 @@
-//! The streams from one ring member to the daemons that it serves: fan-out, batching and the intake of records.
+//! The streams from one replica to the daemons that it serves: fan-out, batching and the intake of records.
 
 mod archive;
 mod daemon_stream;
@@ -11,6 +11,7 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::Time;
 use crate::context::Context;
+use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
@@ -53,12 +54,20 @@ const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
 /// How far admission may be ahead of that rate.
 const DENSE_BURST: Duration = Duration::from_millis(1);
 
+/// The payloads outside the log.
+pub(crate) trait PayloadSource {
+    fn get_payload(&self, id: PayloadId) -> Option<&[u8]>;
+
+    /// Starts to fetch `payload`, and returns whether it was neither present nor awaited.
+    fn request_payload(&mut self, payload: &PayloadRef) -> bool;
+}
+
 #[derive(Default)]
 pub(crate) struct Streams {
     streams: Vec<DaemonStream>,
     /// For each slot in `served`, its index in `streams`.
     indexes: Vec<u16>,
-    served: DaemonSet,
+    pub served: DaemonSet,
     /// Where the round-robin over batches continues.
     batch_cursor: usize,
     intake_cursor: usize,
@@ -112,24 +121,32 @@ impl Streams {
         true
     }
 
-    /// Appends a new item to the streams of its destinations.
+    /// Appends a new item to the streams of its destinations. `payload` is as in [`Item::write`], or `None` if it is missing.
     #[inline]
-    pub fn fan_out_item(&mut self, now: Time, item: &Item) {
+    pub fn fan_out_item(&mut self, now: Time, item: &Item, payload: Option<&[u8]>) {
         for slot in item.destinations.iterate_intersection(&self.served) {
             let stream = &mut self.streams[usize::from(self.indexes[usize::from(slot)])];
             if stream.backlog.is_none() {
-                match stream.channel.sender.reserve_frame() {
-                    Some(output) => item.write(output),
-                    None => stream.backlog = Some(Backlog { position: item.position - 1, since: now }),
+                match stream.channel.sender.reserve_frame().zip(payload) {
+                    Some((output, payload)) => item.write(output, payload),
+                    None => {
+                        stream.backlog = Some(Backlog { position: item.position - 1, since: now, blocked_since: None })
+                    }
                 }
             }
         }
     }
 
     /// Advances the streams that are catching up, and the acknowledged positions.
-    pub fn update_positions(&mut self, context: &mut Context, sequencer: &Sequencer, store: &ItemStore) {
+    pub fn update_positions(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        store: &ItemStore,
+        payloads: &mut impl PayloadSource,
+    ) {
         for stream in &mut self.streams {
-            if stream.catch_up(store) {
+            if stream.catch_up(context.now, store, payloads) {
                 context.wake_now();
             }
             stream.update_acked_position(context.now, sequencer.position);
@@ -289,7 +306,9 @@ impl Streams {
                 if !is_checksum_valid(record) {
                     channel.watermark.invalidate_incarnation();
                 } else if record.len() <= MAX_RECORD_BYTES
-                    && split_frame(record).is_ok_and(|(record_type, _)| record_type != RecordType::Control as u8)
+                    && split_frame(record).is_ok_and(|(record_type, _)| {
+                        RecordType::decode(record_type).is_ok_and(|each| !each.is_from_replica())
+                    })
                 {
                     add_record(record);
                 } else {

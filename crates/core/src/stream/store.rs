@@ -1,8 +1,6 @@
-//! The items that some daemon has not acknowledged. Every ring member retains all of them, so any can serve any leaf.
+//! The items that some daemon has not acknowledged. Every replica retains all of them, so any can serve any leaf.
 
 use std::collections::VecDeque;
-
-use bytes::Bytes;
 
 use super::archive::{Archive, is_needed};
 use crate::item::Item;
@@ -52,14 +50,14 @@ impl ItemStore {
             let Some(mut item) = self.recent.pop_front() else { break };
             self.recent_bytes -= item.get_memory_bytes();
             work_bytes += item.get_memory_bytes();
-            if !has_suspended {
-                continue;
+            if has_suspended {
+                item.destinations = item.destinations.iterate_intersection(&sequencer.suspended_daemons).collect();
             }
-            item.destinations = item.destinations.iterate_intersection(&sequencer.suspended_daemons).collect();
-            if is_needed(&item, sequencer) {
-                // A slice would keep its whole log entry allocated.
-                item.body = Bytes::copy_from_slice(&item.body);
+            if has_suspended && is_needed(&item, sequencer) {
+                item.detach_from_entry();
                 self.archive.push_item(item);
+            } else {
+                self.archive.record_freed_item(&item);
             }
         }
         false

@@ -36,6 +36,10 @@ pub struct ConfigFile {
     pub ring_size: RingSize,
     /// Without it, a majority of `ring_size`, and at most 5.
     pub commit_copies: Option<usize>,
+    /// Includes the ring members. Without it, the number follows from `hosts`.
+    pub replica_count: Option<usize>,
+    /// Whether this daemon never becomes a replica or a ring member.
+    pub leaf_only: bool,
     pub suspicion_timeout_ms: u64,
     pub removal_timeout_ms: u64,
     pub mtu: usize,
@@ -66,6 +70,8 @@ impl Default for ConfigFile {
             log_level: LogLevel::Info,
             ring_size: RingSize::Count(settings.ring_size),
             commit_copies: None,
+            replica_count: None,
+            leaf_only: false,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
             mtu: 1400,

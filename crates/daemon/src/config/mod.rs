@@ -223,6 +223,7 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     check_range("port", file.port, 1..=u16::MAX)?;
     check_range("ring_size", ring_size, 1..=MAX_DAEMON_COUNT)?;
     check_range("commit_copies", file.commit_copies.unwrap_or(1), 1..=ring_size)?;
+    check_range("replica_count", file.replica_count.unwrap_or(1), 1..=MAX_DAEMON_COUNT)?;
     check_range("suspicion_timeout_ms", file.suspicion_timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
     check_range("removal_timeout_ms", file.removal_timeout_ms, 2 * file.suspicion_timeout_ms..=MAX_TIMEOUT_MS)?;
     check_range("mtu", file.mtu, 640..=65_535)?;
@@ -278,6 +279,8 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         stream_batch_spacing: Duration::from_micros(file.tuning.stream_batch_spacing_us),
         is_accelerated: file.tuning.accelerated,
         multicast_address: file.multicast_address,
+        replica_count: file.replica_count,
+        is_leaf_only: file.leaf_only,
         ..Tuning::default()
     }
 }

@@ -266,12 +266,12 @@ impl EventLoop {
 
     fn apply_role(&mut self) {
         let role = self.node.get_role();
-        self.priority.set_raised(role == Role::RingMember && !self.node.get_input_deferral().is_token_distant);
+        self.priority.set_raised(role != Role::Leaf && !self.node.get_input_deferral().is_token_distant);
         if role != self.role {
             self.role = role;
             tracing::info!(?role, "role changed");
             self.network.set_multicast_membership(role == Role::RingMember);
-            self.network.sender.set_fan_out_enabled(role == Role::RingMember);
+            self.network.sender.set_fan_out_enabled(role != Role::Leaf);
         }
     }
 }

@@ -47,6 +47,7 @@ fn log_event(event: &Event) {
             info!(ring_epoch, ?reason, added = added.join(","), removed = removed.join(","), "ring reformed");
         }
         Event::Suspension { daemon, reason } => warn!(daemon, ?reason, "daemon suspended"),
+        Event::Demotion { daemon, reason } => warn!(daemon, ?reason, "replica demoted to a leaf"),
         Event::Resumption { daemon } => info!(daemon, "daemon resumed"),
         Event::Removal { daemon, reason } => info!(daemon, ?reason, "daemon removed"),
         Event::Admission { generation } => info!(generation, "admitted to the cluster"),

@@ -32,7 +32,8 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
     let Metrics { protocol, network, clients, .. } = metrics;
     vec![
         ("active", (metrics.state == State::Active && metrics.fault_count == 0).into(), "1 if this daemon is active in a cluster with a quorum, and can serve clients."),
-        ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
+        ("replica", (metrics.role != Role::Leaf).into(), "1 if this daemon is a replica, on the ring or not."),
+("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),
@@ -60,7 +61,9 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("entry_retransmissions", protocol.entry_retransmission_count, "Log datagrams sent again."),
         ("channel_retransmissions", protocol.channel_retransmission_count, "Leaf channel datagrams sent again."),
         ("throttled_visits", protocol.throttled_visit_count, "Token visits limited by backpressure."),
-        ("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
+        ("payload_fetches", protocol.payload_fetch_count, "Requests for a payload that no push had brought."),
+("backup_bypasses", protocol.backup_bypass_count, "Batches sent to a further backup, because one was late."),
+("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
         ("sent_datagrams", network.sent_datagram_count, "Datagrams sent."),
         ("sent_bytes", network.sent_bytes, "UDP payload bytes sent."),
         ("received_datagrams", network.received_datagram_count, "Datagrams received."),

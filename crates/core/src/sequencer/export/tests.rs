@@ -33,6 +33,8 @@ fn import_equals_the_table_at_the_start_of_the_export() {
         address: ([127, 0, 0, 1], 1).into(),
         failure_domain: String::new(),
         hosts_digest: 0,
+        first_connection_id: 0,
+        is_leaf_only: false,
         first_origin_seq: 0,
         offer_position: 0,
     });

@@ -1,3 +1,5 @@
+use bytes::Bytes;
+
 use super::*;
 use crate::host_list::HostList;
 use crate::sequencer::{DaemonSet, Slot};
@@ -48,7 +50,11 @@ fn assert_complete_stream(store: &ItemStore, acked_position: u64) {
     let items = || store.iterate_after(acked_position).filter(|item| item.destinations.contains(LAGGING_SLOT));
     let expected_positions = (acked_position + 1..=ITEM_COUNT).filter(|position| position % 2 == 0);
     assert_eq!(Vec::from_iter(items().map(|item| item.position)), Vec::from_iter(expected_positions));
-    assert!(items().all(|item| item.body == build_body(item.position)));
+    for item in items() {
+        let mut frame = Vec::new();
+        item.write(&mut frame, &[]);
+        assert_eq!(frame[ordercast_wire::frame::HEADER_BYTES + size_of::<u64>()..], build_body(item.position));
+    }
 }
 
 #[test]

@@ -1,0 +1,41 @@
+//! Typed messages on a channel between two replicas.
+//!
+//! Each has a checksum, because a process that is restored from a memory snapshot can complete a frame that its lost
+//! past began.
+
+use ordercast_wire::frame::{split_frame, write_frame};
+use serde::{Deserialize, Serialize};
+
+use crate::datagram::Malformed;
+
+pub(crate) fn write_message(output: &mut Vec<u8>, message: &impl Serialize) {
+    write_frame(output, 0, |output| {
+        let start = output.len();
+        crate::datagram::append_encoded(output, message);
+        let checksum = crc32fast::hash(&output[start..]);
+        output.extend_from_slice(&checksum.to_le_bytes());
+    });
+}
+
+pub(crate) fn decode_message<'a, M: Deserialize<'a>>(frame: &'a [u8]) -> Result<M, Malformed> {
+    let (encoded, checksum) = split_frame(frame)?.1.split_last_chunk().ok_or(Malformed)?;
+    if crc32fast::hash(encoded) != u32::from_le_bytes(*checksum) {
+        return Err(Malformed);
+    }
+    Ok(postcard::from_bytes(encoded)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_that_two_writers_have_written_is_rejected() {
+        let [mut first, mut second] = [Vec::new(), Vec::new()];
+        write_message(&mut first, &"load 42 assigned");
+        write_message(&mut second, &"load 43 rejected");
+        assert_eq!(decode_message(&first), Ok("load 42 assigned"));
+        let spliced = [&first[..14], &second[14..]].concat();
+        assert_eq!(decode_message::<&str>(&spliced), Err(Malformed));
+    }
+}

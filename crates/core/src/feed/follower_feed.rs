@@ -1,0 +1,199 @@
+//! A feeder's end of the feed to one follower, and its rules for demoting that follower.
+
+use std::time::Duration;
+
+use ordercast_wire::buffer::ByteQueue;
+use ordercast_wire::frame::{peek_frame, split_frame};
+
+use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::Time;
+use crate::channel::{Channel, decode_message, write_message};
+use crate::context::Context;
+use crate::datagram::{Kind, Malformed};
+use crate::record::{MAX_RECORD_BYTES, StateChange};
+use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
+use crate::sequencer::{Sequencer, Slot};
+use crate::status::{DemotionReason, SuspensionReason};
+
+/// In silence limits: how long a follower may leave its feed unanswered, and how far it may lag.
+const REPORT_LIMIT_COUNT: u32 = 3;
+const LAG_LIMIT_COUNT: u32 = 5;
+
+pub(super) struct FollowerFeed {
+    pub channel: Channel,
+    slot: Slot,
+    /// The last entry that the follower has or is being sent. `None` until it has stated that.
+    sent_seq: Option<u64>,
+    /// Whether the next entry has left this replica's log.
+    is_entry_missing: bool,
+    sent_epoch: u32,
+    /// The last status in the channel, with its `taken_bytes` and its time.
+    sent_status: Option<(FeedStatus, u64, Time)>,
+    send_at: Time,
+    /// Complete client records, within [`RECORD_WINDOW_BYTES`] and one more message.
+    pub records: ByteQueue,
+    taken_bytes: u64,
+    pub report: FeedReport,
+    reported_at: Option<Time>,
+    /// An entry that the follower has not reported as applied, and since when this replica has applied it.
+    checkpoint: Option<(u64, Time)>,
+    /// No timeout counts the time before this.
+    pub timers_started_at: Time,
+}
+
+impl FollowerFeed {
+    pub fn new(now: Time, sequencer: &Sequencer, slot: Slot, number: u64) -> Self {
+        let identity = &sequencer.get_daemon(slot).identity;
+        Self {
+            channel: Channel::new(Kind::FeedDown, identity.address, identity.incarnation, number),
+            slot,
+            sent_seq: None,
+            is_entry_missing: false,
+            sent_epoch: 0,
+            sent_status: None,
+            send_at: now,
+            records: ByteQueue::default(),
+            taken_bytes: 0,
+            report: FeedReport::default(),
+            reported_at: None,
+            checkpoint: None,
+            timers_started_at: now,
+        }
+    }
+
+    pub fn receive_messages(&mut self, now: Time, control_records: &mut ControlRecords) -> Result<(), Malformed> {
+        while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
+            match decode_message(frame)? {
+                UpMessage::Follow(seq) => self.sent_seq = Some(seq),
+                UpMessage::ClientRecords(_) if self.records.get_size() as u64 > 2 * RECORD_WINDOW_BYTES => {
+                    return Err(Malformed);
+                }
+                UpMessage::ClientRecords(records) => self.records.get_tail().extend_from_slice(check_records(records)?),
+                UpMessage::ControlRecords(records) => {
+                    records.into_iter().for_each(|record| control_records.add_record(record))
+                }
+                UpMessage::Report(report) => (self.report, self.reported_at) = (report, Some(now)),
+            }
+            self.channel.consume(now, frame.len());
+        }
+        Ok(())
+    }
+
+    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
+        let record = peek_frame(self.records.get_bytes())?;
+        let record_bytes = record.len();
+        add_record(record);
+        self.records.discard(record_bytes);
+        self.taken_bytes += record_bytes as u64;
+        Some(record_bytes)
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
+        if self.sent_epoch < ring.config.epoch {
+            self.sent_epoch = ring.config.epoch;
+            write_message(self.channel.sender.get_tail(), &DownMessage::Config(ring.config.clone()));
+        }
+        while let Some(seq) = self.sent_seq.map(|seq| seq + 1).filter(|&seq| seq <= applied_seq)
+            && let Some(output) = self.channel.sender.reserve_frame()
+        {
+            let Some(entry) = ring.log.get_entry(seq) else {
+                self.is_entry_missing = true;
+                break;
+            };
+            write_message(output, &DownMessage::Entry(seq, entry));
+            self.sent_seq = Some(seq);
+        }
+        self.checkpoint.take_if(|(seq, _)| *seq <= self.report.applied_seq);
+        if applied_seq > self.report.applied_seq {
+            self.checkpoint.get_or_insert((applied_seq, context.now));
+        }
+        if self.is_status_due(context, status)
+            && let Some(output) = self.channel.sender.reserve_frame()
+        {
+            write_message(output, &DownMessage::Status(*status, self.taken_bytes));
+            self.sent_status = Some((*status, self.taken_bytes, context.now));
+            context.wake_at(context.now + context.get_suspicion_timeout() / 2);
+        }
+        send_paced_data(context, &mut self.channel, &mut self.send_at);
+    }
+
+    /// The status is also the heartbeat of an idle feed.
+    fn is_status_due(&self, context: &mut Context, status: &FeedStatus) -> bool {
+        let Some((sent, taken_bytes, sent_at)) = self.sent_status else { return true };
+        let is_overloaded = |status: &FeedStatus| status.conditions.load.is_some_and(Load::is_overloaded);
+        sent.lease_round != status.lease_round
+            || is_overloaded(&sent) != is_overloaded(status)
+            || self.taken_bytes - taken_bytes > RECORD_WINDOW_BYTES / 8
+            || (sent.visit_count != status.visit_count
+                && context.check_deadline(sent_at + context.get_suspicion_timeout() / 10))
+            || context.check_deadline(sent_at + context.get_suspicion_timeout() / 2)
+    }
+
+    fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {
+        context.now - time.unwrap_or_default().max(self.timers_started_at)
+    }
+
+    fn get_lag(&self, context: &Context) -> Duration {
+        self.checkpoint.map_or(Duration::ZERO, |(_, since)| self.get_age(context, Some(since)))
+    }
+
+    fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
+        self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
+    }
+
+    pub fn assess_follower(
+        &self,
+        context: &Context,
+        sequencer: &Sequencer,
+        conditions: &RingConditions,
+    ) -> ChangeRequests {
+        let mut requests = ChangeRequests::default();
+        if self.is_report_current(context, conditions) {
+            requests = self.report.requests.clone();
+        }
+        let limit = conditions.get_peer_silence_limit() + 2 * self.channel.sender.round_trip.get_min();
+        // A daemon that has never answered may only lack the state of a replica.
+        let silence = self.channel.heard_at.map_or(Duration::ZERO, |time| self.get_age(context, Some(time)));
+        let are_most_lagging = conditions.load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
+        let change = match () {
+            _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
+            _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit => {
+                StateChange::Demote(DemotionReason::Unresponsive)
+            }
+            _ if self.is_entry_missing || (self.get_lag(context) > LAG_LIMIT_COUNT * limit && !are_most_lagging) => {
+                StateChange::Demote(DemotionReason::Lagging)
+            }
+            _ => {
+                requests.is_imminent[ChangeKind::Suspend as usize] |= silence > limit * 2 / 3;
+                return requests;
+            }
+        };
+        requests.due.push((change, sequencer.get_attachment(self.slot)));
+        requests
+    }
+
+    /// A follower that has stopped reporting is about to be demoted, and must not delay the others until then.
+    pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
+        let load = self.report.load;
+        match () {
+            _ if !self.is_report_current(context, conditions) => {
+                Load { daemon_count: load.daemon_count, ..Load::default() }
+            }
+            _ if conditions.is_stall(context, self.get_lag(context)) => {
+                Load { lagging_count: load.daemon_count, ..load }
+            }
+            _ => load,
+        }
+    }
+}
+
+/// Returns `records` if they are complete frames that each fit an entry.
+fn check_records(records: &[u8]) -> Result<&[u8], Malformed> {
+    let mut rest = records;
+    while !rest.is_empty() {
+        let record = peek_frame(rest).filter(|record| record.len() <= MAX_RECORD_BYTES).ok_or(Malformed)?;
+        split_frame(record)?;
+        rest = &rest[record.len()..];
+    }
+    Ok(records)
+}

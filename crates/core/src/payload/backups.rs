@@ -1,0 +1,67 @@
+//! An upstream's choice of backups.
+//!
+//! The holders form fixed groups of `commit_copies`, and an upstream uses the others in its group. With few different
+//! sets, a large failure is unlikely to destroy one. A backup that is late is avoided for a while.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::Time;
+use crate::context::Context;
+use crate::round_trip::RoundTrip;
+use crate::sequencer::{Sequencer, Slot};
+
+/// The least time for which a backup may lag behind the first one that has answered.
+const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Candidate {
+    pub slot: Slot,
+    pub address: SocketAddr,
+    avoided_until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Backups {
+    /// In the order of preference.
+    candidates: Vec<Candidate>,
+    /// From sending a batch until its first acknowledgement.
+    pub ack_delay: RoundTrip,
+}
+
+impl Backups {
+    pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, own_slot: Slot) {
+        let (order, group_size) = (&sequencer.replicas.holder_order, context.config.settings.commit_copies);
+        let index =
+            order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
+        let (before, after) = order.split_at(index / group_size * group_size);
+        let create_candidate = |&slot: &Slot| {
+            let previous = self.candidates.iter().find(|candidate| candidate.slot == slot);
+            let avoided_until = previous.map_or(Time(0), |candidate| candidate.avoided_until);
+            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until }
+        };
+        self.candidates = after.iter().chain(before).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
+    }
+
+    /// Returns the best candidate that `is_usable` accepts. An avoided one is the last resort.
+    pub fn select_backup(&self, now: Time, mut is_usable: impl FnMut(Slot) -> bool) -> Option<&Candidate> {
+        let preferred = self.candidates.iter().filter(|candidate| candidate.avoided_until <= now);
+        let avoided = self.candidates.iter().filter(|candidate| candidate.avoided_until > now);
+        preferred.chain(avoided).find(|candidate| is_usable(candidate.slot))
+    }
+
+    pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.slot == slot) {
+            candidate.avoided_until = context.now + 3 * context.get_suspicion_timeout();
+        }
+    }
+
+    /// When a backup that was sent a batch at `sent_at` is late. `first_ack_delay` is that of the batch's first answer.
+    ///
+    /// Without any answer, this upstream's own link is the likelier cause, and further copies would add to its queue.
+    pub fn get_bypass_time(&self, context: &Context, sent_at: Time, first_ack_delay: Option<Duration>) -> Time {
+        match first_ack_delay {
+            Some(delay) => sent_at + 3 * delay.max(self.ack_delay.get_mean()) + MIN_BYPASS_DELAY,
+            None => sent_at + context.get_suspicion_timeout() + 2 * self.ack_delay.get_mean(),
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! An upstream's path from its daemons' records to the log: it takes them in batches, has each batch's payloads backed
+//! up, and then releases its descriptors and other records in their order.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ordercast_wire::buffer::ByteQueue;
+use smallvec::SmallVec;
+
+use super::backups::Backups;
+use super::links::{LinkMessage, Links};
+use super::splitter::{Message, Splitter, Submission};
+use super::store::PayloadStore;
+use crate::Time;
+use crate::context::Context;
+use crate::descriptor::{Holders, PayloadId, write_descriptors};
+use crate::ring::Load;
+use crate::round_trip::RoundTrip;
+use crate::sequencer::{Sequencer, Slot};
+use crate::stream::Streams;
+
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// No batch starts while the payloads that wait for their position add up to this.
+const MAX_UNORDERED_BYTES: usize = 2 << 20;
+/// Nor while the released records that wait for the log do, or the batches that wait for their backups.
+const MAX_RELEASED_BYTES: usize = 256 << 10;
+const MAX_BATCHED_BYTES: usize = 2 << 20;
+/// How soon records that backpressure has held back are examined again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
+
+/// What the intake uses of its replica.
+pub(super) struct Peers<'a> {
+    pub sequencer: &'a Sequencer,
+    pub slot: Slot,
+    pub store: &'a mut PayloadStore,
+    pub links: &'a mut Links,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopyState {
+    Sent(Time),
+    /// Another backup has been sent the batch instead. This one's answer still counts.
+    Late,
+    Held,
+}
+
+struct BackupCopy {
+    slot: Slot,
+    address: SocketAddr,
+
+    state: CopyState,
+}
+
+struct Batch {
+    number: u64,
+    /// The sequencer's position when it was taken.
+    position: u64,
+    taken_at: Time,
+    submissions: Vec<Submission>,
+    byte_count: usize,
+    /// Includes this upstream's own, unless it is about to stop.
+    copies: SmallVec<[BackupCopy; 8]>,
+    first_ack_delay: Option<Duration>,
+}
+
+impl Batch {
+    fn iterate_messages(&self) -> impl Iterator<Item = &Message> {
+        self.submissions.iter().filter_map(|submission| submission.message.as_ref())
+    }
+
+    fn count_copies(&self, is_match: impl Fn(CopyState) -> bool) -> usize {
+        self.copies.iter().filter(|copy| is_match(copy.state)).count()
+    }
+}
+
+/// A batch with payloads that has no position yet.
+struct UnorderedBatch {
+    last_id: PayloadId,
+    byte_count: usize,
+    taken_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    splitter: Splitter,
+    backups: Backups,
+    batches: VecDeque<Batch>,
+    batch_count: u64,
+    next_batch_at: Time,
+    /// Complete records for the log.
+    pub released: ByteQueue,
+    unordered: VecDeque<UnorderedBatch>,
+    /// From taking a batch until this replica has applied it.
+    ordering_delay: RoundTrip,
+}
+
+impl Intake {
+    /// Whether no record is on its way through the intake.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.released.get_size() == 0 && self.splitter.is_empty()
+    }
+
+    pub(super) fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
+        self.backups.update_replicas(context, sequencer, slot);
+        // The change may have lost released records, whose payloads must not hold back the resubmissions.
+        self.unordered.clear();
+    }
+
+    /// A push only has to arrive before its descriptor is committed, so it waits for a part of that time.
+    pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
+        (self.ordering_delay.get_mean() / 2).min(MAX_PUSH_INTERVAL).min(context.get_suspicion_timeout() / 6)
+    }
+
+    /// Half a round trip adds little to a batch's wait. A host that is short of CPU time gains more from larger batches.
+    fn get_batch_interval(&self, context: &Context) -> Duration {
+        (self.backups.ack_delay.get_mean() / 2).min(MAX_BATCH_INTERVAL).min(context.get_suspicion_timeout() / 20)
+    }
+
+    pub(super) fn handle_backup_ack(&mut self, now: Time, peer: SocketAddr, number: u64) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        let batch = &mut self.batches[index];
+        if let Some(copy) = batch.copies.iter_mut().find(|copy| copy.address == peer) {
+            copy.state = CopyState::Held;
+            if batch.first_ack_delay.is_none() {
+                self.backups.ack_delay.record_sample(*batch.first_ack_delay.insert(now - batch.taken_at));
+            }
+        }
+    }
+
+    pub(super) fn poll_records(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, load: Load) {
+        self.remove_ordered_batches(context, peers.sequencer);
+        self.splitter.retain_origins(|incarnation| {
+            peers.sequencer.find_slot(incarnation).is_some_and(|slot| streams.served.contains(slot))
+        });
+        // Without followers, records go from the streams to the log once the intake has drained.
+        let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
+        if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
+            if self.can_take_batch() && !load.is_overloaded() {
+                self.take_batch(context, peers, streams, load.is_delivery_behind);
+            }
+            if streams.has_records() {
+                context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
+            }
+        }
+        let mut batches = std::mem::take(&mut self.batches);
+        batches.iter_mut().for_each(|batch| self.send_copies(context, peers, batch));
+        while let Some(batch) = batches.front()
+            && self.release_batch(context, peers, batch)
+        {
+            batches.pop_front();
+        }
+        self.batches = batches;
+    }
+
+    fn can_take_batch(&self) -> bool {
+        self.released.get_size() < MAX_RELEASED_BYTES
+            && self.batches.iter().map(|batch| batch.byte_count).sum::<usize>() < MAX_BATCHED_BYTES
+            && self.unordered.iter().map(|batch| batch.byte_count).sum::<usize>() < MAX_UNORDERED_BYTES
+    }
+
+    /// A batch also stops counting after a timeout, because the sequencer may have dropped it.
+    fn remove_ordered_batches(&mut self, context: &Context, sequencer: &Sequencer) {
+        while let Some(&UnorderedBatch { last_id, taken_at, .. }) = self.unordered.front() {
+            let origin = sequencer.find_slot(last_id.incarnation).map(|slot| sequencer.get_daemon(slot));
+            if origin.is_none_or(|origin| origin.next_origin_seq > last_id.origin_seq) {
+                self.ordering_delay.record_sample(context.now - taken_at);
+            } else if context.now - taken_at < 3 * context.get_suspicion_timeout() {
+                break;
+            }
+            self.unordered.pop_front();
+        }
+    }
+
+    fn take_batch(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, is_bulk_paused: bool) {
+        let (now, sequencer) = (context.now, peers.sequencer);
+        let (mut submissions, mut malformed_count) = (Vec::new(), 0);
+        streams.take_records(context, sequencer, MAX_BATCH_BYTES, is_bulk_paused, |record| {
+            match self.splitter.add_record(sequencer, record) {
+                Ok(submission) => submissions.extend(submission),
+                Err(_) => malformed_count += 1,
+            }
+        });
+        context.counters.malformed_datagram_count += malformed_count;
+        if submissions.is_empty() {
+            return;
+        }
+        let (number, position) = (self.batch_count, sequencer.position);
+        let byte_count = submissions.iter().map(|submission| submission.records.len()).sum();
+        let own_copy = BackupCopy { slot: peers.slot, address: context.config.address, state: CopyState::Held };
+        let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
+        let mut batch =
+            Batch { number, position, taken_at: now, submissions, byte_count, copies, first_ack_delay: None };
+        self.batch_count += 1;
+        self.send_copies(context, peers, &mut batch);
+        for message in batch.iterate_messages() {
+            if let Some(recipients) = peers.store.insert_own(message.id, position, &message.payload) {
+                recipients.insert(peers.slot);
+                batch.copies.iter().for_each(|copy| recipients.insert(copy.slot));
+                let destinations = sequencer.route_message(message.get_route());
+                peers.links.push_payload(sequencer, message.id, &message.payload, &destinations, recipients);
+            }
+        }
+        if let Some(last) = batch.iterate_messages().last() {
+            self.unordered.push_back(UnorderedBatch { last_id: last.id, byte_count, taken_at: now });
+            if byte_count < MAX_BATCH_BYTES / 2 {
+                self.next_batch_at = now + self.get_batch_interval(context);
+            }
+        }
+        self.batches.push_back(batch);
+    }
+
+    /// Sends the payloads of `batch` to further backups, until `commit_copies` hold them or are not late.
+    fn send_copies(&mut self, context: &mut Context, peers: &mut Peers, batch: &mut Batch) {
+        let (now, sequencer) = (context.now, peers.sequencer);
+        batch.copies.retain(|copy| sequencer.is_holder_since(copy.slot, batch.position));
+        for copy in &mut batch.copies {
+            if let CopyState::Sent(sent_at) = copy.state
+                && context.check_deadline(self.backups.get_bypass_time(context, sent_at, batch.first_ack_delay))
+            {
+                copy.state = CopyState::Late;
+                self.backups.avoid_backup(context, copy.slot);
+                context.counters.backup_bypass_count += 1;
+            }
+        }
+        while batch.iterate_messages().next().is_some()
+            && !sequencer.replicas.followers.is_empty()
+            && batch.count_copies(|state| state != CopyState::Late) < context.config.settings.commit_copies
+        {
+            let is_usable = |slot| {
+                sequencer.is_holder_since(slot, batch.position)
+                    && batch.copies.iter().all(|copy| copy.slot != slot)
+                    && !peers.links.get_link(sequencer, slot).is_window_full()
+            };
+            let Some(backup) = self.backups.select_backup(now, is_usable) else { return };
+            let link = peers.links.get_link(sequencer, backup.slot);
+            for Message { id, payload, .. } in batch.iterate_messages() {
+                link.queue_message(&LinkMessage::Payload { id: *id, position: batch.position, bytes: payload });
+            }
+            link.send_now(&LinkMessage::BackupRequest(batch.number));
+            let state = CopyState::Sent(now);
+            batch.copies.push(BackupCopy { slot: backup.slot, address: backup.address, state });
+            context.wake_at(self.backups.get_bypass_time(context, now, batch.first_ack_delay));
+        }
+    }
+
+    /// Returns whether the batch's records have been released. Without enough backups, its payloads stay in the log.
+    fn release_batch(&mut self, context: &Context, peers: &Peers, batch: &Batch) -> bool {
+        let copy_count = context.config.settings.commit_copies;
+        let held = batch.copies.iter().filter(|copy| copy.state == CopyState::Held);
+        let holders =
+            Holders { position: batch.position, slots: held.map(|copy| copy.slot).take(copy_count).collect() };
+        let is_backed_up = holders.slots.len() == copy_count && !peers.sequencer.replicas.followers.is_empty();
+        if !is_backed_up
+            && batch.count_copies(|state| state != CopyState::Late) >= copy_count
+            && batch.count_copies(|state| matches!(state, CopyState::Sent(_))) > 0
+        {
+            return false;
+        }
+        let is_external = |submission: &Submission| is_backed_up && submission.message.is_some();
+        let output = self.released.get_tail();
+        for run in batch.submissions.chunk_by(|first, second| is_external(first) == is_external(second)) {
+            if is_external(&run[0]) {
+                write_descriptors(
+                    output,
+                    &holders,
+                    run.iter().flat_map(|each| &each.message).map(Message::get_descriptor),
+                );
+            } else {
+                run.iter().for_each(|submission| output.extend_from_slice(&submission.records));
+            }
+        }
+        true
+    }
+}

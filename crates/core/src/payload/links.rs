@@ -1,0 +1,248 @@
+//! One channel to each other replica, for backups, pushes and fetches.
+//!
+//! A link's number is the later `replica_position` of its two ends. Both thus start a new link when either becomes a
+//! replica again, and a datagram for an earlier process at the same address has too low a number.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use ordercast_wire::frame::peek_frame;
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::channel::{Channel, decode_message, write_message};
+use crate::context::Context;
+use crate::datagram::{ChannelHeader, Kind, Malformed};
+use crate::descriptor::PayloadId;
+use crate::sequencer::{DaemonSet, Sequencer, Slot};
+
+/// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// A batch of pushes is sent early at this size.
+const FULL_BATCH_BYTES: u64 = 48 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum LinkMessage<'a> {
+    /// `position` is one at which the origin was admitted.
+    Payload {
+        id: PayloadId,
+        position: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// Follows the payloads of the batch with this number.
+    BackupRequest(u64),
+    BackupAck(u64),
+    Fetch(PayloadId),
+    /// Answers a fetch.
+    Unavailable(PayloadId),
+}
+
+pub(super) struct Link {
+    channel: Channel,
+    /// Whether a payload was dropped since the last [`LinkMessage::BackupRequest`].
+    pub has_refused_payload: bool,
+    /// Whether the unsent data includes a message that must not wait for the next batch.
+    is_urgent: bool,
+    sent_at: Time,
+}
+
+impl Link {
+    pub fn get_peer(&self) -> SocketAddr {
+        self.channel.peer
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.channel.sender.is_window_full()
+    }
+
+    pub fn get_silence(&self, now: Time) -> Duration {
+        now - self.channel.heard_at.unwrap_or_default()
+    }
+
+    /// Queues `message` regardless of the window. The caller has checked that before a payload.
+    pub fn queue_message(&mut self, message: &LinkMessage) {
+        write_message(self.channel.sender.get_tail(), message);
+    }
+
+    pub fn send_now(&mut self, message: &LinkMessage) {
+        if self.channel.sender.get_unconsumed_bytes() < MAX_QUEUED_BYTES {
+            self.queue_message(message);
+            self.is_urgent = true;
+        }
+    }
+}
+
+pub(super) struct Links {
+    generation: u64,
+    /// This daemon's `replica_position`. It opens and accepts no link before it knows that.
+    min_number: Option<u64>,
+    links: Vec<Link>,
+    indexes: HashMap<SocketAddr, usize>,
+    /// The links that have received data since the last [`Self::receive_messages`].
+    readable_indexes: Vec<usize>,
+    buffer: Vec<u8>,
+}
+
+impl Links {
+    pub fn new(generation: u64) -> Self {
+        Self {
+            generation,
+            min_number: None,
+            links: Vec::new(),
+            indexes: HashMap::new(),
+            readable_indexes: Vec::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    /// Closes the links to removed daemons, and those of this daemon's earlier term.
+    pub fn update_replicas(&mut self, sequencer: &Sequencer, own_slot: Slot) {
+        let min_number = *self.min_number.insert(sequencer.get_daemon(own_slot).replica_position);
+        if self.links.is_empty() {
+            return;
+        }
+        let addresses =
+            hashbrown::HashSet::<_>::from_iter(sequencer.iterate_daemons().map(|(_, daemon)| daemon.identity.address));
+        self.links.retain(|Link { channel, .. }| {
+            channel.number >= min_number && (channel.number > sequencer.position || addresses.contains(&channel.peer))
+        });
+        self.indexes = self.links.iter().map(Link::get_peer).zip(0..).collect();
+        self.readable_indexes = (0..self.links.len()).collect();
+    }
+
+    /// Returns the index of the link to `peer`, whose number is at least `number`.
+    fn open_link(&mut self, peer: SocketAddr, number: u64) -> usize {
+        let create_link = || Link {
+            channel: Channel::new(Kind::Link, peer, self.generation, number),
+            has_refused_payload: false,
+            is_urgent: false,
+            sent_at: Time(0),
+        };
+        let index = *self.indexes.entry(peer).or_insert(self.links.len());
+        match self.links.get_mut(index) {
+            None => self.links.push(create_link()),
+            Some(link) if link.channel.number < number => *link = create_link(),
+            Some(_) => {}
+        }
+        index
+    }
+
+    /// `slot` is or was a replica.
+    pub fn get_link(&mut self, sequencer: &Sequencer, slot: Slot) -> &mut Link {
+        let daemon = sequencer.get_daemon(slot);
+        let min_number = self.min_number.expect("only a replica opens links");
+        let index = self.open_link(daemon.identity.address, daemon.replica_position.max(min_number));
+        &mut self.links[index]
+    }
+
+    pub fn find_link(&self, peer: SocketAddr) -> Option<&Link> {
+        self.indexes.get(&peer).map(|&index| &self.links[index])
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let number = header.number.get();
+        if header.incarnation != self.generation || self.min_number.is_none_or(|min_number| number < min_number) {
+            return Ok(());
+        }
+        let index = self.open_link(source, number);
+        let channel = &mut self.links[index].channel;
+        // A daemon that does not know of its removal continues a link that this end has closed.
+        if channel.number != number || channel.acknowledges_unsent_data(header) {
+            return Ok(());
+        }
+        if self.readable_indexes.last() != Some(&index) {
+            self.readable_indexes.push(index);
+        }
+        channel.handle_datagram(context, header, body)
+    }
+
+    pub fn receive_messages(
+        &mut self,
+        context: &mut Context,
+        mut handle_message: impl FnMut(&mut Context, &mut Link, LinkMessage),
+    ) {
+        for index in self.readable_indexes.drain(..) {
+            let link = &mut self.links[index];
+            // The handler writes to the link while it reads the message.
+            let receiver = std::mem::take(&mut link.channel.receiver);
+            let mut offset = 0;
+            while let Some(frame) = peek_frame(&receiver.get_readable()[offset..]) {
+                match decode_message(frame) {
+                    Ok(message) => handle_message(context, link, message),
+                    Err(Malformed) => {
+                        context.counters.malformed_datagram_count += 1;
+                        link.has_refused_payload = true;
+                    }
+                }
+                offset += frame.len();
+            }
+            link.channel.receiver = receiver;
+            link.channel.consume(context.now, offset);
+        }
+    }
+
+    /// Sends a payload to the upstreams of `destinations` that are not in `recipients`, and adds them to that set.
+    pub fn push_payload(
+        &mut self,
+        sequencer: &Sequencer,
+        id: PayloadId,
+        bytes: &[u8],
+        destinations: &DaemonSet,
+        recipients: &mut DaemonSet,
+    ) {
+        let mut frame = std::mem::take(&mut self.buffer);
+        frame.clear();
+        for slot in destinations.iterate_slots().filter_map(|slot| Some(sequencer.find_daemon(slot)?.upstream_slot)) {
+            if recipients.contains(slot) || !sequencer.replicas.all.contains(slot) {
+                continue;
+            }
+            if frame.is_empty() {
+                write_message(&mut frame, &LinkMessage::Payload { id, position: sequencer.position, bytes });
+            }
+            let link = self.get_link(sequencer, slot);
+            // A replica with a full window fetches the payload later.
+            if let Some(output) = link.channel.sender.reserve_frame() {
+                output.extend_from_slice(&frame);
+                recipients.insert(slot);
+                // The item of an ordered payload is already waiting for it.
+                link.is_urgent |= !sequencer.can_order_payload(id, 0);
+            }
+        }
+        if frame.capacity() <= FULL_BATCH_BYTES as usize {
+            self.buffer = frame;
+        }
+    }
+
+    /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
+    pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
+        for link in &mut self.links {
+            let channel = &mut link.channel;
+            channel.pacing_us = push_interval.as_micros() as u16;
+            let sendable_bytes = channel.sender.get_sendable_bytes();
+            if sendable_bytes > 0 {
+                let due_at = link.sent_at + push_interval;
+                if link.is_urgent || sendable_bytes >= FULL_BATCH_BYTES || context.now >= due_at {
+                    channel.send_data(context);
+                    link.sent_at = context.now;
+                    link.is_urgent = channel.sender.sent_offset < channel.sender.get_end_offset();
+                } else {
+                    // Batches that fall due at about the same time share a wake-up.
+                    context.wake_at(due_at + push_interval / 8);
+                }
+            }
+            channel.poll_timers(context);
+        }
+    }
+}

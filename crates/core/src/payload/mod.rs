@@ -1,0 +1,206 @@
+//! Payloads outside the log. See `journal/replicas.md`.
+//!
+//! An upstream's `intake` splits each agreed message into a descriptor and a payload. It submits the descriptor once
+//! its `backups` hold the payload, and pushes the payload over `links` to the upstreams of the likely recipients. Each
+//! replica keeps what it gets in its `store`, and its `fetcher` asks the holders for what it lacks.
+
+mod backups;
+mod fetcher;
+mod intake;
+mod links;
+mod splitter;
+mod store;
+
+use std::net::SocketAddr;
+
+use crate::Time;
+use crate::context::Context;
+use crate::datagram::{ChannelHeader, Malformed};
+use crate::descriptor::{PayloadId, PayloadRef};
+use crate::item::Item;
+use crate::ring::Load;
+use crate::sequencer::{DaemonSet, Sequencer, Slot};
+use crate::stream::{ItemStore, PayloadSource, Streams};
+use fetcher::Fetcher;
+pub(crate) use intake::Intake;
+use links::{LinkMessage, Links};
+use store::PayloadStore;
+
+/// Stored items that one step of the search for missing holders examines.
+const SCAN_STEP_ITEM_COUNT: usize = 2048;
+
+/// One replica's payloads, and its exchange of them with the other replicas. It outlives the role of replica, because
+/// a suspended daemon can need a payload whose holders have all been demoted.
+pub(crate) struct PayloadExchange {
+    pub store: PayloadStore,
+    pub intake: Intake,
+    links: Links,
+    fetcher: Fetcher,
+    /// This daemon's slot, once the applied log lists it as a replica.
+    slot: Option<Slot>,
+    /// When to search the items for payloads that need this replica as a new holder.
+    scan_at: Time,
+    /// The last item that the search in progress has examined.
+    scan_position: Option<u64>,
+    sweep_at: Time,
+}
+
+impl PayloadExchange {
+    pub fn new(generation: u64) -> Self {
+        Self {
+            store: PayloadStore::default(),
+            intake: Intake::default(),
+            links: Links::new(generation),
+            fetcher: Fetcher::default(),
+            slot: None,
+            scan_at: Time::NEVER,
+            scan_position: None,
+            sweep_at: Time(0),
+        }
+    }
+
+    /// Follows a change of the replicas. `slot` is this daemon's.
+    pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Option<Slot>) {
+        self.slot = slot.filter(|&slot| sequencer.replicas.all.contains(slot));
+        if let Some(slot) = self.slot {
+            self.links.update_replicas(sequencer, slot);
+            self.intake.update_replicas(context, sequencer, slot);
+        }
+        self.schedule_scan(context);
+    }
+
+    /// Whether it has ever exchanged a payload.
+    pub fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    /// Most items are acknowledged within this delay, and then need no new holder.
+    fn schedule_scan(&mut self, context: &Context) {
+        self.scan_at = self.scan_at.min(context.now + 2 * context.get_suspicion_timeout());
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        self.links.handle_datagram(context, source, header, body)
+    }
+
+    /// Handles the messages that have arrived. A former replica, which has no `sequencer`, only answers fetches.
+    pub fn receive_messages(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
+        let Self { store, intake, links, fetcher, .. } = self;
+        links.receive_messages(context, |context, link, message| match message {
+            LinkMessage::Payload { id, position, bytes } => {
+                if let Some(is_duty) = fetcher.finish_fetch(id) {
+                    store.insert_ordered(id, bytes, is_duty);
+                } else if sequencer.is_none() || store.unordered_bytes >= context.config.tuning.retention_bytes {
+                    link.has_refused_payload = true;
+                } else if sequencer.is_some_and(|sequencer| sequencer.can_order_payload(id, position)) {
+                    store.insert_unordered(id, position, bytes);
+                }
+            }
+            LinkMessage::BackupRequest(number) => {
+                if !std::mem::take(&mut link.has_refused_payload) {
+                    link.send_now(&LinkMessage::BackupAck(number));
+                }
+            }
+            LinkMessage::BackupAck(number) => intake.handle_backup_ack(context.now, link.get_peer(), number),
+            LinkMessage::Fetch(id) => match store.get_payload(id).filter(|_| !link.is_window_full()) {
+                Some(bytes) => link.send_now(&LinkMessage::Payload { id, position: 0, bytes }),
+                None => link.send_now(&LinkMessage::Unavailable(id)),
+            },
+            LinkMessage::Unavailable(id) => fetcher.handle_refusal(context, link.get_peer(), id),
+        });
+    }
+
+    /// Notes that `item` refers to `payload`, and returns the bytes if this replica has them.
+    /// `served` are the daemons whose streams it serves.
+    #[inline]
+    pub fn handle_item(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        item: &Item,
+        payload: &PayloadRef,
+        served: &DaemonSet,
+    ) -> Option<&[u8]> {
+        let is_duty = self.slot.is_some_and(|slot| payload.holders.slots.contains(&slot));
+        if !payload.holders.slots.iter().all(|&slot| sequencer.is_holder_since(slot, payload.holders.position)) {
+            self.schedule_scan(context);
+        }
+        let Some((bytes, recipients)) = self.store.mark_ordered(payload.id, is_duty) else {
+            if item.destinations.iterate_intersection(served).next().is_some() {
+                self.fetcher.await_push(context, sequencer, payload);
+            }
+            return None;
+        };
+        // A join or a move since the first push can have added a destination.
+        if let Some(mut recipients) = recipients {
+            self.links.push_payload(sequencer, payload.id, bytes, &item.destinations, &mut recipients);
+        }
+        Some(bytes)
+    }
+
+    /// Frees the payload of an item that no daemon needs any more.
+    #[inline]
+    pub fn free_payload(&mut self, id: PayloadId) {
+        self.store.remove_payload(id);
+        self.fetcher.finish_fetch(id);
+    }
+
+    /// Moves the records of `streams` through the intake, as far as the cluster's `load` allows.
+    pub fn poll_intake(&mut self, context: &mut Context, sequencer: &Sequencer, streams: &mut Streams, load: Load) {
+        if let Some(slot) = self.slot {
+            let mut peers = intake::Peers { sequencer, slot, store: &mut self.store, links: &mut self.links };
+            self.intake.poll_records(context, &mut peers, streams, load);
+        }
+    }
+
+    /// Fetches missing payloads, and frees those that the log will never order.
+    pub fn poll_timers(&mut self, context: &mut Context, sequencer: &Sequencer, items: &ItemStore) {
+        let Some(slot) = self.slot else { return };
+        self.scan_items(context, sequencer, items, slot);
+        self.fetcher.poll_fetches(context, sequencer, slot, &mut self.links);
+        if self.store.needs_sweep() && context.check_interval(&mut self.sweep_at, context.get_suspicion_timeout() / 2) {
+            self.store.sweep_payloads(context.now, sequencer);
+        }
+    }
+
+    /// Copies the payloads for which this replica replaces a holder.
+    fn scan_items(&mut self, context: &mut Context, sequencer: &Sequencer, items: &ItemStore, slot: Slot) {
+        if self.scan_position.is_none() && context.check_deadline(self.scan_at) {
+            (self.scan_position, self.scan_at) = (Some(0), Time::NEVER);
+        }
+        let Some(position) = self.scan_position.take() else { return };
+        for (index, item) in items.iterate_after(position).take(SCAN_STEP_ITEM_COUNT).enumerate() {
+            if let Some(payload) = item.get_payload_ref()
+                && sequencer.iterate_replacements(&payload.holders).any(|replacement| replacement == slot)
+                && self.store.mark_ordered(payload.id, true).is_none()
+            {
+                self.fetcher.request_payload(payload, true);
+            }
+            if index + 1 == SCAN_STEP_ITEM_COUNT {
+                self.scan_position = Some(item.position);
+                context.wake_now();
+            }
+        }
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context) {
+        self.links.send_messages(context, self.intake.get_push_interval(context));
+    }
+}
+
+impl PayloadSource for PayloadExchange {
+    #[inline]
+    fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
+        self.store.get_payload(id)
+    }
+
+    fn request_payload(&mut self, payload: &PayloadRef) -> bool {
+        self.store.get_payload(payload.id).is_none() && self.fetcher.request_payload(payload, false)
+    }
+}

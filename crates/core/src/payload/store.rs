@@ -1,0 +1,131 @@
+//! The payloads that one replica has. Each stays while an item refers to it, or a later item can.
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+
+use crate::Time;
+use crate::descriptor::PayloadId;
+use crate::sequencer::{DaemonSet, Sequencer};
+
+/// The tables keep this capacity when they are nearly empty.
+const RETAINED_ENTRY_COUNT: usize = 4096;
+
+enum State {
+    /// `recipients` are the replicas that this one has sent the payload, if it is the origin's upstream.
+    Unordered { recipients: Option<Box<DaemonSet>> },
+    /// `is_duty` is whether the log counts on this replica as a holder.
+    Ordered { is_duty: bool },
+}
+
+struct Entry {
+    bytes: Bytes,
+    state: State,
+}
+
+#[derive(Default)]
+pub(crate) struct PayloadStore {
+    entries: HashMap<PayloadId, Entry>,
+    /// Includes each unordered entry, with a position at which its origin was admitted.
+    unordered: Vec<(PayloadId, u64)>,
+    pub unordered_bytes: usize,
+    /// The entries with `is_duty`.
+    pub duty_count: usize,
+    /// The entries of this daemon's earlier terms as a replica, each table with the time at which it is freed.
+    inherited: Vec<(HashMap<PayloadId, Entry>, Time)>,
+}
+
+impl PayloadStore {
+    #[inline]
+    pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
+        let entry = self.entries.get(&id).or_else(|| self.inherited.iter().find_map(|(entries, _)| entries.get(&id)));
+        entry.map(|entry| &entry.bytes[..])
+    }
+
+    pub(super) fn insert_unordered(&mut self, id: PayloadId, known_position: u64, bytes: &[u8]) {
+        self.insert_shared(id, known_position, || Bytes::copy_from_slice(bytes));
+    }
+
+    fn insert_shared(&mut self, id: PayloadId, known_position: u64, get_bytes: impl FnOnce() -> Bytes) -> &mut Entry {
+        self.entries.entry(id).or_insert_with(|| {
+            let bytes = get_bytes();
+            self.unordered.push((id, known_position));
+            self.unordered_bytes += bytes.len();
+            Entry { bytes, state: State::Unordered { recipients: None } }
+        })
+    }
+
+    /// Stores a payload of one of this upstream's daemons, and returns its `recipients` unless it is ordered.
+    pub(super) fn insert_own(&mut self, id: PayloadId, known_position: u64, bytes: &Bytes) -> Option<&mut DaemonSet> {
+        match &mut self.insert_shared(id, known_position, || bytes.clone()).state {
+            State::Unordered { recipients } => Some(recipients.get_or_insert_default()),
+            State::Ordered { .. } => None,
+        }
+    }
+
+    pub(super) fn insert_ordered(&mut self, id: PayloadId, bytes: &[u8], is_duty: bool) {
+        self.entries.entry(id).or_insert_with(|| Entry {
+            bytes: Bytes::copy_from_slice(bytes),
+            state: State::Ordered { is_duty: false },
+        });
+        self.mark_ordered(id, is_duty);
+    }
+
+    /// Keeps the payload until [`Self::remove_payload`]. Returns its bytes, and its `recipients` at the first call.
+    #[inline]
+    pub(super) fn mark_ordered(&mut self, id: PayloadId, is_duty: bool) -> Option<(&[u8], Option<Box<DaemonSet>>)> {
+        let entry = self.entries.get_mut(&id)?;
+        let was_duty = matches!(entry.state, State::Ordered { is_duty: true });
+        self.duty_count += usize::from(is_duty && !was_duty);
+        let recipients = match std::mem::replace(&mut entry.state, State::Ordered { is_duty: is_duty || was_duty }) {
+            State::Unordered { recipients } => {
+                self.unordered_bytes -= entry.bytes.len();
+                recipients
+            }
+            State::Ordered { .. } => None,
+        };
+        Some((&entry.bytes, recipients))
+    }
+
+    #[inline]
+    pub(super) fn remove_payload(&mut self, id: PayloadId) {
+        match self.entries.remove(&id) {
+            Some(Entry { state: State::Ordered { is_duty }, .. }) => self.duty_count -= usize::from(is_duty),
+            Some(Entry { bytes, .. }) => self.unordered_bytes -= bytes.len(),
+            None => {}
+        }
+    }
+
+    pub(super) fn needs_sweep(&self) -> bool {
+        !self.unordered.is_empty() || !self.inherited.is_empty() || self.entries.capacity() > 4 * RETAINED_ENTRY_COUNT
+    }
+
+    /// Frees the unordered payloads that no item can refer to.
+    pub(super) fn sweep_payloads(&mut self, now: Time, sequencer: &Sequencer) {
+        let mut unordered = std::mem::take(&mut self.unordered);
+        unordered.retain(|&(id, known_position)| {
+            let is_unordered = matches!(self.entries.get(&id), Some(Entry { state: State::Unordered { .. }, .. }));
+            let is_kept = is_unordered && sequencer.can_order_payload(id, known_position);
+            if is_unordered && !is_kept {
+                self.remove_payload(id);
+            }
+            is_kept
+        });
+        self.unordered = unordered;
+        self.inherited.retain(|&(_, expires_at)| now < expires_at);
+        if self.entries.capacity() > 8 * self.entries.len() {
+            self.entries.shrink_to(RETAINED_ENTRY_COUNT.max(2 * self.entries.len()));
+            self.unordered.shrink_to(RETAINED_ENTRY_COUNT);
+        }
+    }
+
+    /// Keeps the payloads of `former` for fetches until `expires_at`.
+    pub fn inherit_payloads(&mut self, former: PayloadStore, expires_at: Time) {
+        self.inherited = former.inherited;
+        self.inherited.push((former.entries, expires_at));
+    }
+
+    /// Each element frees one payload.
+    pub fn into_garbage(self) -> impl Iterator<Item = ()> {
+        self.inherited.into_iter().flat_map(|(entries, _)| entries).chain(self.entries).map(drop)
+    }
+}

@@ -1,0 +1,228 @@
+//! A replica outside the ring: it gets the committed log from its feeder, and submits its records there.
+
+use std::net::SocketAddr;
+
+use ordercast_wire::frame::peek_frame;
+
+use super::upstream::Upstream;
+use crate::Time;
+use crate::channel::{Channel, decode_message, write_message};
+use crate::context::Context;
+use crate::datagram::{ChannelHeader, Kind, Malformed};
+use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::ring::{Ring, RingConfig};
+
+/// A follower reads no further entry while it has this many that are not applied.
+const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
+
+/// The follower's end of one feed.
+struct Source {
+    channel: Channel,
+    send_at: Time,
+    /// The total size of the client records in the channel, and of those that the feeder has taken.
+    submitted_bytes: u64,
+    taken_bytes: u64,
+    /// The feeder's lease round that this follower is verifying, or has verified.
+    lease_round: Option<u16>,
+    verified_round: Option<u16>,
+}
+
+impl Source {
+    fn new(feeder: SocketAddr, incarnation: u64, number: u64, aru: u64) -> Self {
+        let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
+        write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
+        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, lease_round: None, verified_round: None }
+    }
+}
+
+pub(super) struct Follower {
+    /// Its log has only committed entries.
+    pub ring: Ring,
+    pub upstream: Upstream,
+    source: Source,
+    /// The number of the first feed. A later attachment to another upstream ends this role.
+    pub first_number: u64,
+    status: FeedStatus,
+    assessed_visit_count: Option<u64>,
+    report: FeedReport,
+    /// A lease time that precedes every ring decision that this follower has not applied.
+    pub real_ordered_at: Time,
+    /// The next value of that, once an acknowledgement beyond this position is ordered.
+    next_ordered_at: (u64, Time),
+}
+
+impl Follower {
+    pub fn new(
+        context: &Context,
+        mut ring: Ring,
+        upstream: Upstream,
+        feeder: SocketAddr,
+        number: u64,
+        real_loaded_at: Time,
+    ) -> Self {
+        ring.end_learning();
+        Self {
+            source: Source::new(feeder, upstream.incarnation, number, ring.log.aru),
+            first_number: number,
+            status: FeedStatus::default(),
+            assessed_visit_count: None,
+            report: FeedReport::default(),
+            real_ordered_at: real_loaded_at,
+            next_ordered_at: (upstream.machine.sequencer.position, context.get_lease_time()),
+            ring,
+            upstream,
+        }
+    }
+
+    /// A feeder is silent while it has no working ring.
+    pub fn is_working(&self, context: &Context) -> bool {
+        let timeout = self.status.conditions.get_token_timeout().max(context.get_suspicion_timeout());
+        self.source.channel.heard_at.is_none_or(|heard_at| context.now - heard_at < 2 * timeout)
+    }
+
+    /// Whether the applied log has made this daemon a leaf again, or has removed it.
+    pub fn has_ended(&self) -> bool {
+        let sequencer = &self.upstream.machine.sequencer;
+        let is_replica =
+            sequencer.find_slot(self.upstream.incarnation).is_some_and(|slot| sequencer.replicas.all.contains(slot));
+        sequencer.attachment_count >= self.first_number && !is_replica
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        if header.number.get() > self.source.channel.number {
+            self.source = Source::new(source, self.upstream.incarnation, header.number.get(), self.ring.log.aru);
+            self.assessed_visit_count = None;
+        }
+        if !self.source.channel.is_addressed_by(header) {
+            return Ok(());
+        }
+        self.upstream.has_ack_of_unsent_data |= self.source.channel.acknowledges_unsent_data(header);
+        self.source.channel.handle_datagram(context, header, body)
+    }
+
+    /// Returns the next ring, if the feed has stated one. The caller installs it, and polls again.
+    pub fn poll_output(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
+        if let Some(config) = self.receive_messages(context)? {
+            context.wake_now();
+            return Ok(Some(config));
+        }
+        self.upstream.apply_entries(context, &self.ring);
+        self.update_ordered_time(context);
+        self.upstream.poll_intake(context, &self.status.conditions);
+        if self.is_source_current() {
+            self.submit_records(context);
+            self.send_report(context);
+        }
+        send_paced_data(context, &mut self.source.channel, &mut self.source.send_at);
+        // A follower without a working ring stays silent, so that its leaves look for another upstream.
+        if self.is_working(context) && self.source.lease_round.is_some() {
+            self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
+        }
+        self.upstream.exchange.send_messages(context);
+        self.ring.trim_log(self.upstream.machine.applied_seq, true);
+        Ok(None)
+    }
+
+    fn receive_messages(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
+        let Source { channel, taken_bytes, lease_round, .. } = &mut self.source;
+        while let Some(frame) = peek_frame(channel.receiver.get_readable()) {
+            if self.ring.log.aru >= self.upstream.machine.applied_seq + MAX_UNAPPLIED_ENTRY_COUNT {
+                context.wake_now();
+                break;
+            }
+            let mut next_config = None;
+            match decode_message(frame)? {
+                DownMessage::Config(config) => next_config = Some(config),
+                DownMessage::Entry(seq, _) if seq > self.ring.log.aru + 1 => return Err(Malformed),
+                DownMessage::Entry(seq, entry) => {
+                    self.ring.log.insert_entry(context.now, seq, entry.to_vec().into());
+                    self.ring.commit_seq = self.ring.commit_seq.max(seq);
+                }
+                DownMessage::Status(status, total_bytes) => {
+                    (self.status, *taken_bytes) = (status, total_bytes);
+                    // That concerns the feeder's link.
+                    self.status.conditions.is_link_lossy = false;
+                    if lease_round.replace(status.lease_round) != Some(status.lease_round) {
+                        self.upstream.begin_lease_round();
+                    }
+                }
+            }
+            channel.consume(context.now, frame.len());
+            if next_config.is_some() {
+                return Ok(next_config);
+            }
+        }
+        Ok(None)
+    }
+
+    /// An entry precedes the decision that ends its epoch, and so does the time at which its records were created.
+    fn update_ordered_time(&mut self, context: &Context) {
+        let sequencer = &self.upstream.machine.sequencer;
+        let (position, time) = self.next_ordered_at;
+        if sequencer
+            .find_slot(self.upstream.incarnation)
+            .is_some_and(|slot| sequencer.acked_positions[usize::from(slot)] > position)
+        {
+            (self.real_ordered_at, self.next_ordered_at) = (time, (sequencer.position, context.get_lease_time()));
+        }
+    }
+
+    /// Whether the applied log assigns this feed. The origins repeat their records only after a change of that.
+    fn is_source_current(&self) -> bool {
+        let sequencer = &self.upstream.machine.sequencer;
+        let feed = sequencer.find_slot(self.upstream.incarnation).and_then(|slot| sequencer.get_daemon(slot).feed);
+        feed.is_some_and(|feed| feed.number == self.source.channel.number)
+    }
+
+    /// Records stay with the upstream until the feed may send, so that one message carries all of them.
+    fn submit_records(&mut self, context: &mut Context) {
+        let Source { channel, send_at, submitted_bytes, taken_bytes, .. } = &mut self.source;
+        let budget_bytes = (*taken_bytes + RECORD_WINDOW_BYTES).saturating_sub(*submitted_bytes) as usize;
+        let has_records =
+            self.upstream.has_control_records() || (budget_bytes > 0 && self.upstream.get_record_bytes() > 0);
+        if !has_records || channel.sender.is_window_full() || !context.check_deadline(*send_at) {
+            return;
+        }
+        write_control_records(context, &mut self.upstream, channel);
+        let mut records = Vec::new();
+        self.upstream.take_records(context, budget_bytes, false, |record| records.extend_from_slice(record));
+        if !records.is_empty() {
+            *submitted_bytes += records.len() as u64;
+            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(&records));
+        }
+    }
+
+    /// Reports after each progress of the ring, and at the end of a lease round.
+    fn send_report(&mut self, context: &mut Context) {
+        let Source { channel, lease_round, verified_round, .. } = &mut self.source;
+        if lease_round.is_none() || channel.sender.is_window_full() {
+            return;
+        }
+        let has_verified = verified_round != lease_round && self.upstream.are_daemons_verified(Time(0));
+        if has_verified {
+            *verified_round = *lease_round;
+        }
+        if self.assessed_visit_count.replace(self.status.visit_count) != Some(self.status.visit_count) {
+            self.report.requests = self.upstream.assess_daemons(context, &self.status.conditions);
+            self.report.load = self.upstream.measure_load(context, &self.status.conditions);
+            write_control_records(context, &mut self.upstream, channel);
+        } else if !has_verified {
+            return;
+        }
+        (self.report.applied_seq, self.report.verified_round) = (self.upstream.machine.applied_seq, *verified_round);
+        write_message(channel.sender.get_tail(), &UpMessage::Report(self.report.clone()));
+    }
+}
+
+fn write_control_records(context: &Context, upstream: &mut Upstream, channel: &mut Channel) {
+    let records = upstream.take_control_records(context.now);
+    if !records.is_empty() {
+        write_message(channel.sender.get_tail(), &UpMessage::ControlRecords(records));
+    }
+}

@@ -1,0 +1,74 @@
+//! Orders the messages whose payloads are outside the log.
+
+use bytes::Bytes;
+
+use super::{DaemonSet, Sequencer, Slot};
+use crate::datagram::Malformed;
+use crate::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, decode_descriptors};
+use crate::item::{Item, ORDERED_ITEM};
+use crate::routing::Route;
+
+impl Sequencer {
+    pub(super) fn apply_descriptors(&mut self, body: &[u8]) -> Result<(), Malformed> {
+        let (holders, descriptors) = decode_descriptors(body)?;
+        for descriptor in descriptors {
+            self.apply_descriptor(&holders, descriptor?);
+        }
+        Ok(())
+    }
+
+    /// Accepts `descriptor` in place of the origin's next records, or drops it as it would drop those.
+    #[inline]
+    fn apply_descriptor(&mut self, holders: &Holders, descriptor: Descriptor) {
+        let Descriptor { origin, seq_offset, fragment_count, connection_offset, byte_count, names, .. } = descriptor;
+        let [previous_checksum, checksum] = descriptor.checksums.map(u32::from_le_bytes);
+        if !self.has_quorum || self.find_daemon_at(origin, holders.position).is_none() {
+            return;
+        }
+        let daemon = self.get_daemon_mut(origin);
+        let first_seq = daemon.identity.first_origin_seq.wrapping_add(seq_offset);
+        // An earlier submission can have left the message's first fragments in the log.
+        if (first_seq, previous_checksum)
+            != daemon.partial_start.unwrap_or((daemon.next_origin_seq, daemon.origin_checksum))
+        {
+            return;
+        }
+        let origin_seq = first_seq.wrapping_add(fragment_count.into());
+        (daemon.next_origin_seq, daemon.origin_checksum) = (origin_seq.wrapping_add(1), checksum);
+        if daemon.partial_start.take().is_some() {
+            daemon.partial_body = Vec::new();
+        }
+        let connection_id = daemon.identity.first_connection_id.wrapping_add(connection_offset);
+        let id = PayloadId { incarnation: daemon.identity.incarnation, origin_seq, checksum };
+        let payload = PayloadRef { id, byte_count, holders: holders.clone() };
+        if self.safe.has_waiting_records(origin, connection_id) {
+            self.safe.defer_descriptor(origin, connection_id, payload, Bytes::copy_from_slice(names));
+        } else {
+            self.order_descriptor(origin, connection_id, payload, names);
+        }
+    }
+
+    #[inline]
+    pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
+        let destinations = self.route_message(Route::from_names(connection_id, names));
+        // A message that reaches its origin also confirms the request.
+        let reaches_origin = destinations.contains(origin);
+        if !destinations.is_empty() {
+            self.position += 1;
+            self.effects.items.push(Item::from_payload(self.position, payload, destinations));
+        }
+        if !reaches_origin {
+            self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
+        }
+    }
+
+    /// Whether a later item can refer to `id`. `known_position` is one at which its origin was admitted.
+    ///
+    /// Only the log decides this: a descriptor can return after any delay, and in any later epoch.
+    pub fn can_order_payload(&self, id: PayloadId, known_position: u64) -> bool {
+        match self.find_slot(id.incarnation) {
+            Some(slot) => id.origin_seq >= self.get_daemon(slot).next_origin_seq || self.safe.is_payload_waiting(id),
+            None => self.position < known_position,
+        }
+    }
+}

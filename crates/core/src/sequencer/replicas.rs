@@ -1,0 +1,199 @@
+//! The replicas: which daemons follow the log outside the ring, who feeds it to each, and which ones hold payloads.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Change, Daemon, DaemonSet, Sequencer, Slot};
+use crate::descriptor::Holders;
+use crate::failure_domains::interleave_domains;
+use crate::item::ClusterItem;
+use crate::record::Attachment;
+use crate::status::{DemotionReason, Event};
+
+/// A member feeds this many followers. Each further one is fed by one of those, so that no link carries many copies of
+/// the log. See `journal/replicas.md`.
+const FEEDS_PER_MEMBER: usize = 4;
+
+/// The channel on which a follower gets the committed log, and submits its records.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    /// A ring member, or a follower that a member feeds.
+    pub feeder: u64,
+    /// From the same counter as the attachments.
+    pub number: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Replicas {
+    /// The replicas outside the ring. None is suspended.
+    pub followers: DaemonSet,
+    /// Those and the ring members.
+    pub all: DaemonSet,
+    /// The replicas that take new payloads. Consecutive ones are in different failure domains where possible.
+    pub holder_order: Vec<Slot>,
+}
+
+impl Sequencer {
+    /// Returns the daemon in `slot`, if it had that slot at `position` too.
+    #[inline]
+    pub fn find_daemon_at(&self, slot: Slot, position: u64) -> Option<&Daemon> {
+        self.find_daemon(slot).filter(|daemon| daemon.admitted_position <= position)
+    }
+
+    /// Whether `slot` has been a replica since `position`, and is not about to stop.
+    #[inline]
+    pub fn is_holder_since(&self, slot: Slot, position: u64) -> bool {
+        self.replicas.all.contains(slot)
+            && self.get_daemon(slot).replica_position <= position
+            && !self.stops.is_stopping(slot)
+    }
+
+    /// Iterates over the replicas that must copy a payload, one for each of its `holders` that has left.
+    pub fn iterate_replacements<'a>(&'a self, holders: &'a Holders) -> impl Iterator<Item = Slot> + 'a {
+        let is_holder = |slot: &Slot| holders.slots.contains(slot) && self.is_holder_since(*slot, holders.position);
+        let missing_count = holders.slots.iter().filter(|slot| !is_holder(slot)).count();
+        let order = &self.replicas.holder_order;
+        let (before, after) =
+            order.split_at(holders.slots.first().map_or(0, |&slot| usize::from(slot)) % order.len().max(1));
+        after.iter().chain(before).copied().filter(move |slot| !is_holder(slot)).take(missing_count)
+    }
+
+    /// Whether the ring members serve leaves and back up payloads, because there are few other replicas.
+    pub fn are_members_upstreams(&self) -> bool {
+        (self.replicas.followers.count_slots() as usize) < 2 * self.ring_members.len().max(1)
+    }
+
+    /// Whether the daemon in `slot` is a leaf that may become a replica.
+    pub fn is_promotable_leaf(&self, slot: Slot) -> bool {
+        self.is_voter(slot)
+            && !self.replicas.all.contains(slot)
+            && !self.stops.is_stopping(slot)
+            && !self.get_daemon(slot).identity.is_leaf_only
+    }
+
+    pub(super) fn add_followers(&mut self, attachments: &[Attachment]) {
+        for &attachment @ Attachment { slot, .. } in attachments {
+            if self.is_current(attachment) && self.is_promotable_leaf(slot) {
+                self.replicas.followers.insert(slot);
+                self.begin_replication(slot);
+            }
+        }
+        self.update_topology();
+    }
+
+    /// Makes the daemon in `slot` its own upstream, unless it is a replica already.
+    pub(super) fn begin_replication(&mut self, slot: Slot) {
+        if !self.replicas.all.contains(slot) {
+            self.replicas.all.insert(slot);
+            self.is_topology_stale = true;
+            // The item of this change has that position at the earliest.
+            self.get_daemon_mut(slot).replica_position = self.position + 1;
+        }
+        let Daemon { identity, upstream, .. } = self.get_daemon(slot);
+        if *upstream != identity.incarnation {
+            self.attach_daemon(slot, identity.incarnation);
+        }
+    }
+
+    /// Makes a follower a leaf. [`Self::update_topology`] must follow.
+    pub(super) fn remove_follower(&mut self, slot: Slot) {
+        if self.replicas.followers.contains(slot) {
+            self.replicas.followers.remove(slot);
+            self.replicas.all.remove(slot);
+            self.get_daemon_mut(slot).feed = None;
+            self.is_topology_stale = true;
+        }
+    }
+
+    pub(super) fn demote_followers(&mut self, slots: &DaemonSet, reason: DemotionReason) {
+        for slot in Vec::from_iter(slots.iterate_intersection(&self.replicas.followers)) {
+            let daemon = self.get_daemon(slot).identity.name.clone();
+            self.emit_cluster_item(ClusterItem::Event(Event::Demotion { daemon, reason }), None);
+            self.remove_follower(slot);
+            self.demote_daemon(slot);
+        }
+        self.update_topology();
+    }
+
+    /// Gives every follower a feeder and every leaf an upstream, if the followers have changed.
+    pub(super) fn update_topology(&mut self) {
+        if self.is_topology_stale {
+            // The new upstream's lease does not cover them yet, and only a new epoch would shorten it.
+            for slot in self.balance_leaves() {
+                self.record_new_voter(slot);
+            }
+            self.assign_feeders(false);
+        }
+    }
+
+    /// Keeps each feed whose feeder still qualifies. A new epoch may also move a feed from one member to another.
+    pub(super) fn assign_feeders(&mut self, is_new_epoch: bool) {
+        let followers = Vec::from_iter(self.replicas.followers.iterate_slots());
+        let list_fed = |sequencer: &Self, feeder: u64| {
+            let is_fed = |&slot: &Slot| sequencer.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder);
+            Vec::from_iter(followers.iter().copied().filter(is_fed))
+        };
+        let get_incarnation = |sequencer: &Self, slot| sequencer.get_daemon(slot).identity.incarnation;
+        let max_feed_count = FEEDS_PER_MEMBER.min(followers.len().div_ceil(self.ring_members.len().max(1)));
+        let mut members = Vec::from_iter(self.ring_members.iter().map(|&member| (member, list_fed(self, member))));
+        if is_new_epoch {
+            members.iter_mut().for_each(|(_, fed)| fed.truncate(max_feed_count));
+        }
+        let is_direct = |members: &[(u64, Vec<Slot>)], slot| members.iter().any(|(_, fed)| fed.contains(&slot));
+        let count_fed = |sequencer: &Self, slot| list_fed(sequencer, get_incarnation(sequencer, slot)).len();
+        // Followers that feed others come first, because they need a member.
+        let mut others = Vec::from_iter(followers.iter().copied().filter(|&slot| !is_direct(&members, slot)));
+        others.sort_by_cached_key(|&slot| count_fed(self, slot) == 0);
+        for slot in others {
+            let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
+            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
+                continue;
+            }
+            let relays = members.iter().flat_map(|(_, fed)| fed.iter().copied());
+            let relay = relays.min_by_key(|&relay| count_fed(self, relay)).filter(|_| count_fed(self, slot) == 0);
+            let Some((member, fed)) = members.iter_mut().min_by_key(|(_, fed)| fed.len()) else { break };
+            let feeder = match relay {
+                Some(relay) if fed.len() >= FEEDS_PER_MEMBER => get_incarnation(self, relay),
+                _ => {
+                    fed.push(slot);
+                    *member
+                }
+            };
+            self.set_feeder(slot, feeder, is_new_epoch);
+        }
+        self.publish_replicas();
+    }
+
+    fn set_feeder(&mut self, slot: Slot, feeder: u64, is_new_epoch: bool) {
+        if self.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder) {
+            return;
+        }
+        self.attachment_count += 1;
+        let feed = Feed { feeder, number: self.attachment_count };
+        if self.get_daemon_mut(slot).feed.replace(feed).is_some() && !is_new_epoch {
+            let served = DaemonSet::from_iter(
+                self.all_daemons.iterate_slots().filter(|&each| self.get_daemon(each).upstream_slot == slot),
+            );
+            served.iterate_slots().for_each(|served_slot| self.record_new_voter(served_slot));
+            self.emit_cluster_item_to(ClusterItem::Resubmit, served);
+        }
+    }
+
+    fn publish_replicas(&mut self) {
+        self.is_topology_stale = false;
+        self.emit_cluster_item(self.describe_followers(), None);
+        self.update_holder_order();
+    }
+
+    pub(super) fn describe_followers(&self) -> ClusterItem {
+        let identities = self.replicas.followers.iterate_slots().map(|slot| &self.get_daemon(slot).identity);
+        ClusterItem::Followers(identities.map(|identity| (identity.name.clone(), identity.address)).collect())
+    }
+
+    pub(super) fn update_holder_order(&mut self) {
+        let candidates = if self.are_members_upstreams() { &self.replicas.all } else { &self.replicas.followers };
+        let mut slots = Vec::from_iter(candidates.iterate_slots().filter(|&slot| self.is_holder_since(slot, u64::MAX)));
+        interleave_domains(&mut slots, |slot| &self.get_daemon(slot).identity.failure_domain);
+        self.replicas.holder_order = slots;
+        self.effects.changes.push(Change::ReplicasChanged);
+    }
+}
