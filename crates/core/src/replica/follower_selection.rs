@@ -1,6 +1,6 @@
 //! The leader's choice of the leaves that become followers. See `journal/replicas.md`.
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 
 use super::Machine;
 use super::demotions::Demotions;
@@ -8,23 +8,12 @@ use crate::Config;
 use crate::context::Context;
 use crate::sequencer::Slot;
 
-/// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
-const MIN_HOST_COUNT: usize = 20;
-/// Each replica sends to every other, so more of them would only make the batches smaller.
-const MAX_AUTOMATIC_REPLICA_COUNT: usize = 100;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 
-/// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
-/// host, because daemons on one host share its link.
+/// Returns how many replicas, with the ring members, a cluster of enough daemons has.
 pub(crate) fn compute_replica_count(config: &Config) -> usize {
-    let ring_size = config.settings.ring_size;
-    let count_hosts = || HashSet::<_>::from_iter(config.hosts.iter().filter_map(|host| Some(host.address?.ip()))).len();
-    let get_automatic_count = || match count_hosts() {
-        host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
-        host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
-    };
-    config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
+    config.tuning.replica_count.unwrap_or(0).max(config.settings.ring_size)
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
