@@ -29,6 +29,8 @@ pub(crate) struct Discovery {
     answered_at: Vec<Option<Time>>,
     /// The time of each host's last pledge, and its `Applicant::is_list_confirmed`.
     pledges: Vec<Option<(Time, bool)>>,
+    /// The time of the last pledge of each host in `previous_hosts`, by its index there.
+    previous_pledges: BTreeMap<usize, Time>,
     /// When each host last answered as a daemon of a cluster with another list.
     vetoes: BTreeMap<usize, Time>,
     survey_round_count: u32,
@@ -81,6 +83,7 @@ impl Discovery {
         Self {
             answered_at: vec![None; host_count],
             pledges: vec![None; host_count],
+            previous_pledges: BTreeMap::new(),
             vetoes: BTreeMap::new(),
             survey_round_count: 0,
             redirected_at: None,
@@ -101,6 +104,8 @@ impl Discovery {
         if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_pledge) {
             self.pledges[index] = Some((context.now, applicant.is_list_confirmed));
         }
+        let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
+        self.previous_pledges.extend(previous_index.filter(|_| is_valid_pledge).map(|index| (index, context.now)));
         context.send_control(
             source,
             &Control::Searching { name: context.config.name.clone(), hosts_digest: hosts.digest },
@@ -160,13 +165,12 @@ impl Discovery {
 
     /// Without it, the generation would get no quorum, and would keep its daemons from finding the running one.
     fn has_previous_majority(&self, context: &Context) -> bool {
-        let has_pledged = |index: usize| {
-            context.config.hosts[index].name == context.config.name
-                || is_recent(context, self.pledges[index].map(|(time, _)| time))
-        };
         let previous_hosts = &context.config.previous_hosts;
-        let pledge_count =
-            previous_hosts.iter().filter(|host| find_host(context, &host.name).is_some_and(has_pledged)).count();
+        let has_pledged = |index: &usize| {
+            previous_hosts[*index].name == context.config.name
+                || is_recent(context, self.previous_pledges.get(index).copied())
+        };
+        let pledge_count = (0..previous_hosts.len()).filter(has_pledged).count();
         previous_hosts.is_empty() || pledge_count > previous_hosts.len() / 2
     }
 

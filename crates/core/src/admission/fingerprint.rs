@@ -23,9 +23,12 @@ struct EntryDigest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HostSample(Vec<EntryDigest>);
 
-/// Every entry of this daemon's `hosts`, sorted.
 #[derive(Default)]
-pub(super) struct Fingerprint(Vec<EntryDigest>);
+pub(super) struct Fingerprint {
+    /// Every entry of this daemon's `hosts` and `previous_hosts`, sorted.
+    entries: Vec<EntryDigest>,
+    host_count: usize,
+}
 
 fn compute_short_digest(text: &str) -> ShortDigest {
     let digest = compute_digest(text.bytes());
@@ -46,18 +49,17 @@ impl HostSample {
 }
 
 impl Fingerprint {
-    pub fn new(hosts: &[Host]) -> Self {
-        let mut entries: Vec<_> = hosts.iter().map(compute_entry_digest).collect();
+    pub fn new(hosts: &[Host], previous_hosts: &[Host]) -> Self {
+        let mut entries: Vec<_> = hosts.iter().chain(previous_hosts).map(compute_entry_digest).collect();
         entries.sort_unstable();
-        entries.dedup();
-        Self(entries)
+        Self { entries, host_count: hosts.len() }
     }
 
     /// Whether the daemon that sent `sample` belongs to this daemon's cluster.
     pub fn is_same_cluster(&self, sample: &HostSample) -> bool {
-        let common_count = sample.0.iter().filter(|entry| self.0.binary_search(entry).is_ok()).count();
+        let common_count = sample.0.iter().filter(|entry| self.entries.binary_search(entry).is_ok()).count();
         // One common entry can be a reused address, unless neither list has another.
-        common_count > sample.0.len() / 2 && common_count >= self.0.len().min(2)
+        common_count > sample.0.len() / 2 && common_count >= self.host_count.min(2)
     }
 }
 
@@ -89,7 +91,7 @@ mod tests {
             (0..2, 1..3, false),
             (0..5, 4..5, false),
         ] {
-            let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0));
+            let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0), &[]);
             let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
             assert_eq!(fingerprint.is_same_cluster(&sample), expected, "{cluster_indexes:?} and {applicant_indexes:?}");
         }
@@ -97,7 +99,7 @@ mod tests {
 
     #[test]
     fn equal_names_need_a_majority_of_equal_addresses() {
-        let fingerprint = Fingerprint::new(&build_hosts(0..3, 0));
+        let fingerprint = Fingerprint::new(&build_hosts(0..3, 0), &[]);
         for (moved_count, expected) in [(1, true), (2, false)] {
             let hosts = [build_hosts(0..moved_count, 100), build_hosts(moved_count..3, 0)].concat();
             assert_eq!(fingerprint.is_same_cluster(&HostSample::new(&hosts)), expected, "{moved_count} hosts moved");

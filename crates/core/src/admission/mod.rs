@@ -73,7 +73,7 @@ impl Admission {
         let (applicant, hosts_digest) = (&mut self.applicant, HostList::new(hosts).digest);
         applicant.is_list_confirmed &= applicant.hosts_digest == hosts_digest;
         (applicant.hosts_digest, applicant.hosts) = (hosts_digest, HostSample::new(hosts));
-        self.fingerprint = Fingerprint::new(&[hosts, previous_hosts].concat());
+        self.fingerprint = Fingerprint::new(hosts, previous_hosts);
     }
 
     pub fn list_refusals(&self) -> Vec<Refusal> {

@@ -38,7 +38,8 @@ impl Sequencer {
     }
 
     pub(super) fn record_new_voter(&mut self, slot: Slot) {
-        if self.is_voter(slot) {
+        // A guest can count for `previous_hosts`.
+        if self.is_voter(slot) || self.previous_hosts.is_some() {
             self.effects.new_voters.push(slot);
         }
     }
@@ -98,7 +99,8 @@ impl Sequencer {
 
     fn has_previous_majority(&self) -> bool {
         self.previous_hosts.as_ref().is_none_or(|hosts| {
-            hosts.is_majority(self.iterate_voters().filter(|(_, daemon)| hosts.contains(&daemon.identity.name)).count())
+            let is_listed = |daemon: &&Daemon| daemon.is_host_list_checked && hosts.contains(&daemon.identity.name);
+            hosts.is_majority(self.iterate_voting_daemons().filter(is_listed).count())
         })
     }
 

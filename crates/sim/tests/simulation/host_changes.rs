@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ordercast_core::HostChangeError;
 use ordercast_core::status::State;
-use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation};
+use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -175,4 +175,75 @@ fn daemon_that_was_down_during_a_large_change_accepts_the_list_of_those_that_ref
     simulation.cluster.set_host_list(0, &hosts);
     wait_for_adoption(&mut simulation, &previous_hosts, 4);
     simulation.finish_run();
+}
+
+#[test]
+fn retired_hosts_count_for_a_cold_start_during_their_retirement() {
+    let mut simulation = Simulation::form_cluster(build_parameters(9));
+    let (previous_hosts, hosts) = (list_hosts(0..9), list_hosts(0..3));
+    let crash = simulation.cluster.inject_fault(Fault::Crash(previous_hosts.clone()));
+    (0..9).for_each(|host| simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap());
+    simulation.cluster.heal_fault(crash);
+    wait_for_adoption(&mut simulation, &previous_hosts, 3);
+    assert_eq!(check_ordering(&mut simulation, [0]), [true]);
+    simulation.finish_run();
+}
+
+#[test]
+fn generation_orders_nothing_if_the_previous_hosts_leave_right_after_their_pledges() {
+    let mut simulation = Simulation::new(build_parameters(9));
+    let (previous_hosts, hosts) = (list_hosts(6..9), list_hosts(0..9));
+    for &host in &hosts {
+        simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+        simulation.cluster.start_daemon(host);
+    }
+    simulation.wait_until("a generation is founded", SECOND, |cluster| cluster.get_status(0).generation.is_some());
+    simulation.cluster.inject_fault(Fault::Partition(previous_hosts));
+    assert_eq!(check_ordering(&mut simulation, [0]), [false]);
+    simulation.finish_run();
+}
+
+/// Deploys a random list to one host after another, with a partition, a pause or restarts after each.
+fn change_hosts_under_faults(seed: u64) {
+    const HOST_COUNT: usize = 9;
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut draw_hosts = |count: Range<usize>| {
+        let mut hosts = list_hosts(0..HOST_COUNT);
+        rng.shuffle(&mut hosts);
+        hosts.truncate(rng.usize(count));
+        hosts
+    };
+    let (hosts, previous_hosts) = (draw_hosts(1..HOST_COUNT + 1), list_hosts(0..1 + seed as usize % HOST_COUNT));
+    let mut parameters = Parameters { seed, ..build_ring_parameters(HOST_COUNT, 3) };
+    parameters.settings.removal_timeout = 2 * SECOND;
+    let mut simulation = form_partial_cluster(parameters, previous_hosts.len());
+    simulation.start_workload(WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(18) });
+    let mut faults = Vec::new();
+    for (step, host) in draw_hosts(HOST_COUNT..HOST_COUNT + 1).into_iter().enumerate() {
+        let cluster = &mut simulation.cluster;
+        cluster.change_hosts(host, &hosts, &previous_hosts).unwrap();
+        cluster.start_daemon(host);
+        if step % 3 == 0 {
+            faults.drain(..).for_each(|fault| cluster.heal_fault(fault));
+            // The partition between the two lists is the most likely to let both order.
+            let isolated_hosts = if seed.is_multiple_of(2) { hosts.clone() } else { draw_hosts(1..HOST_COUNT) };
+            faults.push(cluster.inject_fault(Fault::Partition(isolated_hosts)));
+            faults.push(cluster.inject_fault(Fault::Pause(draw_hosts(0..2))));
+        }
+        let running_hosts = cluster.list_running_hosts();
+        cluster
+            .restart_daemons(&Vec::from_iter(draw_hosts(0..5).into_iter().filter(|host| running_hosts.contains(host))));
+        simulation.run_for(draw_hosts(0..HOST_COUNT).len() as u32 * 300 * MILLISECOND);
+    }
+    simulation.cluster.heal_all_faults();
+    wait_for_adoption(&mut simulation, &list_hosts(0..HOST_COUNT), hosts.len());
+    simulation.finish_run();
+}
+
+#[test]
+fn random_changes_under_partitions_and_restarts_let_one_generation_order() {
+    for seed in 0..36 {
+        println!("seed = {seed}");
+        change_hosts_under_faults(seed);
+    }
 }
