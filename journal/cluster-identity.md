@@ -41,5 +41,14 @@ may get no answer and cannot remember a refusal. A restart now waits for the sus
 Wrong guess: refusing the clone would protect the healthy hosts. With random neighbor entries the first simulated seed still suspended two of them at a time. The original was promoted again, heard only two members,
 won the pre-vote and excluded the rest. A daemon with a shared address is now not promoted, and its pre-votes are ignored. All 40 seeds then left the other hosts alone.
 
+Wrong guess: those 40 seeds covered the mechanism. After an unrelated change of timing, seed 11 failed. Every claim had reached the clone, which was admitted as a restart and promoted.
+The original applied again only when it learned of its removal, 2.5 s later. Before that, two neighbor entries changed back, and the clone coordinated a reformation without those two members.
+
+| Option | Result |
+| --- | --- |
+| A coordinator yields if its voters hear the members that it does not | With one broken link, both ends have the same evidence |
+| Any datagram of the holder after the claimant's first probe is a denial | One reordered datagram of a crashed process would refuse its successor for `removal_timeout` |
+| A daemon that has received nothing for 2 suspicion timeouts probes the ring members in turn | Chosen. The probe is a claim against the clone, whose denial marks the address as shared. A delayed one only postpones a promotion. 1,000 seeds pass |
+
 Not solved: a clone that takes every neighbor entry before any member has asked the original is indistinguishable from a replacement machine. It takes over once, and the original is then refused and reported.
 In 32 runs with real namespaces and alternating neighbor entries, a clone took over in one, and no healthy host was suspended in any.

@@ -5,6 +5,7 @@
 
 mod duplicates;
 mod fingerprint;
+mod isolation;
 mod refusals;
 
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 pub(crate) use duplicates::Claim;
 use duplicates::{Duplicates, Verdict};
 use fingerprint::{Fingerprint, HostSample};
+use isolation::IsolationProbe;
 use refusals::Refusals;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +59,7 @@ pub(crate) struct Admission {
     pub applicant: Applicant,
     fingerprint: Fingerprint,
     duplicates: Duplicates,
+    isolation_probe: IsolationProbe,
     refusals: Refusals,
 }
 
@@ -94,6 +97,7 @@ impl Admission {
         }
         applicant.is_list_confirmed |= (participant.delivery.quorum.as_ref())
             .is_some_and(|quorum| quorum.has_quorum && quorum.hosts_digest == applicant.hosts_digest);
+        self.isolation_probe.poll_output(context, participant, applicant);
     }
 
     /// Returns the verdict on the applicant at `source`, and sends and records any refusal.

@@ -256,6 +256,23 @@ fn duplicate_address_is_reported_and_does_not_take_over_in_a_pause() {
     }
 }
 
+/// No claim reaches the original, so the clone is admitted like a restarted daemon.
+#[test]
+fn clone_that_receives_every_datagram_is_reported_and_stays_off_the_ring() {
+    for ring_size in [3, 5] {
+        let mut simulation = prepare_clone_with_same_address(ring_size, 0);
+        (0..4).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, CLONE));
+        simulation.cluster.start_daemon(CLONE);
+        simulation.run_for(2 * SECOND);
+        assert_eq!(count_admissions(&simulation.cluster, CLONE), 1);
+        let ring = simulation.cluster.list_ring_members();
+        assert!(!ring.contains(&ORIGINAL), "the shared address is on the ring {ring:?}");
+        for host in ring.into_iter().chain([CLONE]) {
+            assert_refusal(&simulation.cluster, host, false, RefusalReason::DuplicateAddress);
+        }
+    }
+}
+
 #[test]
 fn alternating_neighbor_entries_affect_no_other_host() {
     for seed in 0..40 {
