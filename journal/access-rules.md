@@ -23,6 +23,14 @@ A client without the capability cannot be told. Dropping its send would be a sil
 A connection's first request under a set of rules reads its credentials and merges the prefixes that apply. A reload therefore does no work per connection.
 Each destination then costs one binary search. Without rules the cost is one branch.
 
+One daemon took 2 million sends of 100 bytes to a group without members, the cheapest request. These are medians of 7 runs on a busy machine.
+
+| Prefixes | Daemon's CPU time per send | Range | Added at 150,000 sends/s |
+| --- | --- | --- | --- |
+| No rules | 424 ns | 338 to 529 | |
+| 3 | 476 ns | 387 to 515 | Under 1% of a core. A profile gave about 35 ns per send |
+| 10,000 | 690 ns | 481 to 711 | 4% of a core |
+
 A reload does not end memberships, as a change of a file's mode does not close it. That would need leaves that the client has not requested, outside its send window.
 
 ## Left as it is
