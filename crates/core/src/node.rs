@@ -319,6 +319,7 @@ impl Node {
             group_table_bytes: member.map_or(0, |member| member.upstream.machine.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
             retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
+            stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
             ..self.counters.clone()
         }
     }

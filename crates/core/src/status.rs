@@ -177,6 +177,8 @@ pub struct Counters {
     pub log_bytes: u64,
     /// Current size of the items that some daemon has not acknowledged.
     pub retained_bytes: u64,
+    /// Current number of payloads outside the log that this replica stores.
+    pub stored_payload_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -197,7 +197,7 @@ impl Cluster {
     pub(crate) fn remove_process(&mut self, host: HostIndex) {
         let Some(process) = self.hosts[host].process.take() else { return };
         self.wakeups.remove(&(process.wake_time, host));
-        check_counters(&process.node, &self.hosts[host].config);
+        check_counters(&process.node, &self.hosts[host].config, self.parameters.allows_malformed_input);
         for connection in self.clients.list_open_connections(host) {
             if !self.clients.connections[connection].is_unrecorded {
                 self.clients.end_connection(self.now, connection, End::ConnectionLost);

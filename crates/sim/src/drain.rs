@@ -30,7 +30,8 @@ impl Simulation {
             cluster.clients.connections.iter().all(|client| !client.is_open || client.last_sender_id == sender_id)
         });
         self.wait_until("every retained item is freed", timeout, |cluster| {
-            cluster.iterate_nodes().all(|node| node.get_counters().retained_bytes < 4096)
+            let mut counters = cluster.iterate_nodes().map(|node| node.get_counters());
+            counters.all(|counters| counters.retained_bytes < 4096 && counters.stored_payload_count == 0)
         });
         for connection in self.list_open_connections() {
             self.cluster.clients.end_connection(self.cluster.now, connection, End::Drained);

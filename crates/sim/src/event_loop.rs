@@ -128,7 +128,7 @@ impl Cluster {
             self.clients.disconnect_client(now, connection, &mut process.node, ViewCause::SlowReader);
         }
         if self.iteration_count.is_multiple_of(ITERATIONS_PER_COUNTER_CHECK) {
-            check_counters(&process.node, &state.config);
+            check_counters(&process.node, &state.config, self.parameters.allows_malformed_input);
         }
         if process.is_stopping && process.node.get_state() == State::Stopped {
             self.handle_exit(host);

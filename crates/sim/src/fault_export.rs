@@ -218,6 +218,9 @@ impl Cluster {
             if let Some((hosts, end)) = self.find_waiting_majority(record) {
                 add_fault(FaultKind::Degraded, &hosts, record.start, Some(end));
             }
+            for (host, removed_at) in self.list_payload_removals(record) {
+                add_fault(FaultKind::Degraded, &[host], record.start, Some(removed_at));
+            }
             if let Some(stall) = &record.stall {
                 let end = self.compute_stall_end(index, stall);
                 add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), record.start, end);

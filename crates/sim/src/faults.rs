@@ -43,6 +43,8 @@ pub(crate) struct FaultRecord {
     pub lost_generation: Option<u64>,
     /// Whether a crash ends with the restore of a snapshot instead of a new process.
     pub is_restore: bool,
+    /// The `hosts` that could hold payloads outside the log at the start, and could not hand them over.
+    pub failed_replicas: Vec<HostIndex>,
     pub start: Time,
     pub end: Option<Time>,
 }
@@ -51,6 +53,8 @@ impl Cluster {
     pub fn inject_fault(&mut self, fault: Fault) -> FaultId {
         let (index, ring) = (self.faults.len(), self.list_ring_members());
         let lost_generation = self.find_lost_generation(&fault);
+        let hosts = fault.list_faulty_hosts(self.hosts.len());
+        let failed_replicas = self.list_failing_replicas(&fault, &hosts);
         trace!(self.parameters.trace_level, Events, self.now, "FAULT {index}: {fault:?}");
         match &fault {
             Fault::Pause(hosts) => hosts.iter().for_each(|&host| self.hosts[host].pause_count += 1),
@@ -78,13 +82,13 @@ impl Cluster {
                 rules.iter().for_each(|rule| self.transport.network.add_rule(index, rule.clone()));
             }
         }
-        let hosts = fault.list_faulty_hosts(self.hosts.len());
         self.faults.push(FaultRecord {
             fault,
             hosts,
             stall: None,
             lost_generation,
             is_restore: false,
+            failed_replicas,
             start: self.now,
             end: None,
         });

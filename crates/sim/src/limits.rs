@@ -12,15 +12,15 @@ const RETENTION_SLACK_BYTES: u64 = 16 << 20;
 const MAX_LOG_BYTES: u64 = (48 + 8) << 20;
 
 /// Checks that a node's queues are within their limits (P5.1, P6.5), and that it has rejected no other node's input.
-pub(crate) fn check_counters(node: &Node, config: &Config) {
+pub(crate) fn check_counters(node: &Node, config: &Config, allows_malformed_input: bool) {
     let (counters, name, tuning) = (node.get_counters(), &config.name, &config.tuning);
     let (send_bytes, send_limit) = (counters.send_buffer_bytes, tuning.send_buffer_bytes as u64);
     assert!(send_bytes <= send_limit + 2 * MAX_PAYLOAD_BYTES as u64, "{name} has send_buffer_bytes = {send_bytes}");
     let retention_limit = tuning.retention_bytes as u64 + RETENTION_SLACK_BYTES;
     assert!(counters.retained_bytes <= retention_limit, "{name} has retained_bytes = {}", counters.retained_bytes);
     assert!(counters.log_bytes <= MAX_LOG_BYTES, "{name} has log_bytes = {}", counters.log_bytes);
-    assert_eq!(
-        counters.malformed_datagram_count, 0,
+    assert!(
+        counters.malformed_datagram_count == 0 || allows_malformed_input,
         "{name} received a malformed datagram or a contradictory decision"
     );
 }

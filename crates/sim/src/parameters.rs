@@ -38,6 +38,8 @@ pub struct Parameters {
     pub read_budget: usize,
     /// Whether daemons sleep through the inputs that `Node::get_input_deferral` allows them to.
     pub defers_input: bool,
+    /// Whether a daemon may reject input, as it must if a restored process completes a message of its lost past.
+    pub allows_malformed_input: bool,
     pub trace_level: TraceLevel,
 }
 
@@ -56,6 +58,7 @@ impl Parameters {
             iteration_time: Duration::from_micros(5),
             read_budget: 64,
             defers_input: true,
+            allows_malformed_input: false,
             trace_level: TraceLevel::Off,
         }
     }

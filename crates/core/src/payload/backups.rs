@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::context::Context;
+use crate::failure_domains::count_by_domain;
 use crate::round_trip::RoundTrip;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::{DaemonSet, Sequencer, Slot};
 
 /// The least time for which a backup may lag behind the first one that has answered.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
@@ -26,10 +27,28 @@ pub(super) struct Backups {
     candidates: Vec<Candidate>,
     /// From sending a batch until its first acknowledgement.
     pub ack_delay: RoundTrip,
+    /// The replicas in the failure domains whose loss leaves a majority of the daemons.
+    minority_replicas: DaemonSet,
+}
+
+fn get_domain(sequencer: &Sequencer, slot: Slot) -> &str {
+    &sequencer.get_daemon(slot).identity.failure_domain
+}
+
+fn list_minority_replicas(sequencer: &Sequencer) -> DaemonSet {
+    let slots = Vec::from_iter(sequencer.iterate_daemons().map(|(slot, _)| slot));
+    let counts = count_by_domain(&slots, |slot| get_domain(sequencer, slot));
+    sequencer
+        .replicas
+        .all
+        .iterate_slots()
+        .filter(|&slot| 2 * counts[get_domain(sequencer, slot)] < slots.len())
+        .collect()
 }
 
 impl Backups {
     pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, own_slot: Slot) {
+        self.minority_replicas = list_minority_replicas(sequencer);
         let (order, group_size) = (&sequencer.replicas.holder_order, context.config.settings.commit_copies);
         let index =
             order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
@@ -47,6 +66,18 @@ impl Backups {
         let preferred = self.candidates.iter().filter(|candidate| candidate.avoided_until <= now);
         let avoided = self.candidates.iter().filter(|candidate| candidate.avoided_until > now);
         preferred.chain(avoided).find(|candidate| is_usable(candidate.slot))
+    }
+
+    /// Whether `slot` and the `holders` in its failure domain would be `copy_count` copies that one failure can destroy.
+    pub fn fills_domain(
+        &self,
+        sequencer: &Sequencer,
+        slot: Slot,
+        holders: impl Iterator<Item = Slot>,
+        copy_count: usize,
+    ) -> bool {
+        let is_in_domain = |&holder: &Slot| get_domain(sequencer, holder) == get_domain(sequencer, slot);
+        self.minority_replicas.contains(slot) && holders.filter(is_in_domain).count() + 1 >= copy_count
     }
 
     pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {

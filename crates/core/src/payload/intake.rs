@@ -230,7 +230,10 @@ impl Intake {
             && batch.count_copies(|state| state != CopyState::Late) < context.config.settings.commit_copies
         {
             let is_usable = |slot| {
+                let (holders, copy_count) =
+                    (batch.copies.iter().map(|copy| copy.slot), context.config.settings.commit_copies);
                 sequencer.is_holder_since(slot, batch.position)
+                    && !self.backups.fills_domain(sequencer, slot, holders, copy_count)
                     && batch.copies.iter().all(|copy| copy.slot != slot)
                     && !peers.links.get_link(sequencer, slot).is_window_full()
             };

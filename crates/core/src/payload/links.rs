@@ -101,16 +101,22 @@ impl Links {
         self.links.is_empty()
     }
 
-    /// Closes the links to removed daemons, and those of this daemon's earlier term.
+    /// Closes the links to removed daemons, and those of an earlier term of either end.
     pub fn update_replicas(&mut self, sequencer: &Sequencer, own_slot: Slot) {
         let min_number = *self.min_number.insert(sequencer.get_daemon(own_slot).replica_position);
         if self.links.is_empty() {
             return;
         }
-        let addresses =
-            hashbrown::HashSet::<_>::from_iter(sequencer.iterate_daemons().map(|(_, daemon)| daemon.identity.address));
+        // A restarted daemon has the address of the removed one, and no `replica_position` or a later one.
+        let first_positions = HashMap::<_, _>::from_iter(
+            sequencer
+                .iterate_daemons()
+                .filter(|(_, daemon)| daemon.replica_position > 0)
+                .map(|(_, daemon)| (daemon.identity.address, daemon.replica_position)),
+        );
         self.links.retain(|Link { channel, .. }| {
-            channel.number >= min_number && (channel.number > sequencer.position || addresses.contains(&channel.peer))
+            let is_current = first_positions.get(&channel.peer).is_some_and(|&position| position <= channel.number);
+            channel.number >= min_number && (channel.number > sequencer.position || is_current)
         });
         self.indexes = self.links.iter().map(Link::get_peer).zip(0..).collect();
         self.readable_indexes = (0..self.links.len()).collect();

@@ -43,6 +43,8 @@ pub(crate) struct PayloadExchange {
     /// The last item that the search in progress has examined.
     scan_position: Option<u64>,
     sweep_at: Time,
+    /// A position from which no batch names this replica as a holder, because it is about to stop.
+    stop_position: Option<u64>,
 }
 
 impl PayloadExchange {
@@ -56,6 +58,7 @@ impl PayloadExchange {
             scan_at: Time::NEVER,
             scan_position: None,
             sweep_at: Time(0),
+            stop_position: None,
         }
     }
 
@@ -65,8 +68,16 @@ impl PayloadExchange {
         if let Some(slot) = self.slot {
             self.links.update_replicas(sequencer, slot);
             self.intake.update_replicas(context, sequencer, slot);
+            if !sequencer.is_holder_since(slot, u64::MAX) {
+                self.stop_position.get_or_insert(sequencer.position);
+            }
         }
         self.schedule_scan(context);
+    }
+
+    /// Whether the log counts on this replica for a payload that some daemon needs, or a descriptor on its way may.
+    pub fn is_holding_payloads(&self) -> bool {
+        self.store.duty_count > 0 || self.store.has_unordered_payloads(self.stop_position.unwrap_or(u64::MAX))
     }
 
     /// Whether it has ever exchanged a payload.

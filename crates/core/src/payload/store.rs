@@ -41,6 +41,10 @@ impl PayloadStore {
         entry.map(|entry| &entry.bytes[..])
     }
 
+    pub fn count_payloads(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn insert_unordered(&mut self, id: PayloadId, known_position: u64, bytes: &[u8]) {
         self.insert_shared(id, known_position, || Bytes::copy_from_slice(bytes));
     }
@@ -93,6 +97,11 @@ impl PayloadStore {
             Some(Entry { bytes, .. }) => self.unordered_bytes -= bytes.len(),
             None => {}
         }
+    }
+
+    /// Whether the log may still order a payload that was sent at `position` or earlier, as of the last sweep.
+    pub(super) fn has_unordered_payloads(&self, position: u64) -> bool {
+        self.unordered.iter().any(|&(_, known_position)| known_position <= position)
     }
 
     pub(super) fn needs_sweep(&self) -> bool {

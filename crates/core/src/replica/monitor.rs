@@ -271,6 +271,12 @@ impl Monitor {
             let slot = stream.attachment.slot;
             stream.are_records_lost = are_records_lost(context, conditions, stream);
             let assessment = if sequencer.suspended_daemons.contains(slot) {
+                // The daemon hears this upstream, and the item that suspends it is behind the missing payload, so it
+                // does not ask for another upstream itself.
+                if !stream.is_local && is_payload_overdue(context, conditions, stream) {
+                    let upstream = sequencer.select_next_upstream(slot);
+                    self.queue_request(ControlRecord::Reattach(stream.attachment, upstream));
+                }
                 assess_suspended_daemon(
                     context,
                     sequencer,

@@ -90,7 +90,11 @@ impl Upstream {
 
     /// Whether the log counts on this replica for a payload that some daemon still needs.
     pub fn is_holding_payloads(&self) -> bool {
-        self.exchange.store.duty_count > 0
+        self.exchange.is_holding_payloads()
+    }
+
+    pub fn count_payloads(&self) -> usize {
+        self.exchange.store.count_payloads()
     }
 
     /// The size of the items that some daemon has not acknowledged, and of the payloads without an item.

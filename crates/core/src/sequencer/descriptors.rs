@@ -62,6 +62,13 @@ impl Sequencer {
         }
     }
 
+    /// Returns the incarnation of the replica to try after the upstream of `slot`, which cannot get a payload.
+    pub fn select_next_upstream(&self, slot: Slot) -> u64 {
+        let (order, upstream_slot) = (&self.replicas.holder_order, self.get_daemon(slot).upstream_slot);
+        let next_slot = order.iter().skip_while(|&&holder| holder != upstream_slot).nth(1).or(order.first());
+        self.get_daemon(next_slot.copied().unwrap_or(upstream_slot)).identity.incarnation
+    }
+
     /// Whether a later item can refer to `id`. `known_position` is one at which its origin was admitted.
     ///
     /// Only the log decides this: a descriptor can return after any delay, and in any later epoch.

@@ -20,6 +20,7 @@ mod network_failures;
 mod omitted_pauses;
 mod quorum_lease;
 mod random_delays;
+mod replicas;
 mod ring_redundancy;
 mod seeds;
 mod slow_catch_up;

@@ -1,0 +1,198 @@
+//! A descriptor is submitted only once `commit_copies` replicas hold its payload, and a late backup delays it little.
+
+use std::collections::BTreeSet;
+
+use ordercast_core::status::State;
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation};
+use ordercast_wire::request::Service;
+
+use super::setup::{
+    COMMIT_COPIES, Client, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count,
+    assert_stable_roles, build_delay, build_replica_parameters, list_waits,
+};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
+
+/// Cuts the power of the selected hosts at each step from a burst of requests until its delivery.
+fn crash_at_each_step(select_hosts: impl Fn(&ReplicaCluster, Client) -> Vec<HostIndex>) {
+    for step_index in 0..24 {
+        let mut cluster = ReplicaCluster::start_default();
+        let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+        cluster.send_agreed_messages(2, 1000);
+        cluster.simulation.cluster.join_group(sender.connection, "other");
+        cluster.send_message(Service::Agreed, 100_000);
+        cluster.send_message(Service::Safe, 1000);
+        cluster.send_message(Service::Agreed, 1000);
+        cluster.run_for(300 * MICROSECOND * step_index);
+        let hosts = select_hosts(&cluster, recipient);
+        cluster.inject_fault(Fault::PowerLoss(hosts.clone()));
+        cluster.wait_until_ordered(sender);
+        let outcome = cluster.finish_without_healing();
+        outcome.assert_only_affected(&hosts);
+        assert_delivery_count(&outcome, sender, recipient, 5);
+    }
+}
+
+#[test]
+fn upstream_crashes_at_each_step() {
+    crash_at_each_step(|cluster, _| vec![cluster.sender.upstream]);
+}
+
+#[test]
+fn every_backup_crashes_at_each_step() {
+    crash_at_each_step(|cluster, _| cluster.holders[1..].to_vec());
+}
+
+#[test]
+fn upstream_and_a_backup_crash_at_each_step() {
+    crash_at_each_step(|cluster, _| cluster.holders[..2].to_vec());
+}
+
+#[test]
+fn upstreams_of_the_sender_and_the_recipient_crash_at_each_step() {
+    crash_at_each_step(|cluster, recipient| vec![cluster.sender.upstream, recipient.upstream]);
+}
+
+#[test]
+fn each_ring_member_crashes_at_each_step() {
+    (0..3).for_each(|index| crash_at_each_step(|cluster, _| vec![cluster.ring[index]]));
+}
+
+/// Only one backup is reachable, so the payload must go into the log, or wait.
+#[test]
+fn message_with_too_few_backups_survives_the_replicas_that_have_it() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let failing_hosts = cluster.holders[..COMMIT_COPIES - 1].to_vec();
+    cluster.impair_links(LinkRule::impair_outbound(&failing_hosts, LINK, BLOCKED));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    cluster.inject_fault(Fault::PowerLoss(failing_hosts.clone()));
+    let outcome = cluster.finish_run();
+    outcome.assert_only_affected(&failing_hosts);
+    assert_delivery_count(&outcome, sender, recipient, 1);
+}
+
+#[test]
+fn late_backup_is_bypassed_without_a_change_of_roles() {
+    for impairment in [BLOCKED, build_delay(80 * MILLISECOND)] {
+        let mut cluster = ReplicaCluster::start_default();
+        let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+        cluster.impair_links(LinkRule::impair_inbound(&cluster.holders[1..2], LINK, impairment));
+        for _ in 0..100 {
+            cluster.send_agreed_messages(1, 1000);
+            cluster.run_for(10 * MILLISECOND);
+        }
+        let bypass_count = cluster.get_counters(sender.upstream).backup_bypass_count;
+        assert!((1..=10).contains(&bypass_count), "backup_bypass_count = {bypass_count}");
+        let outcome = cluster.finish_run();
+        assert_stable_roles(&outcome);
+        let max_wait = list_waits(&outcome, sender, recipient).into_iter().max().unwrap();
+        assert!(max_wait < 40 * MILLISECOND, "a message waited {max_wait:?}");
+    }
+}
+
+#[test]
+fn upstreams_use_few_fixed_sets_of_holders() {
+    let mut cluster = ReplicaCluster::start_default();
+    let mut holder_sets = BTreeSet::new();
+    for follower in cluster.followers.clone() {
+        let sender = cluster.connect_client(follower, "sender");
+        let mut holders = cluster.find_holders(sender);
+        holders.sort_unstable();
+        holder_sets.insert(holders);
+    }
+    assert_eq!(holder_sets.len(), cluster.followers.len() / COMMIT_COPIES, "holder_sets = {holder_sets:?}");
+}
+
+/// The backups in the upstream's own domain answer long before the others.
+#[test]
+fn payload_survives_a_failure_domain_whose_links_were_slow() {
+    let parameters = Parameters { failure_domain_count: 3, ..build_replica_parameters() };
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let sender = cluster.sender;
+    let domain_hosts = Vec::from_iter((0..24).filter(|host| host % 3 == sender.upstream % 3));
+    let is_outside = |host| !domain_hosts.contains(&host);
+    let is_served_outside = |&leaf: &HostIndex| is_outside(cluster.simulation.cluster.get_upstream(leaf).unwrap());
+    let leaf = cluster.leaves.iter().copied().filter(|&leaf| is_outside(leaf)).find(is_served_outside).unwrap();
+    let recipient = cluster.add_recipient(leaf);
+    cluster.impair_links(LinkRule::impair_outbound(&domain_hosts, LINK, build_delay(2 * SECOND)));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    cluster.inject_fault(Fault::PowerLoss(domain_hosts.clone()));
+    let outcome = cluster.finish_without_healing();
+    outcome.assert_only_affected(&domain_hosts);
+    assert_delivery_count(&outcome, sender, recipient, 1);
+}
+
+/// The late backup of the first message must not let the sender's leave pass that message.
+#[test]
+fn inline_request_does_not_overtake_a_message_that_awaits_its_backups() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    cluster.impair_links(LinkRule::impair_outbound(&[sender.upstream], LINK, build_delay(20 * MILLISECOND)));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(5 * MILLISECOND);
+    cluster.simulation.cluster.join_group(sender.connection, "other");
+    cluster.run_for(5 * MILLISECOND);
+    cluster.send_message(Service::Safe, 1000);
+    let wait = cluster.wait_until_ordered(sender);
+    assert!(wait < 100 * MILLISECOND, "the requests waited {wait:?}");
+    let outcome = cluster.finish_run();
+    assert_stable_roles(&outcome);
+    assert_delivery_count(&outcome, sender, recipient, 2);
+}
+
+/// The paused recipient's messages outlive the upstream and the other backup, so a third replica must hold them.
+#[test]
+fn full_holder_is_not_counted_as_a_backup() {
+    let full_host = ReplicaCluster::start_default().holders[2];
+    let mut simulation = Simulation::new(build_replica_parameters());
+    simulation.cluster.get_config_mut(full_host).tuning.retention_bytes = 50_000;
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    assert_eq!(cluster.holders[2], full_host);
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.run_for(SUSPENSION_TIME);
+    let payload_loss = cluster.block_payloads(&[recipient.upstream]);
+    // The descriptors wait for the ring, so their payloads stay unordered.
+    let ring_delay = LinkRule::impair_outbound(&[sender.upstream], Filter::Kind("FeedUp"), BLOCKED);
+    let ring_delay = cluster.impair_links(ring_delay);
+    cluster.send_agreed_messages(40, 10_000);
+    cluster.run_for(40 * MILLISECOND);
+    let stored_count = cluster.get_counters(full_host).stored_payload_count;
+    assert!((1..=6).contains(&stored_count), "the full holder has stored_payload_count = {stored_count}");
+    cluster.heal_fault(ring_delay);
+    cluster.wait_until_ordered(sender);
+    let failing_hosts = cluster.holders[..2].to_vec();
+    cluster.inject_fault(Fault::PowerLoss(failing_hosts.clone()));
+    cluster.run_for(SUSPENSION_TIME);
+    [pause, payload_loss].into_iter().for_each(|fault| cluster.heal_fault(fault));
+    let outcome = cluster.finish_without_healing();
+    assert_eq!(Vec::from_iter(outcome.list_disconnected_hosts()), []);
+    assert_delivery_count(&outcome, sender, recipient, 40);
+}
+
+#[test]
+fn full_holder_answers_fetches() {
+    let full_host = ReplicaCluster::start_default().holders[2];
+    let mut simulation = Simulation::new(build_replica_parameters());
+    simulation.cluster.get_config_mut(full_host).tuning.retention_bytes = 50_000;
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let payload_loss = cluster.block_payloads(&[recipient.upstream]);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    // The upstream fails with descriptors that no ring member has, whose payloads fill the holder.
+    cluster.impair_links(LinkRule::impair_outbound(&[sender.upstream], Filter::Kind("FeedUp"), BLOCKED));
+    cluster.send_agreed_messages(10, 10_000);
+    cluster.run_for(10 * MILLISECOND);
+    assert!(cluster.get_counters(full_host).retained_bytes >= 50_000);
+    cluster.inject_fault(Fault::PowerLoss(cluster.holders[..2].to_vec()));
+    cluster.inject_fault(Fault::Pause(vec![sender.host]));
+    cluster.heal_fault(payload_loss);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.simulation.cluster.get_status(recipient.host).state, State::Active);
+    let outcome = cluster.finish_run();
+    assert_delivery_count(&outcome, sender, recipient, 11);
+    assert!(list_waits(&outcome, sender, recipient).into_iter().min().unwrap() < SECOND);
+}

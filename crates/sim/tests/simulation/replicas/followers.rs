@@ -1,0 +1,95 @@
+//! The role of a follower: its failure as a relay, its demotion, and its promotion to the ring.
+
+use ordercast_core::status::{DemotionReason, Event, Role};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
+
+use super::setup::{REPLICA_COUNT, ReplicaCluster, build_replica_parameters};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
+
+fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    cluster.simulation.start_workload(WorkloadParameters::new(cluster.simulation.cluster.parameters.host_count));
+    cluster.run_for(200 * MILLISECOND);
+    cluster
+}
+
+/// The 3 members feed 12 followers, and 6 of those relay to the others.
+#[test]
+fn failure_of_a_relay_affects_no_other_daemon() {
+    let mut parameters = build_replica_parameters();
+    (parameters.host_count, parameters.configured_host_count, parameters.tuning.replica_count) = (30, 30, Some(21));
+    for follower_index in (0..18).step_by(2) {
+        let mut cluster = start_loaded_cluster(Simulation::new(parameters.clone()));
+        let failing_hosts = vec![cluster.followers[follower_index]];
+        let faults = [Fault::PowerLoss, Fault::Pause, Fault::Stop];
+        cluster.inject_fault(faults[follower_index / 2 % 3](failing_hosts.clone()));
+        cluster.run_for(SECOND);
+        let outcome = cluster.finish_run();
+        outcome.assert_only_affected(&failing_hosts);
+        outcome.assert_max_reformations(0);
+        outcome.assert_max_wait(&failing_hosts, 600 * MILLISECOND);
+    }
+}
+
+#[test]
+fn follower_replaces_a_ring_member_without_a_snapshot() {
+    for member_index in 0..3 {
+        let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+        let member = cluster.ring[member_index];
+        cluster.impair_links(LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED));
+        cluster.inject_fault(Fault::PowerLoss(vec![member]));
+        cluster.run_for(1500 * MILLISECOND);
+        let ring = cluster.simulation.cluster.list_ring_members();
+        assert_eq!(ring.iter().filter(|host| cluster.followers.contains(host)).count(), 1, "ring = {ring:?}");
+        cluster.simulation.cluster.heal_all_faults();
+        cluster.simulation.wait_until_replicated(REPLICA_COUNT);
+        cluster.finish_run().assert_only_affected(&[member]);
+    }
+}
+
+#[test]
+fn follower_without_a_feed_is_replaced_and_its_leaves_are_not_suspended() {
+    for kind in ["FeedDown", "FeedUp"] {
+        let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+        let follower = cluster.sender.upstream;
+        let rules = LinkRule::impair_inbound(&[follower], Filter::Kind(kind), BLOCKED).add_reverse_direction();
+        cluster.inject_fault(Fault::Links(rules));
+        cluster.run_for(2 * SECOND);
+        assert_ne!(cluster.simulation.cluster.get_upstream(cluster.sender.host), Some(follower));
+        let outcome = cluster.finish_run();
+        outcome.assert_only_affected(&[follower]);
+        outcome.assert_no_disconnect();
+        outcome.assert_max_wait(&[follower], SECOND);
+    }
+}
+
+/// The follower answers and reports, but gets the log more slowly than the ring commits it.
+#[test]
+fn lagging_follower_is_demoted() {
+    let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+    let follower = cluster.sender.upstream;
+    let rule = LinkRule::impair_inbound(&[follower], Filter::LargerThan(1200), Impairment::Loss(0.9));
+    cluster.simulation.get_workload_mut().safe_probability = 0.5;
+    cluster.inject_fault(Fault::Links(vec![rule]));
+    cluster.run_for(3 * SECOND);
+    let outcome = cluster.finish_run();
+    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
+    assert!(outcome.count_events(|event| *event == demotion) > 0);
+    outcome.assert_only_affected(&[follower]);
+}
+
+#[test]
+fn leaf_only_daemons_never_become_replicas() {
+    let mut simulation = Simulation::new(build_replica_parameters());
+    // The founder is among them, and exactly `REPLICA_COUNT` other daemons remain.
+    let leaf_only_hosts = Vec::from_iter((0..24).step_by(2));
+    leaf_only_hosts.iter().for_each(|&host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
+    let mut cluster = start_loaded_cluster(simulation);
+    assert_eq!(cluster.leaves, leaf_only_hosts);
+    let failing_hosts = vec![cluster.ring[0], cluster.followers[0]];
+    cluster.inject_fault(Fault::PowerLoss(failing_hosts.clone()));
+    let snapshot_hosts = cluster.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), 3 * SECOND);
+    assert_eq!(snapshot_hosts, None);
+    assert_eq!(cluster.simulation.cluster.list_hosts_with_role(Role::Leaf), leaf_only_hosts);
+    cluster.finish_run().assert_only_affected(&failing_hosts);
+}

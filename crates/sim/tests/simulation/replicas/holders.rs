@@ -1,0 +1,199 @@
+//! Holders that fail, stop or are demoted while a suspended daemon needs their payloads.
+
+use std::collections::BTreeSet;
+
+use ordercast_checker::End;
+use ordercast_core::status::{Event, Role, SuspensionReason};
+use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, WorkloadParameters, get_host_name};
+use ordercast_wire::event::NoticeReason;
+use ordercast_wire::request::Service;
+
+use super::setup::{Client, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay, list_waits};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
+
+const MESSAGE_COUNT: usize = 20;
+
+/// Orders messages for a paused leaf of the sender's upstream, so that only the holders have their payloads.
+fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
+    let mut cluster = ReplicaCluster::start_default();
+    let recipient = add_local_recipient(&mut cluster);
+    let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.run_for(SUSPENSION_TIME);
+    cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
+    cluster.wait_until_ordered(cluster.sender);
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(
+        BTreeSet::from_iter(&cluster.simulation.cluster.list_payload_hosts()),
+        BTreeSet::from_iter(&cluster.holders)
+    );
+    (cluster, recipient, pause)
+}
+
+/// Connects a recipient on another leaf of one of the holders.
+fn add_local_recipient(cluster: &mut ReplicaCluster) -> Client {
+    let remote_leaves = cluster.list_remote_leaves();
+    let leaf = cluster.leaves[1..].iter().find(|leaf| !remote_leaves.contains(leaf)).unwrap();
+    cluster.add_recipient(*leaf)
+}
+
+fn expect_retained_messages(
+    mut cluster: ReplicaCluster,
+    recipient: Client,
+    pause: FaultId,
+    failed_hosts: &[HostIndex],
+) {
+    let sender = cluster.sender;
+    cluster.heal_fault(pause);
+    let outcome = cluster.finish_without_healing();
+    outcome.assert_only_affected(&[failed_hosts, &[recipient.host]].concat());
+    assert!(!outcome.list_disconnected_hosts().contains(&recipient.host));
+    assert_delivery_count(&outcome, sender, recipient, MESSAGE_COUNT);
+}
+
+#[test]
+fn failed_holders_and_their_replacements_are_replaced() {
+    let (mut cluster, recipient, pause) = retain_messages();
+    let mut failed_hosts = Vec::new();
+    for _ in 0..6 {
+        let mut holders = cluster.simulation.cluster.list_payload_hosts();
+        assert!(holders.len() >= cluster.holders.len(), "only {holders:?} store the payloads");
+        holders.sort_by_key(|holder| !cluster.holders.contains(holder));
+        holders.retain(|&holder| holder != cluster.sender.host && !cluster.ring.contains(&holder));
+        failed_hosts.push(holders[0]);
+        cluster.inject_fault(Fault::PowerLoss(vec![holders[0]]));
+        cluster.run_for(SECOND);
+    }
+    expect_retained_messages(cluster, recipient, pause, &failed_hosts);
+}
+
+#[test]
+fn holders_that_stop_together_hand_their_payloads_over() {
+    let (mut cluster, recipient, pause) = retain_messages();
+    let holders = cluster.holders.clone();
+    cluster.inject_fault(Fault::Stop(holders.clone()));
+    cluster.simulation.wait_until("the holders have exited", 5 * SECOND, |cluster| {
+        holders.iter().all(|&holder| cluster.get_node(holder).is_none())
+    });
+    expect_retained_messages(cluster, recipient, pause, &holders);
+}
+
+/// The descriptor has no item until the holders could have left, because a safe message precedes it.
+#[test]
+fn holders_that_stop_together_wait_for_an_unordered_payload() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, add_local_recipient(&mut cluster));
+    // This daemon holds back safe messages until its upstream has the payload of its own message.
+    let blocker = cluster.connect_client(cluster.list_remote_leaves()[0], "blocker");
+    cluster.simulation.cluster.join_group(blocker.connection, "blocker");
+    cluster.wait_until_ordered(blocker);
+    let is_unrelated = |host: &&HostIndex| !cluster.holders.contains(host) && **host != blocker.upstream;
+    let mut candidates = Vec::from_iter(cluster.followers.iter().filter(is_unrelated).copied());
+    let other_sender = loop {
+        let candidate = cluster.connect_client(candidates.pop().unwrap(), "other");
+        if !cluster.find_holders(candidate).contains(&blocker.upstream) {
+            break candidate;
+        }
+    };
+    let payload_loss = cluster.block_payloads(&[blocker.upstream]);
+    assert!(cluster.simulation.cluster.send_message(other_sender.connection, Service::Agreed, &["blocker"], 1000));
+    cluster.wait_until_ordered(other_sender);
+    cluster.send_message(Service::Safe, 1000);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(10 * MILLISECOND);
+    let holders = cluster.holders.clone();
+    cluster.inject_fault(Fault::Stop(holders.clone()));
+    cluster.run_for(300 * MILLISECOND);
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 2);
+    cluster.heal_fault(payload_loss);
+    let outcome = cluster.finish_without_healing();
+    outcome.assert_only_affected(&[&holders[..], &[blocker.host]].concat());
+    assert_delivery_count(&outcome, sender, recipient, 2);
+}
+
+#[test]
+fn holders_that_are_demoted_together_still_answer_fetches() {
+    let (mut cluster, recipient, pause) = retain_messages();
+    let holders = cluster.holders.clone();
+    let feed_loss = cluster.impair_links(LinkRule::impair_outbound(&holders, Filter::Kind("FeedUp"), BLOCKED));
+    cluster.simulation.wait_until("the holders are leaves", 2 * SECOND, |cluster| {
+        holders.iter().all(|holder| cluster.list_hosts_with_role(Role::Leaf).contains(holder))
+    });
+    cluster.heal_fault(feed_loss);
+    expect_retained_messages(cluster, recipient, pause, &holders);
+}
+
+/// The recipient needs a message of which no copy remains, and gets a notice instead of the later messages.
+fn lose_every_holder(select_host: impl Fn(&ReplicaCluster) -> HostIndex) {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_recipient(select_host(&cluster)));
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(50 * MILLISECOND);
+    let payload_loss = cluster.block_payloads(&[recipient.upstream]);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    let holders = cluster.holders.clone();
+    cluster.inject_fault(Fault::PowerLoss(holders.clone()));
+    cluster.heal_fault(payload_loss);
+    let other_host = *cluster.list_remote_leaves().iter().rfind(|&&leaf| leaf != recipient.host).unwrap();
+    let other_recipient = cluster.add_recipient(other_host);
+    for _ in 0..12 {
+        cluster.send_message(Service::Safe, 1000);
+        cluster.send_agreed_messages(1, 1000);
+        cluster.run_for(SECOND);
+    }
+    assert!(!cluster.simulation.cluster.is_open(recipient.connection), "the recipient has no notice");
+    let outcome = cluster.finish_without_healing();
+    outcome.assert_only_affected(&[&holders[..], &[recipient.host]].concat());
+    let suspension =
+        Event::Suspension { daemon: get_host_name(recipient.host), reason: SuspensionReason::PayloadUnavailable };
+    assert_eq!(outcome.count_events(|event| *event == suspension), 1);
+    let connections = outcome.report.analysis.get_connections();
+    let connection = connections.iter().find(|connection| connection.client_name == "recipient").unwrap();
+    assert_eq!(connection.end, End::Notice(NoticeReason::DaemonRemoved));
+    assert_delivery_count(&outcome, sender, recipient, 1);
+    let waits = list_waits(&outcome, sender, other_recipient);
+    assert!(waits.len() == 24 && waits.iter().all(|&wait| wait < 2 * SECOND), "waits = {waits:?}");
+}
+
+#[test]
+fn loss_of_every_holder_removes_only_the_leaf_that_needs_the_payload() {
+    lose_every_holder(|cluster| cluster.list_remote_leaves()[0]);
+}
+
+#[test]
+fn loss_of_every_holder_removes_only_the_follower_that_needs_the_payload() {
+    lose_every_holder(|cluster| *cluster.followers.iter().find(|host| !cluster.holders.contains(host)).unwrap());
+}
+
+#[test]
+fn loss_of_every_holder_removes_only_the_ring_member_that_needs_the_payload() {
+    (0..3).for_each(|index| lose_every_holder(|cluster| cluster.ring[index]));
+}
+
+/// The upstream of another recipient has had a push.
+#[test]
+fn loss_of_every_holder_removes_no_daemon_while_another_replica_has_a_copy() {
+    let mut cluster = ReplicaCluster::start_default();
+    let recipient = add_local_recipient(&mut cluster);
+    cluster.add_recipient(*cluster.list_remote_leaves().last().unwrap());
+    let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
+    cluster.run_for(SUSPENSION_TIME);
+    let holders = cluster.holders.clone();
+    cluster.inject_fault(Fault::PowerLoss(holders.clone()));
+    cluster.run_for(SECOND);
+    expect_retained_messages(cluster, recipient, pause, &holders);
+}
+
+/// A stop under load must not take the whole timeout of the handover.
+#[test]
+fn follower_under_load_stops_quickly() {
+    let mut cluster = ReplicaCluster::start_default();
+    cluster.simulation.start_workload(WorkloadParameters::new(48));
+    cluster.impair_links(LinkRule::impair_all(Filter::All, build_delay(MILLISECOND)));
+    cluster.run_for(500 * MILLISECOND);
+    let follower = cluster.holders[0];
+    cluster.inject_fault(Fault::Stop(vec![follower]));
+    cluster.simulation.wait_until("it has exited", 500 * MILLISECOND, |cluster| cluster.get_node(follower).is_none());
+    cluster.finish_run().assert_only_affected(&[follower]);
+}
