@@ -37,6 +37,8 @@ pub(super) struct FollowerFeed {
     reported_at: Option<Time>,
     /// An entry that the follower has not reported as applied, and since when this replica has applied it.
     checkpoint: Option<(u64, Time)>,
+    /// An offset in the feed that the follower has not consumed, and since when it has been queued.
+    offset_checkpoint: Option<(u64, Time)>,
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
 }
@@ -57,6 +59,7 @@ impl FollowerFeed {
             report: FeedReport::default(),
             reported_at: None,
             checkpoint: None,
+            offset_checkpoint: None,
             timers_started_at: now,
         }
     }
@@ -107,6 +110,10 @@ impl FollowerFeed {
         if applied_seq > self.report.applied_seq {
             self.checkpoint.get_or_insert((applied_seq, context.now));
         }
+        let end_offset = self.channel.sender.get_end_offset();
+        let consumed_offset = end_offset - self.channel.sender.get_unconsumed_bytes() as u64;
+        self.offset_checkpoint = (self.offset_checkpoint.filter(|&(offset, _)| offset > consumed_offset))
+            .or((end_offset > consumed_offset).then_some((end_offset, context.now)));
         if self.is_status_due(context, status)
             && let Some(output) = self.channel.sender.reserve_frame()
         {
@@ -158,7 +165,9 @@ impl FollowerFeed {
         let change = match () {
             _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
             _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit => {
-                StateChange::Demote(DemotionReason::Unresponsive)
+                // A report answers a status, which a stalled feed does not deliver.
+                let is_stalled = self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
+                StateChange::Demote(if is_stalled { DemotionReason::Lagging } else { DemotionReason::Unresponsive })
             }
             _ if self.is_entry_missing || (self.get_lag(context) > LAG_LIMIT_COUNT * limit && !are_most_lagging) => {
                 StateChange::Demote(DemotionReason::Lagging)
