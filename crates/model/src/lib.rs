@@ -1,10 +1,11 @@
-//! A [`stateright`] model of the ring log: the commit rule and reformation. It checks safety only.
+//! A [`stateright`] model of the ring log: the commit rules and reformation. It checks safety only.
 //!
 //! A message that was sent can arrive at any later time, any number of times, or never. A crashed or paused node is one
 //! that takes no further step. The model allows more behavior than the implementation:
 //!
 //! - Any member can promise any ballot at any time, so timeouts and the pre-vote are not modeled.
 //! - `next_ring` is any set of nodes, also those that lag.
+//! - Any member can acknowledge its `aru` at any time, and every member receives that.
 //! - A node can know any `commit_seq` that its epoch has reached.
 //!
 //! It assumes that an epoch has one token, which the implementation ensures with a hop counter.
@@ -26,6 +27,14 @@ pub enum Rule {
     WindowStartsEmpty,
     /// A member that has answered a `Prepare` no longer processes that epoch's token.
     PromiseStopsToken,
+    /// A member that has answered a `Prepare` no longer acknowledges that epoch's entries.
+    PromiseStopsAcknowledgements,
+    /// Direct acknowledgements commit only in a ring of which `commit_copies` members are a majority.
+    AcknowledgersAreMajority,
+    /// A direct commit needs `min(commit_copies, ring length)` acknowledgements.
+    AcknowledgementsAreComplete,
+    /// The acknowledgements of one epoch do not count in the next.
+    AcknowledgementsStartEmpty,
     /// The promises include one of every `commit_copies` consecutive members.
     PromisesCoverRing,
     /// A coordinator adopts the accepted proposal with the highest ballot.
@@ -88,10 +97,10 @@ impl Model for RingLogModel {
             Property::always("a majority holds the last cut", |_, state: &State| state.is_last_cut_replicated()),
             // These two show that the bounds reach the states of interest.
             Property::sometimes("the last epoch commits an entry", |model: &Self, state: &State| {
-                state.has_token_commit(model.reformation_count)
+                state.has_commit(model.reformation_count)
             }),
             Property::sometimes("a decision keeps a committed entry", |_, state: &State| {
-                state.has_token_commit(0) && state.epochs[1].ring != 0
+                state.has_commit(0) && state.epochs[1].ring != 0
             }),
         ]
     }

@@ -72,8 +72,10 @@ pub(crate) struct Epoch {
     pub ring: NodeSet,
     /// The `seq` of the ring-change entry, which is the preceding `cut_seq` plus 1. Zero in the first epoch.
     pub first_seq: u8,
-    /// The highest value that the token has carried.
+    /// The highest value that either commit rule has given.
     pub commit_seq: u8,
+    /// For each node, the highest `aru` that it has acknowledged directly. Zero if that is at most `commit_seq`.
+    pub acknowledged_arus: [u8; MAX_NODE_COUNT],
     /// `None` once its receiver can never process it.
     pub token: Option<Token>,
     /// For each `seq`, the union of the entries that a node has held, and so may have sent, while in this epoch.
@@ -103,7 +105,7 @@ impl State {
         &self.epochs[..self.epochs.iter().take_while(|epoch| epoch.ring != 0).count()]
     }
 
-    pub(crate) fn has_token_commit(&self, epoch: usize) -> bool {
+    pub(crate) fn has_commit(&self, epoch: usize) -> bool {
         self.epochs[epoch].commit_seq > self.epochs[epoch].first_seq
     }
 

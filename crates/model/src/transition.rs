@@ -10,6 +10,10 @@ pub enum Action {
         node: usize,
         adds_entry: bool,
     },
+    /// The member sends its `aru` to the other members.
+    Acknowledge {
+        node: usize,
+    },
     ReceiveEntry {
         node: usize,
         seq: usize,
@@ -89,6 +93,11 @@ impl RingLogModel {
                 actions.push(Action::HandleToken { node, adds_entry: true });
             }
         }
+        let is_acknowledging = member.promised_ballot == 0 || !self.has_rule(Rule::PromiseStopsAcknowledgements);
+        let is_new_aru = member.get_aru() > epoch.acknowledged_arus[node].max(epoch.commit_seq);
+        if is_acknowledging && is_new_aru && self.has_direct_acknowledgements(epoch.ring) {
+            actions.push(Action::Acknowledge { node });
+        }
         if member.epoch as usize == self.reformation_count {
             return;
         }
@@ -103,6 +112,10 @@ impl RingLogModel {
                 actions.push(Action::Accept { node, ballot });
             }
         }
+    }
+
+    fn has_direct_acknowledgements(&self, ring: NodeSet) -> bool {
+        self.commit_copies > ring.count_ones() as usize / 2 || !self.has_rule(Rule::AcknowledgersAreMajority)
     }
 
     fn has_stopped_token(&self, state: &State, node: usize) -> bool {
@@ -142,6 +155,7 @@ impl RingLogModel {
     pub(crate) fn apply_action(&self, mut state: State, action: Action) -> State {
         match action {
             Action::HandleToken { node, adds_entry } => self.handle_token(&mut state, node, adds_entry),
+            Action::Acknowledge { node } => self.acknowledge_entries(&mut state, node),
             Action::ReceiveEntry { node, seq, entry } => state.nodes[node].log[seq] = entry,
             Action::Promise { node, ballot } => {
                 let member = &mut state.nodes[node];
@@ -191,6 +205,17 @@ impl RingLogModel {
         token.receiver = successor.unwrap_or(epoch.ring.trailing_zeros() as usize) as u8;
     }
 
+    fn acknowledge_entries(&self, state: &mut State, node: usize) {
+        let member = &state.nodes[node];
+        let epoch = &mut state.epochs[member.epoch as usize];
+        epoch.acknowledged_arus[node] = member.get_aru();
+        let copy_count = self.commit_copies.min(epoch.ring.count_ones() as usize);
+        let missing_count = usize::from(!self.has_rule(Rule::AcknowledgementsAreComplete) && copy_count > 1);
+        let mut arus = epoch.acknowledged_arus;
+        arus.sort_unstable();
+        epoch.commit_seq = epoch.commit_seq.max(arus[arus.len() - copy_count + missing_count]);
+    }
+
     fn accept_proposal(&self, state: &mut State, node: usize, number: u8) {
         let member = &mut state.nodes[node];
         (member.promised_ballot, member.accepted_ballot) = (number, number);
@@ -209,15 +234,21 @@ impl RingLogModel {
         }
         let initial = epoch.token.filter(|_| !self.has_rule(Rule::WindowStartsEmpty)).unwrap_or_default();
         next_epoch.token = Some(Token { receiver: next_ring.trailing_zeros() as u8, seq: cut_seq + 1, ..initial });
+        if !self.has_rule(Rule::AcknowledgementsStartEmpty) {
+            next_epoch.acknowledged_arus = epoch.acknowledged_arus;
+        }
         (next_epoch.ring, next_epoch.first_seq, next_epoch.commit_seq) = (next_ring, cut_seq + 1, cut_seq + 1);
     }
 
-    /// Records the entries that each node can now send, and drops unusable tokens to merge equivalent states.
+    /// Records the entries that each node can now send, and drops unusable messages to merge equivalent states.
     fn update_messages(&self, state: &mut State) {
         for node in &state.nodes {
             for (sent, held) in state.epochs[node.epoch as usize].sent_entries.iter_mut().zip(node.log) {
                 *sent |= held;
             }
+        }
+        for epoch in &mut state.epochs {
+            epoch.acknowledged_arus = epoch.acknowledged_arus.map(|aru| if aru > epoch.commit_seq { aru } else { 0 });
         }
         for epoch in 0..state.epochs.len() {
             let Some(token) = state.epochs[epoch].token else { continue };

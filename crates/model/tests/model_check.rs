@@ -95,6 +95,26 @@ fn token_after_promise_loses_a_committed_entry() {
 }
 
 #[test]
+fn acknowledgement_after_promise_loses_a_committed_entry() {
+    assert_counterexample(THREE_NODES, Rule::PromiseStopsAcknowledgements);
+}
+
+#[test]
+fn direct_commit_by_a_minority_loses_a_committed_entry() {
+    assert_counterexample(FIVE_NODES, Rule::AcknowledgersAreMajority);
+}
+
+#[test]
+fn missing_acknowledgement_loses_a_committed_entry() {
+    assert_counterexample(THREE_NODES, Rule::AcknowledgementsAreComplete);
+}
+
+#[test]
+fn inherited_acknowledgement_loses_a_committed_entry() {
+    assert_counterexample(TWO_EPOCHS_WITH_ENTRIES, Rule::AcknowledgementsStartEmpty);
+}
+
+#[test]
 fn majority_without_coverage_loses_a_committed_entry() {
     assert_counterexample(FIVE_NODES, Rule::PromisesCoverRing);
 }

@@ -96,10 +96,11 @@ pub(crate) enum Control {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RingMessage {
     Token(Box<Token>),
-    /// Acknowledges the token up to `hop`, and announces `commit_seq`.
+    /// Acknowledges the token up to `hop`, and announces `commit_seq`. `aru` is a direct acknowledgement, or zero.
     Progress {
         hop: u64,
         commit_seq: u64,
+        aru: u64,
     },
     /// Asks the leader to release an idle token.
     TokenRequest,

@@ -63,6 +63,8 @@ pub(crate) struct EntryHeader {
     /// The last token that the sender has received. This acknowledges that token.
     pub hop: U64,
     pub commit_seq: U64,
+    /// The sender's direct acknowledgement, or zero.
+    pub aru: U64,
 }
 
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]

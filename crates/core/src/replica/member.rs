@@ -86,7 +86,10 @@ impl Member {
             RingMessage::Token(token) => {
                 self.circulation.handle_token(context, &mut self.ring, token, self.reformation.is_token_stopped())
             }
-            RingMessage::Progress { hop, commit_seq } => self.ring.handle_progress(context.now, hop, commit_seq),
+            RingMessage::Progress { hop, commit_seq, aru } => {
+                self.ring.handle_progress(context.now, hop, commit_seq);
+                self.ring.handle_acknowledgement(context.now, sender_index, aru);
+            }
             RingMessage::TokenRequest => self.circulation.handle_token_request(),
             RingMessage::Reformation(message) => {
                 let was_stopped = self.reformation.is_token_stopped();
@@ -145,6 +148,7 @@ impl Member {
         self.circulation.poll_retransmission(context, &mut self.ring);
         if !self.reformation.is_token_stopped() {
             self.visit_token(context);
+            self.circulation.poll_acknowledgement(context, &mut self.ring);
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {

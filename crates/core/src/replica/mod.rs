@@ -164,7 +164,7 @@ impl Replica {
         sequencer.set_previous_hosts(&context.config.previous_hosts);
         sequencer.apply_control(ControlRecord::Admit(identity));
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);
-        ring.install_config(context.now, config, self.incarnation);
+        ring.install_config(context, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
         let upstream = self.create_upstream(context, machine);
@@ -289,7 +289,7 @@ impl Replica {
             return;
         }
         let epoch = config.epoch;
-        ring.install_config(context.now, config, incarnation);
+        ring.install_config(context, config, incarnation);
         let is_member = ring.index.is_some();
         self.min_transfer_number =
             self.min_transfer_number.max(get_first_transfer_number(epoch + u32::from(is_member)));

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::acknowledgements::{Acknowledgements, MIN_BROADCAST_HOP_TIME};
 use super::pacer::Pacer;
 use super::window::{MAX_VISIT_BYTES, Window};
 use super::{Load, Ring, RingConditions, Summary, Token, get_fragment_bytes};
@@ -192,6 +193,28 @@ impl Circulation {
         announce_progress(context, ring, &self.others[self.others.len().saturating_sub(1)..]);
     }
 
+    /// Acknowledges the entries that have arrived. Like a visit, this must end with the member's first promise.
+    pub fn poll_acknowledgement(&self, context: &mut Context, ring: &mut Ring) {
+        // Another member may lack this one's acknowledgement, even if that completes the commit here.
+        let known_commit_seq = ring.commit_seq;
+        ring.acknowledge_entries(context.now);
+        if self.select_broadcast_state(ring).is_some_and(|state| state.is_broadcast_due(known_commit_seq)) {
+            self.broadcast_acknowledgement(context, ring);
+        }
+    }
+
+    /// Returns the ring's acknowledgements if they may be sent in separate datagrams.
+    fn select_broadcast_state<'a>(&self, ring: &'a Ring) -> Option<&'a Acknowledgements> {
+        ring.acknowledgements.as_ref().filter(|_| self.hop_time >= MIN_BROADCAST_HOP_TIME)
+    }
+
+    fn broadcast_acknowledgement(&self, context: &mut Context, ring: &mut Ring) {
+        announce_progress(context, ring, &self.others);
+        if let Some(acknowledgements) = &mut ring.acknowledgements {
+            acknowledgements.record_broadcast();
+        }
+    }
+
     pub fn poll_entries(&mut self, context: &mut Context, ring: &Ring) {
         self.pacer.poll_output(context, ring, &self.others);
     }
@@ -330,7 +353,9 @@ impl Circulation {
         token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         token.is_multicast_disabled = self.is_multicast_disabled;
 
-        let known_commit_seq = ring.commit_seq;
+        // Every member has been sent the token's `commit_seq`. This one may know a later one from acknowledgements.
+        let announced_commit_seq = token.commit_seq;
+        ring.acknowledge_entries(now);
         token.apply_commit_rule(ring.log.aru, context.config.settings.commit_copies.min(self.get_member_count()));
         ring.handle_progress(now, token.hop, token.commit_seq);
         token.commit_seq = ring.commit_seq;
@@ -349,7 +374,7 @@ impl Circulation {
             context.wake_at(if is_throttled { now + THROTTLED_VISIT_INTERVAL } else { now });
             return entry_seqs;
         }
-        let has_new_commit = ring.commit_seq > known_commit_seq;
+        let has_new_commit = ring.commit_seq > announced_commit_seq;
         self.pacer.flush_entries(context, ring, &self.others);
         let post_token = self.send_token(context, ring, token, entry_seqs.clone());
         if let Some(rotation) = rotation.filter(|_| !is_held) {
@@ -360,7 +385,12 @@ impl Circulation {
         self.pacer = Pacer::new(entry_seqs.clone(), visit_bytes, post_token..self.others.len(), duration);
         self.poll_entries(context, ring);
         let is_small = self.get_member_count() <= MAX_ANNOUNCING_MEMBER_COUNT;
-        if entry_seqs.is_empty() && has_new_commit && is_small {
+        if let Some(acknowledgements) = ring.acknowledgements.as_mut().filter(|_| !entry_seqs.is_empty()) {
+            acknowledgements.record_broadcast();
+        }
+        if self.select_broadcast_state(ring).is_some_and(|state| state.has_unsent_aru(announced_commit_seq)) {
+            self.broadcast_acknowledgement(context, ring);
+        } else if entry_seqs.is_empty() && has_new_commit && is_small {
             announce_progress(context, ring, &self.others[usize::from(self.others.len() > 1)..]);
         } else if !is_held && (entry_seqs.is_empty() || !is_small || !self.pacer.is_finished()) {
             self.acknowledge_token(context, ring);
@@ -421,6 +451,7 @@ impl Circulation {
 }
 
 fn announce_progress(context: &mut Context, ring: &Ring, destinations: &[SocketAddr]) {
-    let message = RingMessage::Progress { hop: ring.known_hop, commit_seq: ring.commit_seq };
+    let message =
+        RingMessage::Progress { hop: ring.known_hop, commit_seq: ring.commit_seq, aru: ring.get_acknowledged_aru() };
     context.broadcast_control(destinations, &ring.wrap_message(message));
 }

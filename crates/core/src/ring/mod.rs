@@ -1,5 +1,6 @@
 //! The replicated log of one generation: its epochs, its entries and the token that numbers them.
 
+mod acknowledgements;
 mod changes;
 mod circulation;
 mod conditions;
@@ -22,6 +23,7 @@ use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::round_trip::RoundTrip;
 use crate::status::ReformationReason;
+use acknowledgements::Acknowledgements;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
 pub(crate) use conditions::RingConditions;
@@ -50,6 +52,8 @@ pub(crate) struct Ring {
     pub log: Log,
     /// Entries up to this one are committed. The log may not hold all of them yet.
     pub commit_seq: u64,
+    /// Present while this daemon is a member of a ring with direct acknowledgements.
+    acknowledgements: Option<Acknowledgements>,
     /// The highest hop that any member is known to have received.
     pub known_hop: u64,
     /// When the token was last known to move, or the epoch began.
@@ -80,6 +84,7 @@ impl Ring {
             is_learner: false,
             log: Log::new(applied_seq),
             commit_seq: applied_seq,
+            acknowledgements: None,
             known_hop: 0,
             progress_at: now,
             excused_at: None,
@@ -100,13 +105,16 @@ impl Ring {
     }
 
     /// Enters a later epoch.
-    pub fn install_config(&mut self, now: Time, config: RingConfig, incarnation: u64) {
+    pub fn install_config(&mut self, context: &Context, config: RingConfig, incarnation: u64) {
+        let now = context.now;
         // After a missed decision, any entry that is not known to be committed may have been replaced.
         let is_next_epoch = config.epoch == self.config.epoch + 1;
         self.log.truncate(if is_next_epoch { config.cut_seq } else { self.commit_seq.min(config.cut_seq) });
         self.log.insert_entry(now, config.get_first_seq(), config.build_first_entry().into());
         self.commit_seq = config.get_first_seq();
         self.index = config.find_member(incarnation);
+        self.acknowledgements = (self.index)
+            .and_then(|index| Acknowledgements::create_for_ring(&context.config.settings, config.members.len(), index));
         (self.known_hop, self.progress_at, self.retry_margin) = (0, now, Duration::ZERO);
         (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
         if config.reason == ReformationReason::TokenTimeout && config.members == self.config.members {
@@ -161,6 +169,24 @@ impl Ring {
         }
     }
 
+    pub fn handle_acknowledgement(&mut self, now: Time, member_index: usize, aru: u64) {
+        if let Some(commit_seq) = self.acknowledgements.as_mut().and_then(|state| state.record_aru(member_index, aru)) {
+            self.handle_progress(now, self.known_hop, commit_seq);
+        }
+    }
+
+    /// Acknowledges the entries that the log holds. A member that has promised must not call this: a reformation can
+    /// discard every entry after the `aru` in its promise.
+    fn acknowledge_entries(&mut self, now: Time) {
+        if let Some(index) = self.index {
+            self.handle_acknowledgement(now, index, self.log.aru);
+        }
+    }
+
+    fn get_acknowledged_aru(&self) -> u64 {
+        self.acknowledgements.as_ref().map_or(0, Acknowledgements::get_own_aru)
+    }
+
     /// Returns whether a datagram from `source` belongs to the current epoch. If not, the daemon that is behind learns
     /// the later one.
     pub fn check_epoch(
@@ -207,6 +233,7 @@ impl Ring {
         }
         self.handle_progress(now, header.hop.get(), header.commit_seq.get());
         self.log.expect_entries(now, seq);
+        self.handle_acknowledgement(now, header.sender_index.get().into(), header.aru.get());
         let fragment = Fragment {
             seq,
             entry_bytes: header.entry_bytes.get() as usize,
@@ -228,6 +255,9 @@ impl Ring {
                 self.repair.request_margin.record_spurious_request();
             }
             self.log.take_awaited_since(seq);
+            if let Some(acknowledgements) = &mut self.acknowledgements {
+                acknowledgements.record_entry(header.sender_index.get().into(), seq);
+            }
         }
         Ok(())
     }
@@ -254,6 +284,7 @@ impl Ring {
             entry_bytes: (entry.len() as u32).into(),
             hop: self.known_hop.into(),
             commit_seq: self.commit_seq.into(),
+            aru: self.get_acknowledged_aru().into(),
         };
         let mut datagram_count = 0;
         for (index, data) in (0..FragmentSet::BITS as u8).zip(entry.chunks(get_fragment_bytes(context))) {

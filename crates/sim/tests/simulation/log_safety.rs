@@ -152,3 +152,42 @@ fn no_decision_depends_on_entries_that_one_member_holds() {
         assert_eq!(loaded.finish_run().list_disconnected_hosts(), [holder].into());
     }
 }
+
+/// Lets `holders` exchange entries that no other member receives, and partitions them from the others.
+fn partition_sole_holders(commit_copies: usize, holder_indexes: [usize; 2]) {
+    let mut loaded = start_ring(5, commit_copies, 0);
+    let holders = holder_indexes.map(|index| loaded.ring[index]).to_vec();
+    let rule = LinkRule::impair_outbound(&holders, ENTRIES, BLOCKED);
+    inject_rule(&mut loaded, LinkRule { destinations: HostSet::Except(holders.clone()), ..rule });
+    loaded.simulation.run_for(5 * MILLISECOND);
+    loaded.run_fault(Fault::Partition(holders), 400 * MILLISECOND);
+    loaded.simulation.cluster.heal_all_faults();
+    loaded.finish_run().assert_no_disconnect();
+}
+
+#[test]
+fn minority_that_is_not_consecutive_commits_nothing() {
+    for commit_copies in [2, 3] {
+        (0..3).for_each(|index| partition_sole_holders(commit_copies, [index, index + 2]));
+    }
+}
+
+#[test]
+fn entry_that_arrives_after_a_promise_is_not_acknowledged() {
+    let build_delay = |delay| Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    for entry_delay in [130, 145, 160] {
+        let mut loaded = start_ring(5, 3, 0);
+        let holders = loaded.ring[1..3].to_vec();
+        let rule = LinkRule::impair_outbound(&holders, ENTRIES, build_delay(entry_delay * MILLISECOND));
+        inject_rule(&mut loaded, LinkRule { destinations: HostSet::Except(holders.clone()), ..rule });
+        inject_rule(&mut loaded, LinkRule::impair_outbound(&holders[1..], Filter::Kind("Token"), BLOCKED));
+        // The other three decide a cut without the holders' entries, which arrive between their promises and accepts.
+        for kind in ["PreVote", "Prepare", "Promised"] {
+            inject_rule(&mut loaded, LinkRule::impair_outbound(&holders, Filter::Kind(kind), BLOCKED));
+        }
+        inject_rule(&mut loaded, LinkRule::impair_all(Filter::Kind("Accept"), build_delay(50 * MILLISECOND)));
+        loaded.simulation.run_for(400 * MILLISECOND);
+        loaded.simulation.cluster.heal_all_faults();
+        loaded.finish_run().assert_no_disconnect();
+    }
+}
