@@ -9,12 +9,16 @@
 //! - A node can know any `commit_seq` that its epoch has reached.
 //!
 //! It assumes that an epoch has one token, which the implementation ensures with a hop counter.
+//!
+//! [`PayloadModel`] is a second model, of a payload outside the log.
 
+mod payloads;
 mod state;
 mod transition;
 
 use stateright::{Model, Property};
 
+pub use payloads::{PayloadModel, PayloadRule};
 pub use state::State;
 pub use transition::Action;
 
