@@ -1,15 +1,15 @@
-//! Four nodes, a ring of three, and a queue of the datagrams between them.
+//! Five nodes, a ring of three with or without a follower, and a queue of the datagrams between them.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ordercast_core::status::{Event, State};
+use ordercast_core::status::{Event, Role, State};
 use ordercast_core::{ClientKey, Config, Host, Node, Output, Settings, Time, Tuning};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::Request;
 
-pub const NODE_COUNT: usize = 4;
+pub const NODE_COUNT: usize = 5;
 const MAX_QUEUED_DATAGRAM_COUNT: usize = 4096;
 /// A busy token takes one iteration per hop, so this and the timeouts determine the cost of an input.
 const ITERATION_DURATION: Duration = Duration::from_micros(200);
@@ -66,11 +66,12 @@ impl Output for Network {
 pub struct Cluster {
     pub network: Network,
     pub now: Time,
+    has_follower: bool,
     nodes: Vec<Node>,
     deadlines: [Time; NODE_COUNT],
 }
 
-fn create_node(index: usize, now: Time) -> Node {
+fn create_node(index: usize, now: Time, has_follower: bool) -> Node {
     let create_host = |index| Host { name: format!("d{index}"), address: Some(get_address(index)) };
     let (name, address) = (create_host(index).name, get_address(index));
     let config = Config {
@@ -86,7 +87,7 @@ fn create_node(index: usize, now: Time) -> Node {
             removal_timeout: Duration::from_millis(120),
             max_datagram_bytes: 512,
         },
-        tuning: Tuning::default(),
+        tuning: Tuning { replica_count: Some(3 + usize::from(has_follower)), ..Tuning::default() },
         previous_hosts: Vec::new(),
         initial_counter: 0,
     };
@@ -94,16 +95,19 @@ fn create_node(index: usize, now: Time) -> Node {
 }
 
 impl Cluster {
-    pub fn new() -> Self {
-        let nodes = (0..NODE_COUNT).map(|index| create_node(index, Time(0))).collect();
-        let mut cluster = Self { network: Network::default(), now: Time(0), nodes, deadlines: Default::default() };
+    pub fn new(has_follower: bool) -> Self {
+        let nodes = (0..NODE_COUNT).map(|index| create_node(index, Time(0), has_follower)).collect();
+        let mut cluster =
+            Self { network: Network::default(), now: Time(0), has_follower, nodes, deadlines: Default::default() };
         (0..NODE_COUNT).for_each(|index| cluster.submit_request(index, Request::Join("g")));
         cluster
     }
 
-    /// Runs until the first joins are ordered, which needs a quorum.
+    /// Runs until the first joins are ordered, which needs a quorum, and until the follower has its role.
     pub fn run_until_formed(&mut self) {
-        while self.nodes.iter().any(|node| node.get_counters().send_buffer_bytes > 0) {
+        while self.nodes.iter().any(|node| node.get_counters().send_buffer_bytes > 0)
+            || self.nodes.iter().any(|node| node.get_role() == Role::Replica) != self.has_follower
+        {
             (0..16).for_each(|_| self.run_iteration());
         }
     }
@@ -151,7 +155,7 @@ impl Cluster {
     }
 
     pub fn restart_node(&mut self, index: usize) {
-        self.nodes[index] = create_node(index, self.now);
+        self.nodes[index] = create_node(index, self.now, self.has_follower);
         self.network.has_client[index] = false;
         self.deadlines[index] = self.now;
     }

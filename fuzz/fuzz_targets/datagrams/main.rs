@@ -3,6 +3,7 @@
 #![no_main]
 
 mod cluster;
+mod messages;
 
 use std::time::Duration;
 
@@ -11,13 +12,16 @@ use ordercast_core::{DATAGRAM_KINDS, get_datagram_kind};
 use ordercast_wire::request::{Content, Request, Service};
 
 use crate::cluster::{Cluster, Datagram, NODE_COUNT};
+use crate::messages::{change_message, has_message};
 
 const MAX_STEP_COUNT: usize = 24;
+const MESSAGE_KINDS: [&str; 3] = ["Link", "FeedDown", "FeedUp"];
 const MAX_WAIT_ITERATION_COUNT: usize = 400;
 
 #[derive(Arbitrary, Debug)]
 struct Input {
     is_formed: bool,
+    has_follower: bool,
     steps: Vec<Step>,
 }
 
@@ -34,6 +38,12 @@ enum Step {
         kind_index: u8,
     },
     ChangeDatagram(Change),
+    /// Runs until the next datagram has a message of a link, or of a feed in one direction, and changes that.
+    ChangeMessage {
+        kind_index: u8,
+        message_index: u8,
+        change: Change,
+    },
     /// Keeps a copy of the next datagram.
     Record,
     /// Makes the last such copy the next datagram.
@@ -130,9 +140,9 @@ fn apply_action(cluster: &mut Cluster, index: usize, action: Action) {
     }
 }
 
-fn wait_for_kind(cluster: &mut Cluster, kind: &str) {
+fn wait_for_datagram(cluster: &mut Cluster, is_match: impl Fn(&[u8]) -> bool) {
     for _ in 0..MAX_WAIT_ITERATION_COUNT {
-        if cluster.network.datagrams.front().is_some_and(|datagram| get_datagram_kind(&datagram.bytes) == kind) {
+        if cluster.network.datagrams.front().is_some_and(|datagram| is_match(&datagram.bytes)) {
             return;
         }
         cluster.run_iteration();
@@ -140,7 +150,7 @@ fn wait_for_kind(cluster: &mut Cluster, kind: &str) {
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
-    let (mut cluster, mut recorded) = (Cluster::new(), None);
+    let (mut cluster, mut recorded) = (Cluster::new(input.has_follower), None);
     if input.is_formed {
         cluster.run_until_formed();
     }
@@ -151,10 +161,20 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
             Step::Run { iteration_count } => (0..iteration_count).for_each(|_| cluster.run_iteration()),
             Step::Pause { duration_ms } => cluster.now = cluster.now + Duration::from_millis(duration_ms.into()),
             Step::WaitForKind { kind_index } => {
-                wait_for_kind(&mut cluster, DATAGRAM_KINDS[usize::from(kind_index) % DATAGRAM_KINDS.len()])
+                let kind = DATAGRAM_KINDS[usize::from(kind_index) % DATAGRAM_KINDS.len()];
+                wait_for_datagram(&mut cluster, |bytes| get_datagram_kind(bytes) == kind)
             }
             Step::ChangeDatagram(change) => {
                 next_datagram = datagrams.pop_front().and_then(|old| apply_change(old, change))
+            }
+            Step::ChangeMessage { kind_index, message_index, change } => {
+                let kind = MESSAGE_KINDS[usize::from(kind_index) % MESSAGE_KINDS.len()];
+                wait_for_datagram(&mut cluster, |bytes| get_datagram_kind(bytes) == kind && has_message(bytes));
+                if let Some(datagram) = cluster.network.datagrams.front_mut() {
+                    change_message(&mut datagram.bytes, usize::from(message_index % 4), |bytes| {
+                        apply_change(create_datagram(0, 0, bytes), change).map_or(Vec::new(), |changed| changed.bytes)
+                    });
+                }
             }
             Step::Record => recorded = datagrams.front().cloned(),
             Step::Replay => next_datagram = recorded.clone(),
