@@ -29,6 +29,7 @@ mod random_faults;
 mod random_parameters;
 mod random_run;
 mod reformation_faults;
+mod replica_faults;
 mod replicas;
 mod requests;
 mod simulation;

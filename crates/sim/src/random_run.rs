@@ -10,6 +10,7 @@ use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
 use crate::random_parameters::{draw_parameters, draw_replica_count, draw_tuning, draw_workload};
 use crate::reformation_faults::run_reformation_faults;
+use crate::replica_faults::run_replica_faults;
 use crate::slow_link_faults::run_slow_link_faults;
 use crate::{NetworkParameters, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
 
@@ -45,6 +46,9 @@ pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) 
     }
     if seed % 32 == 22 {
         return run_slow_links(rng, parameters);
+    }
+    if matches!(seed % 32, 15 | 30) {
+        return run_replica_faults(rng, parameters);
     }
     if draw_chance(rng, 0.4) {
         return run_reformations(rng, parameters, crowd_size);
