@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use ordercast_core::status::State;
-use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation};
+use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
 
 use super::setup::{
@@ -195,4 +196,22 @@ fn full_holder_answers_fetches() {
     let outcome = cluster.finish_run();
     assert_delivery_count(&outcome, sender, recipient, 11);
     assert!(list_waits(&outcome, sender, recipient).into_iter().min().unwrap() < SECOND);
+}
+
+/// One copy takes 0.5 s on such a link, which is slightly slower than 20 Mbit/s.
+#[test]
+fn largest_message_crosses_slow_links() {
+    let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 128 << 10 };
+    for case_index in 0..4 {
+        let mut cluster = ReplicaCluster::start_default();
+        let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+        let slow_hosts = [vec![sender.host], vec![sender.upstream], vec![recipient.upstream], Vec::from_iter(0..24)];
+        cluster.inject_fault(Fault::SlowLink(slow_hosts[case_index].clone(), capacity));
+        cluster.send_agreed_messages(1, MAX_PAYLOAD_BYTES);
+        cluster.run_for(9 * SECOND);
+        let outcome = cluster.finish_run();
+        outcome.assert_no_disconnect();
+        let waits = list_waits(&outcome, sender, recipient);
+        assert!(waits[0] < 6 * SECOND, "waits = {waits:?} with slow links on {:?}", slow_hosts[case_index]);
+    }
 }
