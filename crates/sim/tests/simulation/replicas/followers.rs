@@ -1,9 +1,9 @@
 //! The role of a follower: its failure as a relay, its demotion, and its promotion to the ring.
 
 use ordercast_core::status::{DemotionReason, Event, Role};
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
+use ordercast_sim::{Fault, Filter, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 
-use super::setup::{REPLICA_COUNT, ReplicaCluster, build_replica_parameters};
+use super::setup::{REPLICA_COUNT, ReplicaCluster, build_delay, build_replica_parameters};
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
 fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
@@ -58,6 +58,8 @@ fn follower_without_a_feed_is_replaced_and_its_leaves_are_not_suspended() {
         assert_ne!(cluster.simulation.cluster.get_upstream(cluster.sender.host), Some(follower));
         let outcome = cluster.finish_run();
         outcome.assert_only_affected(&[follower]);
+        let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Unresponsive };
+        assert!(kind == "FeedUp" || outcome.count_events(|event| *event == demotion) > 0);
         outcome.assert_no_disconnect();
         outcome.assert_max_wait(&[follower], SECOND);
     }
@@ -68,10 +70,11 @@ fn follower_without_a_feed_is_replaced_and_its_leaves_are_not_suspended() {
 fn lagging_follower_is_demoted() {
     let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
     let follower = cluster.sender.upstream;
-    let rule = LinkRule::impair_inbound(&[follower], Filter::LargerThan(1200), Impairment::Loss(0.9));
-    cluster.simulation.get_workload_mut().safe_probability = 0.5;
-    cluster.inject_fault(Fault::Links(vec![rule]));
-    cluster.run_for(3 * SECOND);
+    for _ in 0..20 {
+        let rule = LinkRule::impair_inbound(&[follower], Filter::Kind("FeedDown"), build_delay(40 * MILLISECOND));
+        cluster.inject_fault(Fault::Links(vec![rule]));
+        cluster.run_for(100 * MILLISECOND);
+    }
     let outcome = cluster.finish_run();
     let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
     assert!(outcome.count_events(|event| *event == demotion) > 0);
