@@ -60,7 +60,6 @@ struct Batch {
     number: u64,
     /// The sequencer's position when it was taken.
     position: u64,
-    taken_at: Time,
     submissions: Vec<Submission>,
     byte_count: usize,
     /// Includes this upstream's own, unless it is about to stop.
@@ -124,11 +123,12 @@ impl Intake {
     pub(super) fn handle_backup_ack(&mut self, now: Time, peer: SocketAddr, number: u64) {
         let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
         let batch = &mut self.batches[index];
-        if let Some(copy) = batch.copies.iter_mut().find(|copy| copy.address == peer) {
-            copy.state = CopyState::Held;
-            if batch.first_ack_delay.is_none() {
-                self.backups.ack_delay.record_sample(*batch.first_ack_delay.insert(now - batch.taken_at));
-            }
+        // A delay since the first copy would include the waits for bypassed backups, and lengthen the next ones.
+        if let Some(copy) = batch.copies.iter_mut().find(|copy| copy.address == peer)
+            && let CopyState::Sent(sent_at) = std::mem::replace(&mut copy.state, CopyState::Held)
+            && batch.first_ack_delay.is_none()
+        {
+            self.backups.ack_delay.record_sample(*batch.first_ack_delay.insert(now - sent_at));
         }
     }
 
@@ -193,8 +193,7 @@ impl Intake {
         let byte_count = submissions.iter().map(|submission| submission.records.len()).sum();
         let own_copy = BackupCopy { slot: peers.slot, address: context.config.address, state: CopyState::Held };
         let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
-        let mut batch =
-            Batch { number, position, taken_at: now, submissions, byte_count, copies, first_ack_delay: None };
+        let mut batch = Batch { number, position, submissions, byte_count, copies, first_ack_delay: None };
         self.batch_count += 1;
         self.send_copies(context, peers, &mut batch);
         for message in batch.iterate_messages() {

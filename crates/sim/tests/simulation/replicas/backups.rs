@@ -215,3 +215,23 @@ fn largest_message_crosses_slow_links() {
         assert!(waits[0] < 6 * SECOND, "waits = {waits:?} with slow links on {:?}", slow_hosts[case_index]);
     }
 }
+
+/// Each batch is first sent to backups that never answer. That wait must not count as the delay of an acknowledgement,
+/// from which the next wait derives.
+#[test]
+fn repeated_bypasses_do_not_lengthen_the_wait_for_a_backup() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let is_blocked = |host: &HostIndex| ![sender.upstream, recipient.upstream].contains(host);
+    let mut blocked_hosts = Vec::from_iter(cluster.followers.iter().copied().filter(is_blocked));
+    blocked_hosts.retain(|&host| host != *cluster.followers.iter().rfind(|host| is_blocked(host)).unwrap());
+    cluster.block_payloads(&blocked_hosts);
+    for _ in 0..30 {
+        cluster.send_agreed_messages(1, 1000);
+        let wait = cluster.wait_until_ordered(sender);
+        assert!(wait < 500 * MILLISECOND, "a message waited {wait:?}");
+        // After this time, the upstream no longer avoids those backups.
+        cluster.run_for(400 * MILLISECOND);
+    }
+    assert_delivery_count(&cluster.finish_run(), sender, recipient, 30);
+}
