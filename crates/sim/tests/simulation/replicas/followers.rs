@@ -58,11 +58,24 @@ fn follower_without_a_feed_is_replaced_and_its_leaves_are_not_suspended() {
         assert_ne!(cluster.simulation.cluster.get_upstream(cluster.sender.host), Some(follower));
         let outcome = cluster.finish_run();
         outcome.assert_only_affected(&[follower]);
-        let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Unresponsive };
-        assert!(kind == "FeedUp" || outcome.count_events(|event| *event == demotion) > 0);
         outcome.assert_no_disconnect();
         outcome.assert_max_wait(&[follower], SECOND);
     }
+}
+
+/// The follower acknowledges its feed, but no datagram with a report reaches its feeder.
+#[test]
+fn follower_without_reports_is_demoted() {
+    let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+    let follower = cluster.sender.upstream;
+    for member in cluster.ring.clone() {
+        cluster.impair_links(LinkRule::impair_pair(follower, member, Filter::LargerThan(80), BLOCKED));
+    }
+    cluster.run_for(SECOND);
+    let outcome = cluster.finish_run();
+    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Unresponsive };
+    assert!(outcome.count_events(|event| *event == demotion) > 0);
+    outcome.assert_only_affected(&[]);
 }
 
 /// The follower answers and reports, but gets the log more slowly than the ring commits it.
