@@ -124,6 +124,7 @@ fn describe_event(event: &Event) -> String {
             format!("{} generation {generation:016x}", if *was_removed { "removed from" } else { "abandoned" })
         }
         Event::StateRollback => "this process was restored to an earlier state".into(),
+        Event::StateDivergence => "this replica's state differed from the ring's".into(),
         Event::QuorumChange { has_quorum } => format!("quorum {}", if *has_quorum { "reached" } else { "lost" }),
         Event::HostListChange { host_count } => format!("host list changed to {host_count} hosts"),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {

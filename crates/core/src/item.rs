@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::descriptor::PayloadRef;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
-use crate::sequencer::{DaemonSet, StopState};
+use crate::sequencer::{DaemonSet, Digest, StopState};
 use crate::status::{Event, ReformationReason};
 
 /// A group's name and its members. It precedes the first join on a daemon.
@@ -143,6 +143,26 @@ impl Item {
             Content::Payload(_) => {
                 output.extend_from_slice(&build_head(MESSAGE_FRAME, self.position, &[], payload.len()));
                 output.extend_from_slice(payload);
+            }
+        }
+    }
+
+    /// A message counts with its size and its sender, because the sequencer only copies the rest.
+    #[inline]
+    pub fn hash_content(&self, digest: &mut Digest) {
+        match &self.content {
+            Content::Frame { head, body } => {
+                digest.add_suffix(&head[..head.len().min(8)]);
+                digest.add_suffix(head);
+                match head.get(LENGTH_BYTES) {
+                    Some(&(MESSAGE_FRAME | SAFE_PAYLOAD_ITEM)) => digest.add_suffix(&body[..body.len().min(8)]),
+                    _ if body.is_empty() => {}
+                    _ => digest.add_word(crc32fast::hash(body).into()),
+                }
+            }
+            Content::Payload(PayloadRef { id, .. }) => {
+                digest.add_word(id.incarnation);
+                digest.add_word(id.origin_seq);
             }
         }
     }

@@ -42,5 +42,5 @@ pub use delivery::{ConnectError, GroupCursor, JoinError};
 pub use host_change::HostChangeError;
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
-pub use sequencer::MAX_MEMBERSHIP_COST_BYTES;
+pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES};
 pub use time::Time;

@@ -18,7 +18,7 @@ use crate::lifecycle::{Lifecycle, Phase};
 use crate::replica::{Replica, Upstream, compute_replica_count};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
-use crate::{ClientKey, Config, Host, InputDeferral, Output, Time};
+use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Time};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
 const MAX_READ_DELAY: Duration = Duration::from_millis(5);
@@ -142,6 +142,15 @@ impl Node {
         // An incarnation has stated its first id.
         if self.lifecycle.get_participant().is_none() {
             self.lifecycle.clients.restart_ids(self.random.u64(..));
+        }
+    }
+
+    /// For tests: makes this replica differ from the others. It has no effect on a leaf.
+    pub fn corrupt_sequencer(&mut self, corruption: &Corruption) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.machine.sequencer.apply_corruption(corruption);
         }
     }
 

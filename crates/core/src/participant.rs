@@ -263,6 +263,11 @@ impl Participant {
         }
         self.submit_records(context, clients);
         self.replica.poll_output(context);
+        if !self.is_removed && self.replica.get_upstream_mut().is_some_and(|upstream| upstream.poll_divergence(context))
+        {
+            self.is_removed = true;
+            return Ok(());
+        }
         self.exchange_locally(context, clients);
         if let Some(uplink) = &mut self.uplink {
             let position = self.delivery.position;

@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use crate::datagram::{Identity, Malformed, append_encoded};
 use crate::rollback::Checksums;
-use crate::sequencer::{Slot, StopReport};
+use crate::sequencer::{DigestReport, Slot, StopReport};
 use crate::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
 /// A longer body is split into fragments, so that every record fits one entry.
@@ -159,6 +159,9 @@ pub(crate) enum ControlRecord {
     /// Sets a ring member's `leaf_share`, and moves leaves accordingly.
     SetLeafShare(Attachment, u8),
     ReportStop(StopReport),
+    /// Makes every replica store its digest under this number, and report it.
+    Checkpoint(u64),
+    ReportDigest(DigestReport),
 }
 
 impl ControlRecord {

@@ -232,6 +232,10 @@ pub enum RemovalReason {
     Restart,
     RemovalTimeout,
     RetentionLimit,
+    /// This replica's sequencer differed from those of most ring members.
+    Diverged,
+    /// Such a replica served this daemon.
+    UpstreamDiverged,
 }
 
 /// An occurrence that an operator may need to know of. Every daemon reports the cluster-wide ones.
@@ -284,6 +288,8 @@ pub enum Event {
     },
     /// This process lacks state that it had earlier, as after a restore of a memory snapshot. It leaves its generation.
     StateRollback,
+    /// This replica's sequencer differs from those of at least half of the ring. It leaves its generation.
+    StateDivergence,
     /// Reported on both daemons, and again once per minute while it persists.
     Refusal(Refusal),
     /// Multicast entries do not arrive, so the ring uses unicast until its next reformation.

@@ -199,7 +199,7 @@ impl Cluster {
         }
         for (index, record) in self.faults.iter().enumerate() {
             let kind = match record.fault {
-                _ if record.is_restore => FaultKind::Restore,
+                _ if record.is_restore || record.is_divergence => FaultKind::Restore,
                 Fault::Pause(_) => FaultKind::Pause,
                 Fault::Crash(_) | Fault::PowerLoss(_) => FaultKind::Kill,
                 Fault::Stop(_) => FaultKind::Stop,

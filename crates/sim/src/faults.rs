@@ -45,6 +45,8 @@ pub(crate) struct FaultRecord {
     pub is_restore: bool,
     /// The `hosts` that could hold payloads outside the log at the start, and could not hand them over.
     pub failed_replicas: Vec<HostIndex>,
+    /// Whether this record stands for a corrupted sequencer on the first of `hosts`.
+    pub is_divergence: bool,
     pub start: Time,
     pub end: Option<Time>,
 }
@@ -89,6 +91,7 @@ impl Cluster {
             lost_generation,
             is_restore: false,
             failed_replicas,
+            is_divergence: false,
             start: self.now,
             end: None,
         });

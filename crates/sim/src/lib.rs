@@ -12,6 +12,7 @@
 mod clients;
 mod cluster;
 mod crowd;
+mod divergence;
 mod drain;
 mod event_loop;
 mod fault_export;

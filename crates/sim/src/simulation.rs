@@ -162,6 +162,7 @@ impl Simulation {
         trace!(self.cluster.parameters.trace_level, Events, self.cluster.now, "DRAIN");
         self.workload = None;
         self.drain_connections();
+        self.cluster.check_divergences();
         let scenario = self.build_scenario();
         let Cluster { clients, events, transport, now, iteration_count, .. } = self.cluster;
         let log = clients.recorder.finish_log().expect("the log is in memory");

@@ -4,6 +4,7 @@
 mod assessment;
 mod batcher;
 mod demotions;
+mod digest_check;
 mod follower;
 mod follower_selection;
 mod garbage;
@@ -78,6 +79,7 @@ impl Machine {
                 let mut items = std::mem::take(&mut self.sequencer.effects.items);
                 for item in items.drain(..) {
                     work_bytes += size_of::<Item>() + item.get_memory_bytes();
+                    self.sequencer.digest.add_item(&item);
                     visit_item(context, &self.sequencer, &item);
                     self.store.push_item(item);
                 }

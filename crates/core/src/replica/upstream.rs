@@ -7,6 +7,7 @@ use std::time::Duration;
 use ordercast_wire::frame::peek_frame;
 
 use super::Machine;
+use super::digest_check::DigestCheck;
 use super::monitor::Monitor;
 use crate::Time;
 use crate::channel::Channel;
@@ -29,6 +30,7 @@ pub(crate) struct Upstream {
     pub(super) incarnation: u64,
     pub(super) streams: Streams,
     pub(super) monitor: Monitor,
+    pub(super) digest_check: DigestCheck,
     pub(super) feeds: Feeds,
     pub(super) exchange: PayloadExchange,
     /// The value that the leaves echo, and that the followers verify with their own leaves.
@@ -44,6 +46,7 @@ impl Upstream {
     pub(super) fn new(context: &mut Context, incarnation: u64, machine: Machine) -> Self {
         let mut upstream = Self {
             exchange: PayloadExchange::new(machine.sequencer.generation),
+            digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
             lease_round: 1,
             machine,
@@ -137,6 +140,7 @@ impl Upstream {
             self.monitor.repeat_acks(now, &self.machine.sequencer, &mut self.streams);
         }
         let Machine { sequencer, store, .. } = &mut self.machine;
+        self.digest_check.update_records(context, sequencer, self.incarnation, ring.index == Some(0));
         store.archive.freed_payloads.drain(..).for_each(|id| self.exchange.free_payload(id));
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
         self.exchange.poll_timers(context, sequencer, store);
@@ -272,6 +276,7 @@ impl Upstream {
     pub(super) fn take_control_records(&mut self, now: Time) -> Vec<ControlRecord> {
         let mut records = self.monitor.take_records(now, &self.machine.sequencer, &mut self.streams);
         records.extend(self.feeds.take_control_records());
+        records.extend(self.digest_check.take_records());
         records
     }
 

@@ -73,6 +73,11 @@ impl DaemonSet {
         })
     }
 
+    #[inline]
+    pub fn iterate_words(&self) -> impl Iterator<Item = u64> + '_ {
+        self.0.iter().copied()
+    }
+
     pub fn iterate_slots(&self) -> impl Iterator<Item = Slot> + '_ {
         self.iterate_intersection(self)
     }

@@ -3,10 +3,13 @@
 //! It turns records into items, each with a position and a set of destination daemons. It reads no clock, and never
 //! iterates over a hash map where the order matters.
 
+mod corruption;
 mod daemon_set;
 mod daemons;
 mod dense_groups;
 mod descriptors;
+mod digest;
+mod divergence;
 mod export;
 mod fan_out;
 mod groups;
@@ -33,9 +36,13 @@ use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, 
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
 use crate::status::ReformationReason;
+pub use corruption::Corruption;
 pub(crate) use daemon_set::{DaemonSet, Slot};
 pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
+pub(crate) use digest::Digest;
+use divergence::Checkpoints;
+pub(crate) use divergence::{DigestReport, Divergence};
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
@@ -123,6 +130,9 @@ pub(crate) struct Sequencer {
     dense_groups: DenseGroups,
     pub safe: SafeMessages,
     stops: Stops,
+    /// The caller adds each item that it takes from `effects`.
+    pub digest: Digest,
+    pub checkpoints: Checkpoints,
     #[serde(skip)]
     pub effects: Effects,
 }
@@ -159,6 +169,8 @@ impl Sequencer {
             dense_groups: DenseGroups::default(),
             safe: SafeMessages::default(),
             stops: Stops::default(),
+            digest: Digest::default(),
+            checkpoints: Checkpoints::default(),
             effects: Effects::default(),
         }
     }
@@ -248,6 +260,8 @@ impl Sequencer {
             ControlRecord::SetLeafShare(attachment, share) if self.is_current(attachment) => {
                 self.set_leaf_share(attachment.slot, share)
             }
+            ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
+            ControlRecord::ReportDigest(report) => self.compare_digest(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
             _ => {}
         }

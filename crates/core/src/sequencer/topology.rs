@@ -56,6 +56,8 @@ fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> 
 
 impl Sequencer {
     pub(super) fn attach_daemon(&mut self, slot: Slot, upstream: u64) {
+        let Daemon { upstream: previous_upstream, ref identity, .. } = *self.get_daemon(slot);
+        self.checkpoints.record_stream_end(previous_upstream, identity.incarnation);
         self.attachment_count += 1;
         let (attachment_number, upstream_slot) = (self.attachment_count, self.find_slot(upstream).unwrap_or(slot));
         let previous_slot = self.find_slot(self.get_daemon(slot).upstream);

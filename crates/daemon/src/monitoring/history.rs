@@ -59,6 +59,9 @@ fn log_event(event: &Event) {
                 "this process is behind its own past, as after a restore of a memory snapshot; its clients get a notice"
             );
         }
+        Event::StateDivergence => {
+            error!("this replica's state differs from the ring's; its clients and those of its leaves get a notice");
+        }
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),

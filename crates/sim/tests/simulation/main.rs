@@ -6,6 +6,7 @@ mod cluster_identity;
 mod copy_backlog;
 mod daemon_faults;
 mod direct_acknowledgements;
+mod divergence;
 mod full_links;
 mod graceful_stop;
 mod group_table_limit;

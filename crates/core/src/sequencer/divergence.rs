@@ -1,0 +1,141 @@
+//! Compares the replicas' digests through the log. See `journal/state-digest.md`.
+//!
+//! A *checkpoint* record makes every replica store its digest, and each then reports that in a record. Every sequencer
+//! compares the reports with its own digest. It acts only on the verdict of a majority of the ring, so a diverged one
+//! removes no other daemon.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{DaemonSet, Digest, Sequencer};
+use crate::record::StateChange;
+use crate::status::RemovalReason;
+
+/// A report for an older checkpoint is ignored. A replica that lags so far is demoted.
+const MAX_CHECKPOINT_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DigestReport {
+    #[serde(with = "postcard::fixint::le")]
+    incarnation: u64,
+    checkpoint_number: u64,
+    digest: Digest,
+}
+
+/// The maps have incarnations as keys, and checkpoint numbers as values.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoints {
+    /// The number of the last checkpoint. The first is 1.
+    pub number: u64,
+    /// The sequencer's `position` and `attachment_count` at that checkpoint.
+    counters: (u64, u64),
+    /// Those of the recent checkpoints, newest first.
+    digests: VecDeque<Digest>,
+    /// Each replica's last report that equals this sequencer's digest.
+    matches: BTreeMap<u64, u64>,
+    /// Each replica's first report that differs from it.
+    mismatches: BTreeMap<u64, u64>,
+    /// For `(upstream, daemon)`, the last checkpoint before that stream ended.
+    ended_streams: BTreeMap<(u64, u64), u64>,
+}
+
+/// What the ring members' reports imply for a replica that has diverged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Divergence {
+    /// The log lacks its own report, without which the other replicas do not remove its leaves.
+    Unreported,
+    Reported,
+}
+
+impl Checkpoints {
+    pub(super) fn record_stream_end(&mut self, upstream: u64, daemon: u64) {
+        self.ended_streams.insert((upstream, daemon), self.number);
+    }
+
+    fn get_matching_number(&self, incarnation: u64) -> u64 {
+        self.matches.get(&incarnation).copied().unwrap_or(0)
+    }
+
+    /// Returns the report for the last checkpoint, unless the log has it.
+    pub fn build_report(&self, incarnation: u64) -> Option<DigestReport> {
+        let digest = *self.digests.front().filter(|_| self.get_matching_number(incarnation) < self.number)?;
+        Some(DigestReport { incarnation, checkpoint_number: self.number, digest })
+    }
+}
+
+impl Sequencer {
+    /// Whether a daemon can have received an item or a stream that no checkpoint covers.
+    pub fn has_changed_since_checkpoint(&self) -> bool {
+        self.checkpoints.counters != (self.position, self.attachment_count)
+    }
+
+    /// Several replicas can request the same `number`.
+    pub(super) fn add_checkpoint(&mut self, number: u64) {
+        if number != self.checkpoints.number + 1 {
+            return;
+        }
+        let (digest, checkpoints) = (self.update_digest(), &mut self.checkpoints);
+        (checkpoints.number, checkpoints.counters) = (number, (self.position, self.attachment_count));
+        checkpoints.digests.truncate(MAX_CHECKPOINT_COUNT - 1);
+        checkpoints.digests.push_front(digest);
+        let Checkpoints { matches, mismatches, ended_streams, .. } = checkpoints;
+        let is_recent = |other_number: u64| number - other_number <= MAX_CHECKPOINT_COUNT as u64;
+        matches.retain(|_, matching_number| is_recent(*matching_number));
+        mismatches.retain(|incarnation, first_number| {
+            is_recent(*first_number) || self.slots_by_incarnation.contains_key(incarnation)
+        });
+        ended_streams.retain(|(upstream, _), last_number| {
+            is_recent(*last_number)
+                && matches.get(upstream).is_none_or(|matching_number| matching_number <= last_number)
+        });
+    }
+
+    pub(super) fn compare_digest(&mut self, DigestReport { incarnation, checkpoint_number, digest }: DigestReport) {
+        let checkpoints = &mut self.checkpoints;
+        let age = checkpoints.number.checked_sub(checkpoint_number);
+        match age.and_then(|age| checkpoints.digests.get(age as usize)) {
+            None => return,
+            Some(&own_digest) if own_digest == digest => {
+                checkpoints
+                    .matches
+                    .insert(incarnation, checkpoint_number.max(checkpoints.get_matching_number(incarnation)));
+            }
+            Some(_) => _ = checkpoints.mismatches.entry(incarnation).or_insert(checkpoint_number),
+        }
+        let is_confirmed = |(_, number): &(&u64, &u64)| {
+            let has_matched = |member: &&u64| self.checkpoints.get_matching_number(**member) >= **number;
+            2 * self.ring_members.iter().filter(has_matched).count() > self.ring_members.len()
+        };
+        let diverged = Vec::from_iter(self.checkpoints.mismatches.iter().filter(is_confirmed).map(|(&each, _)| each));
+        diverged.into_iter().for_each(|incarnation| self.remove_diverged_replica(incarnation));
+    }
+
+    /// Also removes every daemon that `replica` has served since its last matching report.
+    fn remove_diverged_replica(&mut self, replica: u64) {
+        self.checkpoints.mismatches.remove(&replica);
+        let matching_number = self.checkpoints.get_matching_number(replica);
+        let served = self.iterate_daemons().filter(|(_, daemon)| {
+            let last_number = self.checkpoints.ended_streams.get(&(replica, daemon.identity.incarnation));
+            daemon.identity.incarnation != replica
+                && (daemon.upstream == replica || last_number.is_some_and(|&number| number >= matching_number))
+        });
+        let served = DaemonSet::from_iter(served.map(|(slot, _)| slot));
+        self.change_state(StateChange::Remove(RemovalReason::UpstreamDiverged), &served);
+        self.change_state(StateChange::Remove(RemovalReason::Diverged), &self.find_slot(replica).into_iter().collect());
+    }
+
+    /// Returns `Some` if no majority of the ring can have the digest of this sequencer, which belongs to `incarnation`.
+    #[inline]
+    pub fn find_divergence(&self, incarnation: u64) -> Option<Divergence> {
+        let mismatches = Some(&self.checkpoints.mismatches).filter(|mismatches| !mismatches.is_empty())?;
+        let mut numbers = Vec::from_iter(self.ring_members.iter().filter_map(|member| mismatches.get(member)));
+        numbers.sort_unstable();
+        let decisive_number = **numbers.get(self.ring_members.len().saturating_sub(1) / 2)?;
+        let is_reported = self.checkpoints.get_matching_number(incarnation) >= decisive_number;
+        Some(if is_reported { Divergence::Reported } else { Divergence::Unreported })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,29 @@
+//! Makes one replica's sequencer differ from the others, and checks that no other ever does.
+
+use ordercast_core::Corruption;
+use ordercast_core::status::{Event, RemovalReason};
+
+use crate::{Cluster, Fault, HostIndex, parse_host_name};
+
+impl Cluster {
+    /// Corrupts the replica on `host`. The clients of `host` and of `leaves` may get notices from now on.
+    pub fn corrupt_sequencer(&mut self, host: HostIndex, leaves: &[HostIndex], corruption: &Corruption) {
+        self.hosts[host].process.as_mut().expect("the host has a process").node.corrupt_sequencer(corruption);
+        self.inject_fault(Fault::Noise(Vec::new()));
+        let record = self.faults.last_mut().expect("inject_fault has added a record");
+        (record.hosts, record.is_divergence) = ([&[host], leaves].concat(), true);
+    }
+
+    /// Panics if a replica was found to differ although it was not corrupted.
+    pub(crate) fn check_divergences(&self) {
+        for reported in &self.events {
+            let host = match &reported.event {
+                Event::StateDivergence => reported.host,
+                Event::Removal { daemon, reason: RemovalReason::Diverged } => parse_host_name(daemon),
+                _ => continue,
+            };
+            let is_corrupted = self.faults.iter().any(|record| record.is_divergence && record.hosts[0] == host);
+            assert!(is_corrupted, "the sequencer of d{host} has diverged: {reported:?}");
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A replica whose sequencer differs from the majority stops, the daemons that it served get notices, and no other does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ordercast_core::Corruption;
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Simulation, Trigger, get_host_name};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
+
+#[derive(Clone, Copy, Debug)]
+enum Target {
+    Leader,
+    Member,
+    /// A follower that feeds another.
+    Relay,
+    /// A follower that a relay feeds.
+    Follower,
+}
+
+/// Each host has one connection, whose index is that of the host, in the group `g0`.
+struct Setup {
+    simulation: Simulation,
+    replica: HostIndex,
+    leaves: Vec<HostIndex>,
+    /// A ring member other than `replica`.
+    sender: HostIndex,
+}
+
+impl Setup {
+    /// With 19 replicas, 3 members feed 12 followers, of which 4 feed the others.
+    fn start_cluster(target: Target, replica_count: usize, seed: u64) -> Self {
+        let host_count = 2 * replica_count + 3;
+        let mut parameters = build_ring_parameters(host_count, 3);
+        (parameters.seed, parameters.settings.commit_copies) = (seed, 2);
+        parameters.tuning.replica_count = Some(replica_count);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until("every replica follows the log", 10 * SECOND, |cluster| {
+            cluster.iterate_nodes().filter(|node| node.get_role() != Role::Leaf).count() == replica_count
+        });
+        for host in 0..host_count {
+            assert_eq!(simulation.cluster.connect_client(host, "client"), Ok(host));
+            simulation.cluster.join_group(host, "g0");
+        }
+        simulation.run_for(2 * SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        let mut find_relayed_feed = || {
+            let feeds = std::iter::from_fn(|| simulation.run_until_trigger(Trigger::Datagram("FeedDown"), SECOND));
+            feeds.take(1000).find(|[feeder, _]| !ring.contains(feeder)).expect("a follower feeds another")
+        };
+        let replica = match target {
+            Target::Leader => ring[0],
+            Target::Member => ring[2],
+            Target::Relay => find_relayed_feed()[0],
+            Target::Follower => find_relayed_feed()[1],
+        };
+        let cluster = &simulation.cluster;
+        let leaves = Vec::from_iter((0..host_count).filter(|&host| cluster.get_upstream(host) == Some(replica)));
+        Self { simulation, replica, leaves, sender: ring[1] }
+    }
+
+    fn corrupt_sequencer(&mut self, corruption: Corruption) {
+        self.simulation.cluster.corrupt_sequencer(self.replica, &self.leaves, &corruption);
+    }
+
+    /// Makes the replica omit every message for one daemon that it serves.
+    fn lose_memberships(&mut self) {
+        let host = self.leaves.first().copied().unwrap_or(self.replica);
+        self.corrupt_sequencer(Corruption::LostMemberships(get_host_name(host)));
+    }
+
+    fn send_messages(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 5 {
+            assert!(self.simulation.cluster.send_message(self.sender, Service::Agreed, &["g0"], 200));
+            self.simulation.run_for(5 * MILLISECOND);
+        }
+    }
+
+    #[track_caller]
+    fn assert_notices(&self) {
+        let cluster = &self.simulation.cluster;
+        let disconnected =
+            BTreeSet::from_iter((0..cluster.parameters.host_count).filter(|&host| !cluster.is_open(host)));
+        assert_eq!(disconnected, BTreeSet::from_iter(self.leaves.iter().copied().chain([self.replica])));
+    }
+
+    /// The history check requires that every other client has received every message.
+    fn finish_run(mut self) {
+        self.send_messages(SECOND);
+        self.assert_notices();
+        self.simulation.finish_run();
+    }
+}
+
+fn detect_omitted_messages(target: Target, replica_count: usize, has_leaves: bool) {
+    for seed in 0..3 {
+        let mut setup = Setup::start_cluster(target, replica_count, seed);
+        assert_eq!(!setup.leaves.is_empty(), has_leaves);
+        setup.lose_memberships();
+        setup.send_messages(150 * MILLISECOND);
+        setup.assert_notices();
+        setup.finish_run();
+    }
+}
+
+#[test]
+fn diverged_leader_stops_with_its_leaves() {
+    detect_omitted_messages(Target::Leader, 3, true);
+    detect_omitted_messages(Target::Leader, 19, false);
+}
+
+#[test]
+fn diverged_member_stops_with_its_leaves() {
+    detect_omitted_messages(Target::Member, 3, true);
+    detect_omitted_messages(Target::Member, 19, false);
+}
+
+#[test]
+fn diverged_relay_stops_with_its_leaves_but_not_its_followers() {
+    detect_omitted_messages(Target::Relay, 19, true);
+}
+
+#[test]
+fn diverged_follower_stops_with_its_leaves() {
+    detect_omitted_messages(Target::Follower, 19, true);
+}
+
+#[test]
+fn divergence_that_changes_no_item_is_detected() {
+    for (target, replica_count) in [(Target::Leader, 3), (Target::Relay, 19)] {
+        let mut setup = Setup::start_cluster(target, replica_count, 0);
+        setup.corrupt_sequencer(Corruption::SkippedAttachment);
+        // The cluster is idle, so only the corrupted replica has a reason for a checkpoint.
+        setup.simulation.run_for(SECOND / 2);
+        setup.assert_notices();
+        setup.finish_run();
+    }
+}
+
+/// The clients of the replica's daemons receive wrong positions, which the history check would report.
+#[test]
+fn replica_with_other_positions_affects_only_its_leaves() {
+    for (target, replica_count) in [(Target::Leader, 3), (Target::Member, 3), (Target::Relay, 19)] {
+        let mut setup = Setup::start_cluster(target, replica_count, 0);
+        setup.corrupt_sequencer(Corruption::SkippedPosition);
+        setup.send_messages(SECOND);
+        setup.simulation.wait_until_formed();
+        setup.assert_notices();
+        assert_eq!(setup.simulation.cluster.get_unconfirmed_count(setup.sender), 0);
+    }
+}
+
+#[test]
+fn replica_stops_by_itself_and_its_leaf_is_removed_although_both_miss_the_announcements() {
+    for (target, replica_count) in [(Target::Leader, 3), (Target::Follower, 19)] {
+        let mut setup = Setup::start_cluster(target, replica_count, 0);
+        let rule = LinkRule::impair_all(Filter::Kind("Removed"), BLOCKED);
+        let loss = setup.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        setup.lose_memberships();
+        setup.send_messages(SECOND);
+        let events = setup.simulation.cluster.events.iter().filter(|each| each.event == Event::StateDivergence);
+        assert_eq!(Vec::from_iter(events.map(|each| each.host)), [setup.replica]);
+        setup.simulation.cluster.heal_fault(loss);
+        setup.finish_run();
+    }
+}
