@@ -93,6 +93,14 @@ impl DaemonStream {
         }
     }
 
+    /// The previous upstream's last acknowledgement can follow the move, and the holders then free those payloads.
+    pub(super) fn skip_acked_items(&mut self, sequencer: &Sequencer) {
+        let acked_position = sequencer.acked_positions[usize::from(self.attachment.slot)];
+        if let Some(backlog) = self.backlog.as_mut().filter(|backlog| backlog.position < acked_position) {
+            (backlog.position, backlog.blocked_since) = (acked_position, None);
+        }
+    }
+
     /// Appends items from the store. Returns whether the window has room for a further step.
     pub(super) fn catch_up(&mut self, now: Time, store: &ItemStore, payloads: &mut impl PayloadSource) -> bool {
         let Some(backlog) = &mut self.backlog else { return false };

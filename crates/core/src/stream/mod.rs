@@ -146,6 +146,7 @@ impl Streams {
         payloads: &mut impl PayloadSource,
     ) {
         for stream in &mut self.streams {
+            stream.skip_acked_items(sequencer);
             if stream.catch_up(context.now, store, payloads) {
                 context.wake_now();
             }
