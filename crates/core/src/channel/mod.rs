@@ -89,9 +89,10 @@ impl Channel {
         header.incarnation == self.incarnation && header.number == self.number
     }
 
-    /// Only another process with the same incarnation can have sent such data.
+    /// Only another process with the same incarnation can have sent such data, or an acknowledgement of unreceived data.
     pub fn acknowledges_unsent_data(&self, header: &ChannelHeader) -> bool {
         header.received_offset.get() > self.sender.sent_offset
+            || (header.body == ChannelBody::Acknowledged && header.offset.get() > self.receiver.received_offset)
     }
 
     pub fn handle_datagram(
@@ -127,11 +128,15 @@ impl Channel {
         self.receiver.handle_data(now, reorder_delay, header.offset.get(), header.sent_bytes.get().into(), data)?;
         match header.body {
             ChannelBody::Data if data.is_empty() => {}
+            ChannelBody::Acknowledged => {}
             ChannelBody::Data => self.schedule_ack(now),
             ChannelBody::Heartbeat => self.ack_at = now,
             ChannelBody::MissingRanges | ChannelBody::ReorderedRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
+                if header.received_offset.get() < self.sender.acked_offset {
+                    self.send_acked_offset(context);
+                }
                 let (is_reordered, segment_bytes) =
                     (header.body == ChannelBody::ReorderedRanges, get_segment_bytes(context));
                 for range in self.sender.select_retransmissions(context, ranges, is_reordered, segment_bytes) {
@@ -246,6 +251,15 @@ impl Channel {
         let header = self.build_header(body_kind);
         self.begin_batch(context, 0);
         context.output.push_datagram(header.as_bytes(), body);
+    }
+
+    /// Either the peer's request was delayed, or the peer is behind its own past and would repeat it forever.
+    fn send_acked_offset(&mut self, context: &mut Context) {
+        let mut header = self.build_header(ChannelBody::Acknowledged);
+        header.offset = self.sender.acked_offset.into();
+        header.sent_bytes = ((self.sender.sent_offset - self.sender.acked_offset) as u32).into();
+        self.begin_batch(context, 0);
+        context.output.push_datagram(header.as_bytes(), &[]);
     }
 
     fn begin_batch(&self, context: &mut Context, byte_count: usize) {

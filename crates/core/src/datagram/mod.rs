@@ -106,6 +106,8 @@ pub(crate) enum ChannelBody {
     MissingRanges = 2,
     /// The same, if reordering has caused one of the last request's gaps.
     ReorderedRanges = 3,
+    /// Nothing. It answers a request for data that was acknowledged, which is all data before `offset`.
+    Acknowledged = 4,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
