@@ -148,7 +148,7 @@ impl Coordinator {
         let loss_plan = self.plan.as_ref().filter(|plan| plan.reason == ReformationReason::PacketLoss);
         let is_lossy = |index: usize| loss_plan.is_some_and(|plan| !plan.members.contains(&ring.config.members[index]));
         let is_link_suspect = |index: usize| {
-            (replies[index].is_successor_silent && !is_lossy(index))
+            ((replies[index].is_successor_silent || replies[index].was_successor_silent) && !is_lossy(index))
                 || slow_plan
                     .is_some_and(|plan| !plan.members.contains(&ring.config.members[(index + 1) % member_count]))
         };
@@ -280,6 +280,7 @@ impl Coordinator {
                     self.known_hops[usize::from(self.ballot.1)] = ring.known_hop;
                     excuse_late_successors(&mut promises, &self.known_hops);
                 }
+                promises.iter_mut().flatten().for_each(|promise| promise.was_successor_silent = false);
                 // A few lost replies can be one burst, and do not explain such an outage.
                 let suspect_indexes = self.list_suspects(context, ring, &promises);
                 let lossy_index =

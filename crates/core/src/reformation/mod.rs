@@ -29,6 +29,8 @@ pub(crate) struct Promise {
     pub known_hop: u64,
     pub accepted: Option<(Ballot, RingConfig)>,
     pub is_successor_silent: bool,
+    /// A silence that has just ended causes a probe for loss, but blames neither member.
+    pub was_successor_silent: bool,
     /// Whether the entry after `aru` has been requested many times without an answer.
     pub is_repair_failing: bool,
 }
@@ -132,6 +134,7 @@ impl Reformation {
                             known_hop: ring.known_hop,
                             accepted: self.accepted.clone(),
                             is_successor_silent,
+                            was_successor_silent: circulation.was_successor_silent(context),
                             is_repair_failing: ring.is_repair_failing(),
                         },
                     )

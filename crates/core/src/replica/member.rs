@@ -94,12 +94,16 @@ impl Member {
             RingMessage::Reformation(message) => {
                 let was_stopped = self.reformation.is_token_stopped();
                 self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message);
-                // The successor can then tell the coordinator whether the link works again.
-                if self.reformation.is_token_stopped() && !was_stopped {
-                    self.circulation.advance_retransmission(context.now);
-                }
+                self.retransmit_after_promise(context, was_stopped);
             }
             RingMessage::RepairRequest(_) | RingMessage::EpochQuery => {}
+        }
+    }
+
+    /// The successor can then tell the coordinator, which can be this member, whether the link works again.
+    fn retransmit_after_promise(&mut self, context: &Context, was_stopped: bool) {
+        if self.reformation.is_token_stopped() && !was_stopped {
+            self.circulation.advance_retransmission(context.now);
         }
     }
 
@@ -151,9 +155,11 @@ impl Member {
             self.circulation.poll_acknowledgement(context, &mut self.ring);
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());
+        let was_stopped = self.reformation.is_token_stopped();
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
             return Some(decision);
         }
+        self.retransmit_after_promise(context, was_stopped);
         self.apply_entries(context);
         let conditions = self.circulation.get_conditions(context);
         self.upstream.poll_intake(context, &conditions);

@@ -48,6 +48,8 @@ pub(crate) struct Circulation {
     received_hop: u64,
     /// The token that the successor has not acknowledged.
     sent: Option<SentToken>,
+    /// When the successor last acknowledged a token after so long that it had counted as silent.
+    late_ack_at: Option<Time>,
     /// When the token last arrived in this epoch.
     previous_received_at: Option<Time>,
     window: Window,
@@ -89,6 +91,7 @@ impl Circulation {
             received: (index == 0).then_some(ReceivedToken { token, received_at: now, is_held: false }),
             received_hop: u64::from(index == 0),
             sent: None,
+            late_ack_at: None,
             previous_received_at: None,
             window: Window::default(),
             pacer: Pacer::default(),
@@ -137,6 +140,11 @@ impl Circulation {
     pub fn is_successor_silent(&self, context: &Context, ring: &Ring) -> bool {
         let unacknowledged = self.sent.as_ref().filter(|sent| ring.known_hop < sent.hop);
         unacknowledged.is_some_and(|sent| context.now - sent.sent_at > context.get_suspicion_timeout() / 2)
+    }
+
+    /// Whether such a silence has ended within the time of a pre-vote, and may therefore have caused it.
+    pub fn was_successor_silent(&self, context: &Context) -> bool {
+        self.late_ack_at.is_some_and(|time| context.now - time < context.get_suspicion_timeout() / 2)
     }
 
     /// Makes the next retransmission of an unacknowledged token due at `now`.
@@ -227,6 +235,9 @@ impl Circulation {
                 ring.round_trip.record_sample(context.now - sent.sent_at);
             }
             self.pass_time.record_sample(context.now - sent.sent_at);
+            if context.now - sent.sent_at > context.get_suspicion_timeout() / 2 {
+                self.late_ack_at = Some(context.now);
+            }
             let has_retried =
                 sent.retry_count >= MIN_LOSSY_ATTEMPT_COUNT || ring.has_requested_repair(MIN_LOSSY_ATTEMPT_COUNT);
             self.retry_history = self.retry_history << 1 | u8::from(has_retried);
