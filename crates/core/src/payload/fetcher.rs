@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 
-use super::links::{LinkMessage, Links};
+use super::links::{LinkMessage, Links, get_max_transfer_time};
 use crate::Time;
 use crate::context::Context;
 use crate::descriptor::{Holders, PayloadId, PayloadRef};
@@ -140,11 +140,11 @@ impl Fetcher {
 
     /// A link is reliable, so a request is answered unless its peer has failed, or the link was replaced.
     fn end_unanswered_requests(&mut self, context: &mut Context, links: &Links) {
-        let now = context.now;
+        let (now, timeout) = (context.now, 8 * get_fetch_delay(context) + get_max_transfer_time(self.requested_bytes));
         for id in std::mem::take(&mut self.requested) {
             let Some((peer, asked_at)) = self.awaited[&id].request else { continue };
             let silence = links.find_link(peer).map_or(Duration::MAX, |link| link.get_silence(now));
-            if silence.min(now - asked_at) > get_fetch_delay(context) || now - asked_at > 8 * get_fetch_delay(context) {
+            if silence.min(now - asked_at) > get_fetch_delay(context) || now - asked_at > timeout {
                 self.handle_refusal(context, peer, id);
             } else {
                 self.requested.push(id);

@@ -9,7 +9,7 @@ use ordercast_wire::buffer::ByteQueue;
 use smallvec::SmallVec;
 
 use super::backups::Backups;
-use super::links::{LinkMessage, Links};
+use super::links::{LinkMessage, Links, get_max_transfer_time};
 use super::splitter::{Message, Splitter, Submission};
 use super::store::PayloadStore;
 use crate::Time;
@@ -26,8 +26,6 @@ const MAX_UNORDERED_BYTES: usize = 2 << 20;
 /// Nor while the released records that wait for the log do, or the batches that wait for their backups.
 const MAX_RELEASED_BYTES: usize = 256 << 10;
 const MAX_BATCHED_BYTES: usize = 2 << 20;
-/// The rate of the slowest link on which a batch's first copies arrive before they count as late.
-const MIN_LINK_BYTES_PER_US: u64 = 1;
 /// How soon records that backpressure has held back are examined again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
@@ -219,7 +217,7 @@ impl Intake {
         batch.copies.retain(|copy| sequencer.is_holder_since(copy.slot, batch.position));
         // Until one has arrived, further copies of a large batch would only divide a slow link among more.
         let copied_bytes = if batch.first_ack_delay.is_none() { batch.byte_count * batch.copies.len() } else { 0 };
-        let transfer_time = Duration::from_micros(copied_bytes as u64 / MIN_LINK_BYTES_PER_US);
+        let transfer_time = get_max_transfer_time(copied_bytes);
         for copy in &mut batch.copies {
             if let CopyState::Sent(sent_at) = copy.state
                 && context.check_deadline(

@@ -22,6 +22,11 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// A batch of pushes is sent early at this size.
 const FULL_BATCH_BYTES: u64 = 48 << 10;
 
+/// How long `byte_count` bytes take at 8 Mbit/s. An earlier repetition would only add to the queue of a slow link.
+pub(super) fn get_max_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_micros(byte_count as u64)
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum LinkMessage<'a> {
     /// `position` is one at which the origin was admitted.

@@ -421,7 +421,10 @@ impl Replica {
                 .map_or(Ok(()), |member| member.planner.handle_transfer_ack(context, header, body));
         }
         let number = header.number.get();
-        if header.incarnation == self.incarnation && number >= self.min_transfer_number {
+        // The leader may not have applied the record that has made this daemon a follower. A second state in the same term
+        // would lack its payloads, and would start its streams and links again under their old numbers.
+        let is_follower = matches!(self.stage, Stage::Follower(_));
+        if header.incarnation == self.incarnation && number >= self.min_transfer_number && !is_follower {
             self.min_transfer_number = number.saturating_add(1);
             self.replace_stage(context, Stage::Learner(Box::new(Learner::new(source, self.incarnation, number))));
         }

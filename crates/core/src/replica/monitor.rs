@@ -273,7 +273,8 @@ impl Monitor {
             let assessment = if sequencer.suspended_daemons.contains(slot) {
                 // The daemon hears this upstream, and the item that suspends it is behind the missing payload, so it
                 // does not ask for another upstream itself.
-                if !stream.is_local && is_payload_overdue(context, conditions, stream) {
+                // A move also restarts a fetch that is only slow, so it comes late.
+                if !stream.is_local && stream.get_payload_wait(now) > context.config.settings.removal_timeout / 4 {
                     let upstream = sequencer.select_next_upstream(slot);
                     self.queue_request(ControlRecord::Reattach(stream.attachment, upstream));
                 }

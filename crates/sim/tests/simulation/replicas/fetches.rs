@@ -1,6 +1,7 @@
 //! A payload that no push has brought is fetched, only the streams that need it wait, and every payload is freed.
 
-use ordercast_sim::{Fault, Filter, LinkRule, Trigger, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, LinkCapacity, LinkRule, Trigger, WorkloadParameters};
+use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
 
 use super::setup::{
@@ -97,11 +98,11 @@ fn leaf_whose_upstream_cannot_fetch_moves_to_another() {
     let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
     cluster.block_payloads(&[recipient.upstream]);
     cluster.send_agreed_messages(5, 1000);
-    cluster.run_for(3 * SECOND);
+    cluster.run_for(12 * SECOND);
     let outcome = cluster.finish_run();
     outcome.assert_no_disconnect();
     let waits = list_waits(&outcome, sender, recipient);
-    assert!(waits.len() == 5 && waits.iter().all(|&wait| wait < 2 * SECOND), "waits = {waits:?}");
+    assert!(waits.len() == 5 && waits.iter().all(|&wait| wait < 3 * SECOND), "waits = {waits:?}");
 }
 
 /// The payload is in the log's future for much longer than any timer of its holders.
@@ -175,4 +176,25 @@ fn link_to_a_restarted_replica_is_closed() {
     let trigger = Trigger::Datagram("Link");
     assert_eq!(cluster.simulation.run_until_trigger(trigger, 5 * SECOND), None, "an idle cluster sent a Link datagram");
     cluster.finish_run();
+}
+
+/// The fetch takes longer than a stream may wait without a suspension. Each move of the leaf would start another one.
+#[test]
+fn leaf_stays_with_an_upstream_whose_fetch_is_only_slow() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let payload_loss = cluster.block_payloads(&[recipient.upstream]);
+    cluster.send_agreed_messages(1, MAX_PAYLOAD_BYTES);
+    cluster.wait_until_ordered(sender);
+    let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 128 << 10 };
+    cluster.inject_fault(Fault::SlowLink(cluster.holders.clone(), capacity));
+    cluster.heal_fault(payload_loss);
+    let position = cluster.simulation.cluster.get_status(recipient.host).position;
+    cluster.simulation.wait_until("the leaf has the message", 2 * SECOND, |cluster| {
+        cluster.get_status(recipient.host).position > position
+    });
+    let fetch_counts = Vec::from_iter((0..24).map(|host| cluster.get_counters(host).payload_fetch_count));
+    let fetch_count = fetch_counts[recipient.upstream];
+    assert!(fetch_count == 1 && fetch_counts.iter().sum::<u64>() <= 2, "fetch_counts = {fetch_counts:?}");
+    assert_delivery_count(&cluster.finish_run(), sender, recipient, 1);
 }

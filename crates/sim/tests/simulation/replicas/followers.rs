@@ -4,7 +4,7 @@ use ordercast_core::status::{DemotionReason, Event, Role};
 use ordercast_sim::{Fault, Filter, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 
 use super::setup::{REPLICA_COUNT, ReplicaCluster, build_delay, build_replica_parameters};
-use crate::support::{BLOCKED, MILLISECOND, SECOND};
+use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_ring_parameters};
 
 fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
     let mut cluster = ReplicaCluster::start_cluster(simulation);
@@ -108,4 +108,30 @@ fn leaf_only_daemons_never_become_replicas() {
     assert_eq!(snapshot_hosts, None);
     assert_eq!(cluster.simulation.cluster.list_hosts_with_role(Role::Leaf), leaf_only_hosts);
     cluster.finish_run().assert_only_affected(&failing_hosts);
+}
+
+/// The leader selects a learner for the ring whose `AddFollowers` record is still on its way. That daemon then gets its
+/// feed before the second snapshot.
+#[test]
+fn late_snapshot_does_not_replace_the_state_of_a_new_follower() {
+    for step_index in 0..40 {
+        let mut parameters = build_ring_parameters(8, 3);
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(8));
+        parameters.network.delay = 4 * MILLISECOND;
+        let mut simulation = Simulation::new(parameters);
+        let snapshot_delay = LinkRule::impair_all(Filter::Kind("TransferDown"), build_delay(40 * MILLISECOND));
+        simulation.cluster.inject_fault(Fault::Noise(vec![snapshot_delay]));
+        simulation.start_cluster(8);
+        // The first learners become ready at a time that varies around that of the member's stop.
+        let ack_loss = LinkRule::impair_all(Filter::Kind("TransferUp"), BLOCKED);
+        let ack_loss = simulation.cluster.inject_fault(Fault::Noise(vec![ack_loss]));
+        simulation.start_workload(WorkloadParameters::new(8));
+        let (start, member) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members()[1]);
+        simulation.run_for(300 * MILLISECOND);
+        simulation.cluster.inject_fault(Fault::Stop(vec![member]));
+        simulation.run_for(4 * MILLISECOND * step_index);
+        simulation.cluster.heal_fault(ack_loss);
+        simulation.run_for(2 * SECOND);
+        Outcome { report: simulation.finish_run(), start }.assert_only_affected(&[member]);
+    }
 }

@@ -197,3 +197,25 @@ fn follower_under_load_stops_quickly() {
     cluster.simulation.wait_until("it has exited", 500 * MILLISECOND, |cluster| cluster.get_node(follower).is_none());
     cluster.finish_run().assert_only_affected(&[follower]);
 }
+
+/// The suspensions end the quorum, so no record can remove those daemons.
+#[test]
+fn loss_of_a_payload_that_most_daemons_need_starts_a_new_generation() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, holders) = (cluster.sender, cluster.holders.clone());
+    let hosts = (0..24).filter(|host| !holders.contains(host) && *host != sender.host);
+    let hosts = Vec::from_iter(hosts.filter(|&host| {
+        cluster.simulation.cluster.get_upstream(host).is_none_or(|upstream| !holders.contains(&upstream))
+    }));
+    let recipients = Vec::from_iter(hosts.iter().map(|&host| cluster.add_recipient(host)));
+    let payload_loss = cluster.block_payloads(&hosts);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    cluster.inject_fault(Fault::PowerLoss(holders));
+    cluster.heal_fault(payload_loss);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(22 * SECOND);
+    assert!(recipients.iter().all(|recipient| !cluster.simulation.cluster.is_open(recipient.connection)));
+    let outcome = cluster.finish_without_healing();
+    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 0));
+}
