@@ -23,6 +23,7 @@ mod node;
 mod output;
 mod participant;
 mod payload;
+mod peak_delay;
 mod record;
 mod reformation;
 mod replica;

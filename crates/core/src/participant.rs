@@ -309,6 +309,7 @@ impl Participant {
     fn exchange_locally(&mut self, context: &mut Context, clients: &mut Clients) {
         let is_working = self.replica.is_working(context);
         let Some(upstream) = self.replica.get_upstream_mut() else { return };
+        let is_working = is_working && !upstream.hides_quorum_loss_locally();
         let Some(number) = upstream.get_local_channel().map(|channel| channel.number) else { return };
         self.follow_attachment(context, clients, self.identity.address, number, true);
         let channel = self.replica.get_upstream_mut().and_then(|upstream| upstream.get_local_channel());

@@ -10,18 +10,23 @@ use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed};
+use crate::peak_delay::PeakDelay;
 use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::{Feed, Sequencer, Slot};
 use crate::status::{DemotionReason, SuspensionReason};
 
 /// In silence limits: how long a follower may leave its feed unanswered, and how far it may lag.
 const REPORT_LIMIT_COUNT: u32 = 3;
-const LAG_LIMIT_COUNT: u32 = 5;
+const LAG_LIMIT_COUNT: u32 = 3;
 
 pub(super) struct FollowerFeed {
     pub channel: Channel,
     slot: Slot,
+    /// See [`Feed::is_suspect`].
+    is_suspect: bool,
+    opened_at: Time,
+    peak_delay: PeakDelay,
     /// The last entry that the follower has or is being sent. `None` until it has stated that.
     sent_seq: Option<u64>,
     /// Whether the next entry has left this replica's log.
@@ -44,11 +49,14 @@ pub(super) struct FollowerFeed {
 }
 
 impl FollowerFeed {
-    pub fn new(now: Time, sequencer: &Sequencer, slot: Slot, number: u64) -> Self {
+    pub fn new(now: Time, sequencer: &Sequencer, slot: Slot, feed: Feed) -> Self {
         let identity = &sequencer.get_daemon(slot).identity;
         Self {
-            channel: Channel::new(Kind::FeedDown, identity.address, identity.incarnation, number),
+            channel: Channel::new(Kind::FeedDown, identity.address, identity.incarnation, feed.number),
             slot,
+            is_suspect: feed.is_suspect,
+            opened_at: now,
+            peak_delay: PeakDelay::default(),
             sent_seq: None,
             is_entry_missing: false,
             sent_epoch: 0,
@@ -112,8 +120,12 @@ impl FollowerFeed {
         }
         let end_offset = self.channel.sender.get_end_offset();
         let consumed_offset = end_offset - self.channel.sender.get_unconsumed_bytes() as u64;
-        self.offset_checkpoint = (self.offset_checkpoint.filter(|&(offset, _)| offset > consumed_offset))
-            .or((end_offset > consumed_offset).then_some((end_offset, context.now)));
+        if let Some((_, queued_at)) = self.offset_checkpoint.take_if(|(offset, _)| *offset <= consumed_offset) {
+            self.peak_delay.record_delay(context.now, self.get_age(context, Some(queued_at)));
+        }
+        if end_offset > consumed_offset {
+            self.offset_checkpoint.get_or_insert((end_offset, context.now));
+        }
         if self.is_status_due(context, status)
             && let Some(output) = self.channel.sender.reserve_frame()
         {
@@ -127,9 +139,10 @@ impl FollowerFeed {
     /// The status is also the heartbeat of an idle feed.
     fn is_status_due(&self, context: &mut Context, status: &FeedStatus) -> bool {
         let Some((sent, taken_bytes, sent_at)) = self.sent_status else { return true };
-        let is_overloaded = |status: &FeedStatus| status.conditions.load.is_some_and(Load::is_overloaded);
+        let get_backpressure =
+            |status: &FeedStatus| status.conditions.load.map(|load| (load.is_overloaded(), load.is_delivery_behind));
         sent.lease_round != status.lease_round
-            || is_overloaded(&sent) != is_overloaded(status)
+            || get_backpressure(&sent) != get_backpressure(status)
             || self.taken_bytes - taken_bytes > RECORD_WINDOW_BYTES / 8
             || (sent.visit_count != status.visit_count
                 && context.check_deadline(sent_at + context.get_suspicion_timeout() / 10))
@@ -144,6 +157,18 @@ impl FollowerFeed {
         self.checkpoint.map_or(Duration::ZERO, |(_, since)| self.get_age(context, Some(since)))
     }
 
+    /// How long the follower has left data unanswered. A status is always due soon.
+    fn measure_silence(&self, context: &Context, burst_delay: Duration) -> Duration {
+        let unanswered_time = self.get_age(context, self.channel.sender.get_unanswered_since().or(Some(context.now)));
+        let silence = unanswered_time.min(self.get_age(context, self.channel.heard_at));
+        // A daemon that answers but has never reported may only lack the state of a replica.
+        if self.reported_at.is_none() {
+            return silence;
+        }
+        // One that sends but receives nothing counts as silent too.
+        silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now) + burst_delay))
+    }
+
     fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
         self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
     }
@@ -153,23 +178,26 @@ impl FollowerFeed {
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
+        burst_delay: Duration,
     ) -> ChangeRequests {
         let mut requests = ChangeRequests::default();
         if self.is_report_current(context, conditions) {
             requests = self.report.requests.clone();
         }
-        let limit = conditions.get_peer_silence_limit() + 2 * self.channel.sender.round_trip.get_min();
-        // A daemon that has never answered may only lack the state of a replica.
-        let silence = self.channel.heard_at.map_or(Duration::ZERO, |time| self.get_age(context, Some(time)));
+        let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
+        let silence = self.measure_silence(context, burst_delay);
         let are_most_lagging = conditions.load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
         let change = match () {
             _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
             _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit => {
                 // A report answers a status, which a stalled feed does not deliver.
-                let is_stalled = self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
+                let is_stalled = self.reported_at.is_some()
+                    && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
                 StateChange::Demote(if is_stalled { DemotionReason::Lagging } else { DemotionReason::Unresponsive })
             }
-            _ if self.is_entry_missing || (self.get_lag(context) > LAG_LIMIT_COUNT * limit && !are_most_lagging) => {
+            _ if self.is_entry_missing
+                || (self.get_lag(context) > LAG_LIMIT_COUNT * limit + burst_delay && !are_most_lagging) =>
+            {
                 StateChange::Demote(DemotionReason::Lagging)
             }
             _ => {
@@ -183,7 +211,11 @@ impl FollowerFeed {
 
     /// A follower that has stopped reporting is about to be demoted, and must not delay the others until then.
     pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
-        let load = self.report.load;
+        let mut load = self.report.load;
+        // Each daemon behind this feed gets its items that much later.
+        let peak_delay = self.peak_delay.get_delay(context.now).min(2 * context.get_suspicion_timeout());
+        let feed_delay_us = (peak_delay.as_micros() as u32).saturating_mul(load.daemon_count.into());
+        load.total_peak_delay_us = load.total_peak_delay_us.max(feed_delay_us);
         match () {
             _ if !self.is_report_current(context, conditions) => {
                 Load { daemon_count: load.daemon_count, ..Load::default() }

@@ -15,7 +15,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Malformed};
-use crate::record::ControlRecord;
+use crate::record::{Attachment, ControlRecord};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions, RingConfig};
 use crate::sequencer::{Sequencer, Slot};
 use follower_feed::FollowerFeed;
@@ -31,7 +31,7 @@ pub(crate) struct FeedStatus {
     pub conditions: RingConditions,
     /// It changes with each visit of the token to the member at the root of the feed.
     pub visit_count: u64,
-    pub lease_round: u16,
+    pub lease_round: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,8 +50,8 @@ pub(crate) struct FeedReport {
     pub applied_seq: u64,
     pub load: Load,
     pub requests: ChangeRequests,
-    /// The last `lease_round` after whose arrival all of those daemons have answered.
-    pub verified_round: Option<u16>,
+    /// The last `lease_round` that each of those daemons has echoed.
+    pub echoes: Vec<(Attachment, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,7 +114,7 @@ impl Feeds {
         for slot in sequencer.replicas.followers.iterate_slots() {
             if let Some(feed) = sequencer.get_daemon(slot).feed.filter(|feed| feed.feeder == incarnation) {
                 let index = previous.iter().position(|each| each.channel.number == feed.number);
-                let create_feed = || FollowerFeed::new(now, sequencer, slot, feed.number);
+                let create_feed = || FollowerFeed::new(now, sequencer, slot, feed);
                 self.feeds.push(index.map_or_else(create_feed, |index| previous.swap_remove(index)));
             }
         }
@@ -123,6 +123,10 @@ impl Feeds {
     pub fn find_channel(&mut self, source: SocketAddr, header: &ChannelHeader) -> Option<&mut Channel> {
         let mut channels = self.feeds.iter_mut().map(|feed| &mut feed.channel);
         channels.find(|channel| channel.peer == source && channel.is_addressed_by(header))
+    }
+
+    pub fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.feeds.iter().map(|feed| &feed.channel)
     }
 
     pub fn receive_messages(&mut self, context: &mut Context) {
@@ -162,17 +166,18 @@ impl Feeds {
         self.feeds[self.cursor].take_record(add_record)
     }
 
-    /// Whether every follower has verified its daemons in `round`.
-    pub fn are_verified(&self, round: u16) -> bool {
-        self.feeds.iter().all(|feed| feed.report.verified_round == Some(round))
+    pub fn iterate_echoes(&self) -> impl Iterator<Item = (Attachment, u64)> {
+        self.feeds.iter().flat_map(|feed| feed.report.echoes.iter().copied())
     }
 
     /// Returns the followers' requests, and those about the followers. It runs each time that the ring has made progress.
+    /// `burst_delay` is how long this replica's own bursts may delay its data.
     pub fn assess_followers(
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
+        burst_delay: Duration,
     ) -> ChangeRequests {
         let has_stalled =
             conditions.is_stall(context, context.now - std::mem::replace(&mut self.assessed_at, context.now));
@@ -181,7 +186,7 @@ impl Feeds {
             if has_stalled {
                 feed.timers_started_at = context.now;
             }
-            requests.merge(feed.assess_follower(context, sequencer, conditions));
+            requests.merge(feed.assess_follower(context, sequencer, conditions, burst_delay));
         }
         requests
     }

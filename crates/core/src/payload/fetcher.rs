@@ -55,11 +55,11 @@ fn list_candidates(sequencer: &Sequencer, holders: &Holders, own_slot: Slot, ser
     candidates.reverse();
     candidates.retain(|&slot| sequencer.find_daemon_at(slot, holders.position).is_some());
     candidates.extend(sequencer.iterate_replacements(holders));
-    candidates.sort_by_key(|&slot| sequencer.suspended_daemons.contains(slot));
     let replica_count = sequencer.replicas.all.count_slots() as usize;
     let others = sequencer.replicas.all.iterate_slots().chain(sequencer.replicas.all.iterate_slots());
     candidates.extend(others.skip(series_index * OTHER_REPLICA_COUNT % replica_count.max(1)).take(OTHER_REPLICA_COUNT));
     candidates.retain(|&slot| slot != own_slot);
+    candidates.sort_by_key(|&slot| sequencer.suspended_daemons.contains(slot));
     candidates
 }
 

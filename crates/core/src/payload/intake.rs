@@ -166,6 +166,10 @@ impl Intake {
         while let Some(&UnorderedBatch { last_id, taken_at, .. }) = self.unordered.front() {
             let origin = sequencer.find_slot(last_id.incarnation).map(|slot| sequencer.get_daemon(slot));
             if origin.is_none_or(|origin| origin.next_origin_seq > last_id.origin_seq) {
+                // After a stall, the mean would delay the pushes beyond their commit for many batches.
+                if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
+                    self.ordering_delay = RoundTrip::default();
+                }
                 self.ordering_delay.record_sample(context.now - taken_at);
             } else if context.now - taken_at < 3 * context.get_suspicion_timeout() {
                 break;

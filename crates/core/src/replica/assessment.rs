@@ -11,10 +11,6 @@ use crate::stream::DaemonStream;
 
 /// In silence limits: how long a stream may wait for a payload. Failed holders are replaced well within it.
 const PAYLOAD_LIMIT_COUNT: u32 = 5;
-/// In suspicion timeouts: how long a burst may delay a leaf's data.
-const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
-/// In suspicion timeouts: how long a stream's path counts as new.
-const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
 /// In suspicion timeouts: how long the failure that caused an attachment can explain a degraded link.
 const SUSPECT_TIMEOUT_COUNT: u32 = 10;
 
@@ -50,23 +46,6 @@ fn measure_unanswered_time(context: &Context, stream: &DaemonStream) -> Duration
     unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout()))
 }
 
-/// The silence after which the active leaf of `stream` is suspended.
-fn compute_silence_limit(
-    context: &Context,
-    sequencer: &Sequencer,
-    conditions: &RingConditions,
-    stream: &DaemonStream,
-) -> Duration {
-    let mut limit = conditions.get_peer_silence_limit();
-    // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
-    let is_path_new = stream.channel.heard_at.is_none()
-        || context.now - stream.opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();
-    if is_path_new && !sequencer.get_daemon(stream.attachment.slot).is_suspect {
-        limit = limit * 5 / 2;
-    }
-    limit + 2 * stream.channel.sender.round_trip.get_min()
-}
-
 pub(super) fn is_payload_overdue(context: &Context, conditions: &RingConditions, stream: &DaemonStream) -> bool {
     stream.get_payload_wait(context.now) > PAYLOAD_LIMIT_COUNT * conditions.silence_limit
 }
@@ -77,22 +56,21 @@ pub(super) fn are_records_lost(context: &Context, conditions: &RingConditions, s
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
-/// `is_link_busy` is whether it has recently sent bursts: on a busy ring, to a learner, or to a leaf that acknowledged them late.
+/// `excused_time` is how long this upstream's own bursts may delay its data. A leaf that has failed is silent anyway.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
     conditions: &RingConditions,
     stream: &DaemonStream,
     lossy_stream_count: usize,
-    is_link_busy: bool,
+    excused_time: Duration,
 ) -> Assessment {
     let (now, sender) = (context.now, &stream.channel.sender);
-    // A burst can suddenly delay all data on one path. A leaf that has failed is silent anyway.
-    let excused_time = context.get_suspicion_timeout() * if is_link_busy { BURST_DELAY_TIMEOUT_COUNT } else { 0 };
     let lag = stream.get_lag(now).saturating_sub(excused_time);
     let silence =
         measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(excused_time));
-    let silence_limit = compute_silence_limit(context, sequencer, conditions, stream);
+    let daemon = sequencer.get_daemon(stream.attachment.slot);
+    let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect);
     let is_stuck = lag.min(now - stream.progress_at) > 3 * silence_limit
         && sender.acked_offset < sender.sent_offset
         && sender.consumed_offset == sender.acked_offset;
@@ -103,7 +81,6 @@ pub(super) fn assess_active_leaf(
         && lossy_stream_count <= 1
         && load.is_some_and(|load| load.lagging_count <= 1);
     // No burst excuses that if its own failure has just moved the daemon here, because safe messages have already waited.
-    let daemon = sequencer.get_daemon(stream.attachment.slot);
     let is_suspect = daemon.is_suspect
         && daemon.failure_count > 0
         && now - stream.opened_at < SUSPECT_TIMEOUT_COUNT * context.get_suspicion_timeout();

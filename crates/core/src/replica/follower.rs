@@ -14,6 +14,8 @@ use crate::ring::{Ring, RingConfig};
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
+/// A feeder takes only complete messages. A longer one would turn a slow transfer into a burst on the ring.
+const FULL_MESSAGE_BYTES: usize = 16 << 10;
 
 /// The follower's end of one feed.
 struct Source {
@@ -22,16 +24,15 @@ struct Source {
     /// The total size of the client records in the channel, and of those that the feeder has taken.
     submitted_bytes: u64,
     taken_bytes: u64,
-    /// The feeder's lease round that this follower is verifying, or has verified.
-    lease_round: Option<u16>,
-    verified_round: Option<u16>,
+    /// Whether the feeder has sent a status.
+    has_status: bool,
 }
 
 impl Source {
     fn new(feeder: SocketAddr, incarnation: u64, number: u64, aru: u64) -> Self {
         let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
         write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
-        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, lease_round: None, verified_round: None }
+        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, has_status: false }
     }
 }
 
@@ -44,31 +45,16 @@ pub(super) struct Follower {
     pub first_number: u64,
     status: FeedStatus,
     assessed_visit_count: Option<u64>,
-    report: FeedReport,
-    /// A lease time that precedes every ring decision that this follower has not applied.
-    pub real_ordered_at: Time,
-    /// The next value of that, once an acknowledgement beyond this position is ordered.
-    next_ordered_at: (u64, Time),
 }
 
 impl Follower {
-    pub fn new(
-        context: &Context,
-        mut ring: Ring,
-        upstream: Upstream,
-        feeder: SocketAddr,
-        number: u64,
-        real_loaded_at: Time,
-    ) -> Self {
+    pub fn new(mut ring: Ring, upstream: Upstream, feeder: SocketAddr, number: u64) -> Self {
         ring.end_learning();
         Self {
             source: Source::new(feeder, upstream.incarnation, number, ring.log.aru),
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
-            report: FeedReport::default(),
-            real_ordered_at: real_loaded_at,
-            next_ordered_at: (upstream.machine.sequencer.position, context.get_lease_time()),
             ring,
             upstream,
         }
@@ -113,7 +99,6 @@ impl Follower {
             return Ok(Some(config));
         }
         self.upstream.apply_entries(context, &self.ring);
-        self.update_ordered_time(context);
         self.upstream.poll_intake(context, &self.status.conditions);
         if self.is_source_current() {
             self.submit_records(context);
@@ -121,7 +106,7 @@ impl Follower {
         }
         send_paced_data(context, &mut self.source.channel, &mut self.source.send_at);
         // A follower without a working ring stays silent, so that its leaves look for another upstream.
-        if self.is_working(context) && self.source.lease_round.is_some() {
+        if self.is_working(context) && self.source.has_status {
             self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
         }
         self.upstream.exchange.send_messages(context);
@@ -130,7 +115,7 @@ impl Follower {
     }
 
     fn receive_messages(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
-        let Source { channel, taken_bytes, lease_round, .. } = &mut self.source;
+        let Source { channel, taken_bytes, has_status, .. } = &mut self.source;
         while let Some(frame) = peek_frame(channel.receiver.get_readable()) {
             if self.ring.log.aru >= self.upstream.machine.applied_seq + MAX_UNAPPLIED_ENTRY_COUNT {
                 context.wake_now();
@@ -145,12 +130,10 @@ impl Follower {
                     self.ring.commit_seq = self.ring.commit_seq.max(seq);
                 }
                 DownMessage::Status(status, total_bytes) => {
-                    (self.status, *taken_bytes) = (status, total_bytes);
+                    (self.status, *taken_bytes, *has_status) = (status, total_bytes, true);
                     // That concerns the feeder's link.
                     self.status.conditions.is_link_lossy = false;
-                    if lease_round.replace(status.lease_round) != Some(status.lease_round) {
-                        self.upstream.begin_lease_round();
-                    }
+                    self.upstream.set_lease_round(status.lease_round);
                 }
             }
             channel.consume(context.now, frame.len());
@@ -159,18 +142,6 @@ impl Follower {
             }
         }
         Ok(None)
-    }
-
-    /// An entry precedes the decision that ends its epoch, and so does the time at which its records were created.
-    fn update_ordered_time(&mut self, context: &Context) {
-        let sequencer = &self.upstream.machine.sequencer;
-        let (position, time) = self.next_ordered_at;
-        if sequencer
-            .find_slot(self.upstream.incarnation)
-            .is_some_and(|slot| sequencer.acked_positions[usize::from(slot)] > position)
-        {
-            (self.real_ordered_at, self.next_ordered_at) = (time, (sequencer.position, context.get_lease_time()));
-        }
     }
 
     /// Whether the applied log assigns this feed. The origins repeat their records only after a change of that.
@@ -191,32 +162,40 @@ impl Follower {
         }
         write_control_records(context, &mut self.upstream, channel);
         let mut records = Vec::new();
-        self.upstream.take_records(context, budget_bytes, false, |record| records.extend_from_slice(record));
-        if !records.is_empty() {
+        let mut write_records = |records: &mut Vec<u8>| {
             *submitted_bytes += records.len() as u64;
-            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(&records));
+            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(records));
+            records.clear();
+        };
+        self.upstream.take_records(context, budget_bytes, false, |record| {
+            records.extend_from_slice(record);
+            if records.len() >= FULL_MESSAGE_BYTES {
+                write_records(&mut records);
+            }
+        });
+        if !records.is_empty() {
+            write_records(&mut records);
         }
     }
 
-    /// Reports after each progress of the ring, and at the end of a lease round.
+    /// Reports after each progress of the ring.
     fn send_report(&mut self, context: &mut Context) {
-        let Source { channel, lease_round, verified_round, .. } = &mut self.source;
-        if lease_round.is_none() || channel.sender.is_window_full() {
+        let (Source { channel, has_status, .. }, FeedStatus { conditions, visit_count, .. }) =
+            (&mut self.source, &self.status);
+        if !*has_status
+            || channel.sender.is_window_full()
+            || self.assessed_visit_count.replace(*visit_count) == Some(*visit_count)
+        {
             return;
         }
-        let has_verified = verified_round != lease_round && self.upstream.are_daemons_verified(Time(0));
-        if has_verified {
-            *verified_round = *lease_round;
-        }
-        if self.assessed_visit_count.replace(self.status.visit_count) != Some(self.status.visit_count) {
-            self.report.requests = self.upstream.assess_daemons(context, &self.status.conditions);
-            self.report.load = self.upstream.measure_load(context, &self.status.conditions);
-            write_control_records(context, &mut self.upstream, channel);
-        } else if !has_verified {
-            return;
-        }
-        (self.report.applied_seq, self.report.verified_round) = (self.upstream.machine.applied_seq, *verified_round);
-        write_message(channel.sender.get_tail(), &UpMessage::Report(self.report.clone()));
+        let report = FeedReport {
+            applied_seq: self.upstream.machine.applied_seq,
+            requests: self.upstream.assess_daemons(context, conditions),
+            load: self.upstream.measure_load(context, conditions),
+            echoes: self.upstream.iterate_echoes().collect(),
+        };
+        write_control_records(context, &mut self.upstream, channel);
+        write_message(channel.sender.get_tail(), &UpMessage::Report(report));
     }
 }
 

@@ -1,36 +1,43 @@
 //! The leader's choice of the leaves that become followers. See `journal/replicas.md`.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
-use super::Machine;
 use super::demotions::Demotions;
 use crate::Config;
 use crate::context::Context;
-use crate::sequencer::Slot;
+use crate::sequencer::{Sequencer, Slot};
 
+/// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
+const MIN_HOST_COUNT: usize = 20;
+/// Each replica sends to every other, so more of them would only make the batches smaller.
+const MAX_AUTOMATIC_REPLICA_COUNT: usize = 100;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 
-/// Returns how many replicas, with the ring members, a cluster of enough daemons has.
+/// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
+/// host, because daemons on one host share its link.
 pub(crate) fn compute_replica_count(config: &Config) -> usize {
-    config.tuning.replica_count.unwrap_or(0).max(config.settings.ring_size)
+    let ring_size = config.settings.ring_size;
+    let count_hosts = || HashSet::<_>::from_iter(config.hosts.iter().filter_map(|host| Some(host.address?.ip()))).len();
+    let get_automatic_count = || match count_hosts() {
+        host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
+        host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
+    };
+    config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
 pub(super) fn select_followers(
     context: &Context,
-    machine: &Machine,
+    sequencer: &Sequencer,
     demotions: &Demotions,
     replica_count: usize,
 ) -> Vec<Slot> {
-    let sequencer = &machine.sequencer;
     let present_count = sequencer.replicas.all.count_slots() as usize;
     let mut max_count = replica_count.saturating_sub(present_count).min(MAX_LEARNER_COUNT);
-    // A moved leaf does not count for quorum for one lease, so a cluster in use moves a small part of them at a time.
+    // The snapshots and the learners' entries would compete with the clients' traffic.
     if sequencer.has_client_groups() {
-        let has_recent_moves = machine.new_voters.count_waiting(context) > sequencer.voter_count / 8;
-        max_count =
-            if has_recent_moves || !sequencer.can_move_leaves() { 0 } else { max_count.min(present_count.div_ceil(4)) };
+        max_count = max_count.min(present_count.div_ceil(2));
     }
     if max_count == 0 {
         return Vec::new();

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::Upstream;
 use crate::Time;
 use crate::context::Context;
 use crate::record::ControlRecord;
 use crate::ring::{Circulation, Queueing};
 use crate::sequencer::{FULL_LEAF_SHARE, Sequencer, Slot};
 use crate::status::Event;
-use crate::stream::Streams;
 
 /// In suspicion timeouts: the `excess_time` at which a member gives up leaves.
 const DECREASE_TIMEOUT_COUNT: u32 = 4;
@@ -33,9 +33,8 @@ pub(super) struct LeafShare {
 
 impl LeafShare {
     /// Returns this member's term for the next summary.
-    pub fn measure_queueing(&mut self, streams: &Streams) -> Queueing {
-        let leaves = streams.as_slice().iter().filter(|stream| !stream.is_local);
-        let round_trips = leaves.map(|stream| &stream.channel.sender.round_trip);
+    pub fn measure_queueing(&mut self, upstream: &Upstream) -> Queueing {
+        let round_trips = upstream.iterate_channels().map(|channel| &channel.sender.round_trip);
         let mut delays: SmallVec<[_; 64]> =
             round_trips.map(|round_trip| round_trip.get_mean() - round_trip.get_min()).collect();
         // The upper quartile ignores a few slow leaves, and also those on the same host, whose streams use no link.
@@ -71,7 +70,7 @@ impl LeafShare {
             _ => return None,
         };
         (self.excess_time, self.spare_time) = (Duration::ZERO, Duration::ZERO);
-        if next_share == share || !sequencer.can_move_leaves() {
+        if next_share == share {
             return None;
         }
         let percent = 100 * u32::from(next_share) / u32::from(FULL_LEAF_SHARE);

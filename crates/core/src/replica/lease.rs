@@ -4,20 +4,23 @@
 //! after a restart, or after `removal_timeout` without contact. Its last answer therefore counts only for the duration of
 //! a lease, and the other generation waits as long. A restarted daemon remembers nothing, so that duration can depend
 //! only on the configuration.
+//!
+//! The leader numbers rounds, each daemon echoes them through its upstream, and the token collects the echoes. The ring
+//! orders within one lease of the start of a round that a quorum has echoed, whichever upstreams have carried them.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::{Machine, Upstream};
 use crate::Time;
-
 use crate::context::Context;
-use crate::ring::{LeaseReport, Ring, Token};
-use crate::sequencer::{GuestMembers, Sequencer, Slot};
+use crate::ring::{LeaseState, Ring};
+use crate::sequencer::{DaemonSet, GuestMembers, Sequencer, Slot};
 use crate::status::Event;
 
-/// The lease must outlast the longest silence limit, and three rotations of the token.
+/// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
     compute_lease_duration(context, sequencer.get_max_host_count())
 }
@@ -69,123 +72,203 @@ impl NewVoters {
         self.0.push((slot, deadline));
     }
 
-    pub fn count_waiting(&self, context: &Context) -> usize {
-        self.0.iter().filter(|&&(_, deadline)| deadline > context.get_real_time()).count()
-    }
-
     fn get_last_deadline(&self) -> Time {
         self.0.last().map_or(Time(0), |&(_, deadline)| deadline)
     }
 
-    /// Whether the quorum would not exist without the voters whose wait has not ended.
-    fn check_wait(&mut self, context: &Context, sequencer: &Sequencer, real_lease_end: Time) -> bool {
-        if sequencer.previous_hosts.is_some() {
-            // The majority of the previous list can depend on any of them.
-            return self.get_last_deadline() > context.get_real_time();
-        }
+    /// `all_hosts_expire_at` is the end of the lease on the host that has answered least recently.
+    fn remove_expired(&mut self, context: &Context, sequencer: &Sequencer, all_hosts_expire_at: Time) {
         // If each host has answered after the last one's admission, all were in this generation at one time.
-        let has_all_hosts = sequencer.voter_count == sequencer.hosts.len()
-            && self.get_last_deadline() + context.omitted <= real_lease_end;
+        let has_all_hosts =
+            sequencer.has_all_hosts() && self.get_last_deadline() + context.omitted <= all_hosts_expire_at;
         let reduction = if has_all_hosts { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
         self.0.retain(|&(_, deadline)| deadline > context.get_real_time() + reduction);
+    }
+
+    /// Whether the quorum would not exist without the voters whose wait has not ended.
+    fn is_waiting(&self, sequencer: &Sequencer) -> bool {
+        if sequencer.previous_hosts.is_some() {
+            // The majority of the previous list can depend on any of them.
+            return !self.0.is_empty();
+        }
         let new_count = self.0.iter().filter(|&&(slot, _)| sequencer.is_voter(slot)).count();
         new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
     }
 }
 
-/// Verifies, in consecutive rounds, that each active leaf answers. Times named `real` are those of
-/// [`Context::get_lease_time`].
+/// The leader's rounds of one epoch. Two overlap: the token announces one while it collects the echoes of the one before.
+/// Times are those of [`Context::get_lease_time`].
+struct Rounds {
+    /// The announced round. Its upper half is the epoch, so no number is used twice in a generation.
+    number: u64,
+    announced_at: Time,
+    /// The start of the round before it.
+    collected_at: Time,
+    /// For each slot, the start of the last round that its daemon has echoed.
+    echoed_at: Vec<Option<Time>>,
+    all_hosts_expire_at: Time,
+}
+
+impl Rounds {
+    fn new(now: Time, epoch: u32) -> Self {
+        let number = u64::from(epoch) << 32 | 1;
+        Self { number, announced_at: now, collected_at: now, echoed_at: Vec::new(), all_hosts_expire_at: Time(0) }
+    }
+
+    /// Returns whether `state` lists a quorum.
+    fn record_echoes(&mut self, sequencer: &Sequencer, state: &LeaseState) -> bool {
+        self.echoed_at.resize(sequencer.acked_positions.len(), None);
+        let iterate_slots =
+            || state.echoes.iterate_slots().filter(|&slot| sequencer.find_daemon_at(slot, state.position).is_some());
+        iterate_slots().for_each(|slot| self.echoed_at[usize::from(slot)] = Some(self.collected_at));
+        sequencer.find_quorum_index(iterate_slots()).is_some()
+    }
+
+    /// Returns the start of the latest round that a quorum has echoed, without `excluded`.
+    fn find_quorum_time(&self, sequencer: &Sequencer, excluded: &DaemonSet) -> Option<Time> {
+        let echoes = (0..).zip(&self.echoed_at).filter_map(|(slot, time)| Some((slot, (*time)?)));
+        let mut echoes = Vec::from_iter(echoes.filter(|&(slot, _)| !excluded.contains(slot)));
+        echoes.sort_unstable_by_key(|&(_, time)| Reverse(time));
+        Some(echoes[sequencer.find_quorum_index(echoes.iter().map(|&(slot, _)| slot))?].1)
+    }
+
+    /// Returns the start of the latest round that every host has echoed.
+    fn find_all_hosts_time(&self, sequencer: &Sequencer) -> Option<Time> {
+        let times = (0..).zip(&self.echoed_at).filter(|&(slot, _)| sequencer.is_voter(slot)).map(|(_, time)| *time);
+        times.min()?.filter(|_| sequencer.has_all_hosts())
+    }
+}
+
+/// One member's view of the ring's lease. Times named `real` are those of [`Context::get_lease_time`].
+#[derive(Default)]
 pub(super) struct QuorumLease {
-    round_started_at: Time,
-    real_round_started_at: Time,
-    /// The end of the lease on this member's leaves. `None` until its first token visit.
-    real_expires_at: Option<Time>,
-    /// The end of the lease on all active daemons.
-    real_ring_expires_at: Time,
-    /// Whether [`can_run_without_hosts`] has held since the last complete round.
+    /// Present on the leader.
+    rounds: Option<Rounds>,
+    /// The other members keep these three for the epoch in which they become the leader.
+    real_expires_at: Time,
+    hosts_digest: u64,
+    /// Whether [`can_run_without_hosts`] has held since the last renewal.
     is_reduced: bool,
-    /// The previous token visit, or else a time before the promotion was decided.
-    real_visited_at: Time,
+    /// The previous token visit in this epoch.
+    real_visited_at: Option<Time>,
+    /// [`Context::omitted`] at the previous token visit.
+    omitted: Option<Duration>,
     /// Since when the ring has been without a lease, until that is reported.
     lapsed_at: Option<Time>,
 }
 
 impl QuorumLease {
-    /// `real_prepared_at` precedes the decision of this member's first epoch.
-    pub fn new(context: &Context, real_prepared_at: Time) -> Self {
-        Self {
-            round_started_at: context.now,
-            real_round_started_at: context.get_lease_time(),
-            real_expires_at: None,
-            real_ring_expires_at: real_prepared_at,
-            is_reduced: false,
-            real_visited_at: real_prepared_at,
-            lapsed_at: None,
-        }
-    }
-
-    /// This member may now take over any other member's leaves.
     pub fn begin_epoch(&mut self) {
-        self.real_expires_at = self.real_expires_at.map(|expires_at| expires_at.min(self.real_ring_expires_at));
+        (self.rounds, self.real_visited_at) = (None, None);
     }
 
-    /// Runs at a token visit. Ends the round if every daemon that depends on `upstream` has answered in it.
-    pub fn verify_daemons(&mut self, context: &Context, upstream: &mut Upstream) {
-        let fresh_from = self.round_started_at + context.get_suspicion_timeout() / 2;
-        if context.now >= fresh_from && upstream.are_daemons_verified(fresh_from) {
-            upstream.begin_lease_round();
-            self.is_reduced = false;
-            self.real_expires_at =
-                Some(self.real_round_started_at + get_lease_duration(context, &upstream.machine.sequencer));
-            (self.round_started_at, self.real_round_started_at) = (context.now, context.get_lease_time());
-        }
-    }
-
-    /// Adds this member's report to `token`, and returns whether the member may order client records at this visit.
+    /// Adds the echoes of the daemons that depend on `upstream` to `state`, and returns whether this member may order
+    /// client records at this visit.
     pub fn visit_token(
         &mut self,
         context: &mut Context,
-        machine: &mut Machine,
+        upstream: &mut Upstream,
         ring: &Ring,
-        token: &mut Token,
+        state: &mut LeaseState,
     ) -> bool {
-        let (real_now, sequencer, is_leader) = (context.get_lease_time(), &machine.sequencer, ring.index == Some(0));
-        // Every other member has reported since then, so their remaining times count from then at the earliest.
-        let reported_at = std::mem::replace(&mut self.real_visited_at, real_now);
-        // A promoted member takes over leaves on the lease of the members before it.
-        let expires_at = *self.real_expires_at.get_or_insert_with(|| {
-            self.real_ring_expires_at = reported_at + token.partial_lease.remaining_time;
-            self.real_ring_expires_at
-        });
-        self.is_reduced |= can_run_without_hosts(context, sequencer);
-        let own_report = LeaseReport {
-            remaining_time: expires_at - real_now,
-            is_reduced: self.is_reduced,
-            is_waiting: machine.new_voters.check_wait(context, sequencer, self.real_ring_expires_at),
-        };
+        let is_leader = ring.index == Some(0);
         if is_leader {
-            token.lease = std::mem::replace(&mut token.partial_lease, own_report);
+            *state = self.renew_lease(context, &mut upstream.machine, ring.config.epoch, state);
         }
-        token.partial_lease = token.partial_lease.merge(own_report);
-        let report = token.lease.merge(token.partial_lease);
-        let ring_expires_at = reported_at + report.remaining_time;
-        self.real_ring_expires_at = self.real_ring_expires_at.max(ring_expires_at);
+        upstream.set_lease_round(state.round);
+        add_echoes(upstream, state);
+        let Machine { sequencer, new_voters, .. } = &mut upstream.machine;
+        let (real_now, real_visited_at) = (context.get_lease_time(), self.real_visited_at.take());
+        self.real_visited_at = Some(real_now);
+        // The leader has written `state` since this member's previous visit, so its times count from then at the earliest.
+        let real_expires_at = real_visited_at.map_or(Time(0), |visited_at| visited_at + state.remaining_time);
+        if !is_leader {
+            let omitted_time = context.omitted - self.omitted.replace(context.omitted).unwrap_or(context.omitted);
+            state.omitted_time = state.omitted_time.max(omitted_time);
+            if let Some(visited_at) = real_visited_at {
+                (self.real_expires_at, self.hosts_digest, self.is_reduced) =
+                    (real_expires_at, state.hosts_digest, state.is_reduced);
+                new_voters.remove_expired(context, sequencer, visited_at + state.all_hosts_remaining_time);
+            }
+        }
         // Until the ring change is applied, the sequencer describes the previous ring.
-        let is_reduced = report.is_reduced || sequencer.ring.epoch != ring.config.epoch;
+        let is_reduced =
+            state.is_reduced || can_run_without_hosts(context, sequencer) || sequencer.ring.epoch != ring.config.epoch;
         let reduction = if is_reduced { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
-        let is_valid = ring_expires_at > real_now + reduction;
-        if is_valid {
+        let is_valid = real_expires_at > real_now + reduction + state.omitted_time.min(get_max_lease_duration(context))
+            && state.hosts_digest == sequencer.hosts.digest;
+        if is_valid || state.is_waiting || !sequencer.has_quorum {
             self.lapsed_at = None;
         } else if is_leader {
             self.report_lapse(context, get_lease_duration(context, sequencer) - reduction);
         }
-        is_valid && !report.is_waiting
+        is_valid && !state.is_waiting
+    }
+
+    /// The leader's part: evaluates the rotation that has produced `state`, and returns the state for the next one.
+    fn renew_lease(
+        &mut self,
+        context: &mut Context,
+        machine: &mut Machine,
+        epoch: u32,
+        state: &LeaseState,
+    ) -> LeaseState {
+        context.omitted += state.omitted_time.min(get_max_lease_duration(context));
+        let Machine { sequencer, new_voters, .. } = machine;
+        let (real_now, duration) = (context.get_lease_time(), get_lease_duration(context, sequencer));
+        let rounds = self.rounds.get_or_insert_with(|| Rounds::new(real_now, epoch));
+        // A quorum of one list need not be a quorum of the next.
+        if std::mem::replace(&mut self.hosts_digest, sequencer.hosts.digest) != sequencer.hosts.digest {
+            self.real_expires_at = Time(0);
+        }
+        new_voters.remove_expired(context, sequencer, rounds.all_hosts_expire_at);
+        let is_waiting = new_voters.is_waiting(sequencer);
+        let round_age = real_now - rounds.announced_at;
+        let is_round_due = round_age >= context.get_suspicion_timeout() / 2;
+        if is_round_due || (self.real_expires_at <= real_now && !is_waiting) {
+            let is_complete = rounds.record_echoes(sequencer, state);
+            rounds.all_hosts_expire_at = rounds.find_all_hosts_time(sequencer).map_or(Time(0), |time| time + duration);
+            let waiting = new_voters.0.iter().map(|&(slot, _)| slot).collect();
+            if let Some(time) = rounds.find_quorum_time(sequencer, &waiting)
+                && time + duration > self.real_expires_at
+            {
+                (self.real_expires_at, self.is_reduced) = (time + duration, false);
+            }
+            if is_round_due && (is_complete || round_age > duration / 2) {
+                (rounds.number, rounds.collected_at, rounds.announced_at) =
+                    (rounds.number + 1, rounds.announced_at, real_now);
+            }
+        }
+        self.is_reduced |= can_run_without_hosts(context, sequencer);
+        LeaseState {
+            remaining_time: self.real_expires_at - real_now,
+            all_hosts_remaining_time: rounds.all_hosts_expire_at - real_now,
+            hosts_digest: self.hosts_digest,
+            is_reduced: self.is_reduced,
+            is_waiting,
+            round: rounds.number,
+            position: sequencer.position,
+            ..LeaseState::default()
+        }
     }
 
     fn report_lapse(&mut self, context: &mut Context, lease_duration: Duration) {
         if context.now - *self.lapsed_at.get_or_insert(context.now) > 2 * lease_duration {
             self.lapsed_at = Some(Time::NEVER);
             context.output.report_event(Event::SlowRing { lease_ms: lease_duration.as_millis() as u64 });
+        }
+    }
+}
+
+fn add_echoes(upstream: &Upstream, state: &mut LeaseState) {
+    let sequencer = &upstream.machine.sequencer;
+    state.position = state.position.min(sequencer.position);
+    for (attachment, round) in upstream.iterate_echoes() {
+        if state.round.wrapping_sub(round) <= 1
+            && sequencer.is_current(attachment)
+            && sequencer.find_daemon_at(attachment.slot, state.position).is_some()
+        {
+            state.echoes.insert(attachment.slot);
         }
     }
 }

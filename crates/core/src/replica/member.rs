@@ -39,7 +39,7 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub(super) fn new(context: &mut Context, ring: Ring, upstream: Upstream, real_prepared_at: Time) -> Self {
+    pub(super) fn new(context: &mut Context, ring: Ring, upstream: Upstream) -> Self {
         let index = ring.index.expect("the ring lists this daemon");
         Self {
             circulation: Circulation::new(context.now, &ring, index, None),
@@ -47,8 +47,7 @@ impl Member {
             batcher: Batcher::default(),
             leaf_share: LeafShare::default(),
             link_check: LinkCheck::default(),
-            lease: QuorumLease::new(context, real_prepared_at),
-
+            lease: QuorumLease::default(),
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
@@ -248,17 +247,13 @@ impl Member {
         {
             add_record(&record.encode());
         }
-        // Until the ring change is applied, the leaves of a former member have no upstream that verifies them.
-        if sequencer.ring.epoch == self.ring.config.epoch {
-            self.lease.verify_daemons(context, &mut self.upstream);
-        }
-        let has_lease =
-            self.lease.visit_token(context, &mut self.upstream.machine, &self.ring, self.circulation.get_token_mut());
+        let lease_state = &mut self.circulation.get_token_mut().lease;
+        let has_lease = self.lease.visit_token(context, &mut self.upstream, &self.ring, lease_state);
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
         self.upstream.take_records(context, if has_lease { budget_bytes } else { 0 }, is_bulk_paused, add_record);
         let sequencer = &self.upstream.machine.sequencer;
         let mut load = self.upstream.measure_load(context, &conditions);
-        load.queueing = self.leaf_share.measure_queueing(&self.upstream.streams);
+        load.queueing = self.leaf_share.measure_queueing(&self.upstream);
         self.circulation.is_link_degraded = self.link_check.check_degradation(
             context,
             sequencer,

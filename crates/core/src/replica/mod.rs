@@ -22,6 +22,7 @@ mod upstream;
 use std::net::SocketAddr;
 
 use crate::Time;
+use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::host_list::HostList;
@@ -170,7 +171,7 @@ impl Replica {
         self.min_transfer_number = get_first_transfer_number(2);
         let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
         let upstream = self.create_upstream(context, machine);
-        self.stage = Stage::Member(Box::new(Member::new(context, ring, upstream, context.get_lease_time())));
+        self.stage = Stage::Member(Box::new(Member::new(context, ring, upstream)));
     }
 
     fn create_upstream(&mut self, context: &mut Context, machine: Machine) -> Upstream {
@@ -301,14 +302,14 @@ impl Replica {
                 Stage::Member(member)
             }
             Stage::Follower(follower) if is_member => {
-                let Follower { ring, upstream, real_ordered_at, .. } = *follower;
-                Stage::Member(Box::new(Member::new(context, ring, upstream, real_ordered_at)))
+                let Follower { ring, upstream, .. } = *follower;
+                Stage::Member(Box::new(Member::new(context, ring, upstream)))
             }
             stage @ Stage::Follower(_) => stage,
             Stage::Learner(mut learner) if is_member => match learner.take_replica() {
                 Some((ring, machine)) => {
                     let upstream = self.create_upstream(context, machine);
-                    Stage::Member(Box::new(Member::new(context, ring, upstream, learner.real_loaded_at)))
+                    Stage::Member(Box::new(Member::new(context, ring, upstream)))
                 }
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
                 None => self.end_stage(context, Stage::Learner(learner)),
@@ -398,12 +399,16 @@ impl Replica {
             && let Stage::Learner(learner) = &mut self.stage
             && let Some((ring, machine)) = learner.take_replica()
         {
-            let real_loaded_at = learner.real_loaded_at;
             let upstream = self.create_upstream(context, machine);
-            self.stage =
-                Stage::Follower(Box::new(Follower::new(context, ring, upstream, source, number, real_loaded_at)));
+            self.stage = Stage::Follower(Box::new(Follower::new(ring, upstream, source, number)));
         }
-        let Stage::Follower(follower) = &mut self.stage else { return Ok(()) };
+        let Stage::Follower(follower) = &mut self.stage else {
+            // The feeder then demotes this daemon, and does not suspend it as silent.
+            if !body.is_empty() {
+                Channel::new(Kind::FeedUp, source, self.incarnation, number).send_heartbeat(context);
+            }
+            return Ok(());
+        };
         self.min_feed_number = self.min_feed_number.max(number.saturating_add(1));
         follower.handle_datagram(context, source, header, body)
     }

@@ -28,6 +28,8 @@ const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
+/// In suspicion timeouts: how long a burst may delay the data for a leaf or a follower.
+const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
 /// In suspicion timeouts: how long bursts can go on after a busy ring or a late acknowledgement. A fault's backlog takes
 /// seconds to drain.
 const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
@@ -148,7 +150,9 @@ impl Monitor {
         if !is_needed || !context.check_interval(&mut self.tick_at, suspicion_timeout / 10) {
             return;
         }
-        for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
+        for stream in
+            streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local && !stream.hides_quorum_loss(sequencer))
+        {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.is_delivery_behind
                 || stream.channel.heard_at.is_none()
@@ -246,6 +250,12 @@ impl Monitor {
         self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
     }
 
+    /// A burst can suddenly delay all data on one path. Bursts occur on a busy ring, for a learner, and for a leaf that has
+    /// acknowledged late.
+    pub fn get_burst_delay(&self, context: &Context) -> Duration {
+        context.get_suspicion_timeout() * if context.now < self.link_busy_until { BURST_DELAY_TIMEOUT_COUNT } else { 0 }
+    }
+
     /// Returns the changes of state that this upstream asks for. It runs each time that the ring has made progress.
     pub fn assess_daemons(
         &mut self,
@@ -298,7 +308,7 @@ impl Monitor {
                     conditions,
                     stream,
                     lossy_stream_count,
-                    now < self.link_busy_until,
+                    self.get_burst_delay(context),
                 )
             };
             match assessment {

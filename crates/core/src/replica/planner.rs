@@ -51,6 +51,9 @@ pub(super) struct Planner {
     tick_at: Time,
     /// The first tick of this epoch.
     started_at: Option<Time>,
+    /// The sequencer's position at the last two samples, the older first. A daemon that keeps up has acknowledged that one.
+    sampled_positions: [u64; 2],
+    sample_at: Time,
 }
 
 fn get_peer(daemon: &Daemon) -> Peer {
@@ -118,6 +121,9 @@ impl Planner {
         {
             return None;
         }
+        if context.check_interval(&mut self.sample_at, context.get_suspicion_timeout()) {
+            self.sampled_positions = [self.sampled_positions[1], sequencer.position];
+        }
         // A guest on the ring is a member that `hosts` has ceased to list.
         let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
         let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
@@ -168,7 +174,7 @@ impl Planner {
                 && self.transfers.is_empty()
             {
                 let replica_count = compute_replica_count(context.config);
-                let slots = select_followers(context, machine, &self.demotions, replica_count);
+                let slots = select_followers(context, sequencer, &self.demotions, replica_count);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
@@ -328,16 +334,19 @@ impl Planner {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })
             .filter(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon))
-            .map(|(slot, daemon)| (self.demotions.get_last_time(slot), daemon))
             .collect();
         let affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
         while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
-            let rank_candidate = |&(demoted_at, daemon): &(Option<Time>, &Daemon)| {
+            let rank_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
                 let domain = daemon.identity.failure_domain.as_str();
                 let domain_rank = (affected_domains.contains(domain), Reverse(sequencer.get_domain_share(domain)));
-                (count_domain(daemon), daemon.feed.is_none(), domain_rank, daemon.failure_count, demoted_at)
+                // No transfer tests a follower, and one that has failed unnoticed would stop the next ring.
+                let is_lagging =
+                    daemon.feed.is_some() && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0];
+                let failure_rank = (daemon.failure_count, self.demotions.get_last_time(slot));
+                (is_lagging, count_domain(daemon), daemon.feed.is_none(), domain_rank, failure_rank)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

@@ -244,8 +244,6 @@ pub(super) struct Learner {
     machine: Option<Machine>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
-    /// When they had, on the clock that includes pauses.
-    pub real_loaded_at: Time,
 }
 
 impl Learner {
@@ -258,7 +256,6 @@ impl Learner {
             sequencer: None,
             machine: None,
             older_items: Some(Archive::default()),
-            real_loaded_at: Time(0),
         }
     }
 
@@ -332,7 +329,6 @@ impl Learner {
             Part::ItemsEnd => {
                 let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
-                self.real_loaded_at = context.get_lease_time();
             }
             Part::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);

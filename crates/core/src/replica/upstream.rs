@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Malformed};
 use crate::feed::{FeedStatus, Feeds};
 use crate::payload::PayloadExchange;
-use crate::record::ControlRecord;
+use crate::record::{Attachment, ControlRecord};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Change, StopReport};
 use crate::stream::{DaemonStream, Streams};
@@ -33,8 +33,10 @@ pub(crate) struct Upstream {
     pub(super) digest_check: DigestCheck,
     pub(super) feeds: Feeds,
     pub(super) exchange: PayloadExchange,
-    /// The value that the leaves echo, and that the followers verify with their own leaves.
-    lease_round: u16,
+    /// The last two lease rounds that this replica has learned, the latest first.
+    lease_rounds: [u64; 2],
+    /// Counts those rounds. It stands for the latest one in the streams' headers.
+    stream_round: u16,
     /// Whether a daemon has acknowledged data that only another process of this incarnation can have sent.
     pub(super) has_ack_of_unsent_data: bool,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
@@ -48,7 +50,8 @@ impl Upstream {
             exchange: PayloadExchange::new(machine.sequencer.generation),
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
-            lease_round: 1,
+            lease_rounds: [0; 2],
+            stream_round: 1,
             machine,
             incarnation,
             streams: Streams::default(),
@@ -68,10 +71,9 @@ impl Upstream {
         header: &ChannelHeader,
         body: &[u8],
     ) -> Result<(), Malformed> {
-        let stream =
-            self.machine.sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot));
-        match stream {
-            Some(stream) if stream.channel.is_addressed_by(header) => {
+        let sequencer = &self.machine.sequencer;
+        match sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot)) {
+            Some(stream) if stream.channel.is_addressed_by(header) && !stream.hides_quorum_loss(sequencer) => {
                 self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
                 if self.has_ack_of_unsent_data { Ok(()) } else { stream.channel.handle_datagram(context, header, body) }
             }
@@ -111,10 +113,23 @@ impl Upstream {
         }
     }
 
+    /// See [`DaemonStream::hides_quorum_loss`].
+    pub fn hides_quorum_loss_locally(&self) -> bool {
+        let sequencer = &self.machine.sequencer;
+        !sequencer.has_quorum
+            && self.streams.as_slice().iter().any(|stream| stream.is_local && stream.hides_quorum_loss(sequencer))
+    }
+
     /// The upstream's end of this daemon's own stream.
     pub fn get_local_channel(&mut self) -> Option<&mut Channel> {
         let stream = self.streams.find_stream(self.machine.sequencer.find_slot(self.incarnation)?)?;
         stream.is_local.then_some(&mut stream.channel)
+    }
+
+    /// Iterates over the channels to this replica's leaves and followers.
+    pub(super) fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
+        let leaves = self.streams.as_slice().iter().filter(|stream| !stream.is_local);
+        leaves.map(|stream| &stream.channel).chain(self.feeds.iterate_channels())
     }
 
     /// Applies a bounded part of the committed log, and returns the changes that the caller may also have to act on.
@@ -154,7 +169,7 @@ impl Upstream {
                 if sequencer.find_daemon(slot).is_some_and(|daemon| daemon.upstream == self.incarnation) =>
             {
                 let mut stream = DaemonStream::new(context.now, sequencer, slot);
-                stream.channel.lease_round = self.lease_round;
+                stream.channel.lease_round = self.stream_round;
                 self.streams.insert_stream(stream);
             }
             Change::Attached(slot) => _ = self.streams.remove_stream(slot),
@@ -177,7 +192,7 @@ impl Upstream {
         conditions: &RingConditions,
         visit_count: u64,
     ) {
-        let status = FeedStatus { conditions: *conditions, visit_count, lease_round: self.lease_round };
+        let status = FeedStatus { conditions: *conditions, visit_count, lease_round: self.lease_rounds[0] };
         self.feeds.send_messages(context, ring, self.machine.applied_seq, &status);
         self.streams.send_batches(context, self.get_apply_lag(context.now));
         self.monitor.poll_timers(context, &mut self.machine, &mut self.streams, conditions, ring.index == Some(0));
@@ -189,6 +204,7 @@ impl Upstream {
     }
 
     pub(super) fn poll_intake(&mut self, context: &mut Context, conditions: &RingConditions) {
+        self.streams.dense_pacer.update_share(context, &self.machine.sequencer, conditions);
         if self.uses_intake() {
             let load = conditions.load.unwrap_or_default();
             self.exchange.poll_intake(context, &self.machine.sequencer, &mut self.streams, load);
@@ -237,23 +253,20 @@ impl Upstream {
         }
     }
 
-    pub(super) fn begin_lease_round(&mut self) {
-        self.lease_round = self.lease_round.wrapping_add(1);
-        self.streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.lease_round);
+    pub(super) fn set_lease_round(&mut self, round: u64) {
+        if round != self.lease_rounds[0] {
+            (self.lease_rounds, self.stream_round) = ([round, self.lease_rounds[0]], self.stream_round.wrapping_add(1));
+            self.streams.as_mut_slice().iter_mut().for_each(|stream| stream.channel.lease_round = self.stream_round);
+        }
     }
 
-    /// Whether every active leaf and every follower has answered in this lease round, each leaf at `fresh_from` or later.
-    pub(super) fn are_daemons_verified(&self, fresh_from: Time) -> bool {
-        let suspended = &self.machine.sequencer.suspended_daemons;
-        let mut leaves = self
-            .streams
-            .as_slice()
-            .iter()
-            .filter(|stream| !stream.is_local && !suspended.contains(stream.attachment.slot));
-        // The echo of the round shows that an answer is not a stale datagram.
-        let has_answered =
-            |channel: &Channel| channel.heard_at >= Some(fresh_from) && channel.echoed_round == Some(self.lease_round);
-        leaves.all(|stream| has_answered(&stream.channel)) && self.feeds.are_verified(self.lease_round)
+    /// Iterates over the daemons that depend on this replica, each with the last lease round that it has echoed.
+    pub(super) fn iterate_echoes(&self) -> impl Iterator<Item = (Attachment, u64)> {
+        let own_echoes = self.streams.as_slice().iter().filter_map(|stream| {
+            let age = if stream.is_local { 0 } else { self.stream_round.wrapping_sub(stream.channel.echoed_round?) };
+            Some((stream.attachment, *self.lease_rounds.get(usize::from(age))?))
+        });
+        own_echoes.chain(self.feeds.iterate_echoes())
     }
 
     pub(super) fn has_unapplied_entries(&self) -> bool {
@@ -282,13 +295,15 @@ impl Upstream {
 
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
         let mut requests = self.monitor.assess_daemons(context, &self.machine.sequencer, &mut self.streams, conditions);
-        requests.merge(self.feeds.assess_followers(context, &self.machine.sequencer, conditions));
+        let burst_delay = self.monitor.get_burst_delay(context);
+        requests.merge(self.feeds.assess_followers(context, &self.machine.sequencer, conditions, burst_delay));
         requests
     }
 
     pub(super) fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
         let mut load = self.monitor.measure_load(context, &self.machine.sequencer, &self.streams);
         load.is_backlog_full |= self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+        load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
         load.merge(self.feeds.measure_load(context, conditions))
     }
 }

@@ -5,9 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Load;
+use crate::Time;
+use crate::channel::Channel;
 use crate::context::Context;
 
 const LOSSY_LINK_FACTOR: u32 = 4;
+/// In suspicion timeouts: how long a channel's path counts as new.
+const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RingConditions {
@@ -24,10 +28,24 @@ pub(crate) struct RingConditions {
 }
 
 impl RingConditions {
-    /// The silence after which a peer is suspect. A daemon that loses datagrams itself is the likelier cause, and will
-    /// probably leave the ring first.
-    pub fn get_peer_silence_limit(&self) -> Duration {
-        self.silence_limit * if self.is_link_lossy { LOSSY_LINK_FACTOR } else { 1 }
+    /// The silence after which the leaf or follower on `channel` is suspended. `is_suspect` is whether a failure, which may
+    /// have affected that daemon too, opened the channel.
+    pub fn compute_silence_limit(
+        &self,
+        context: &Context,
+        channel: &Channel,
+        opened_at: Time,
+        is_suspect: bool,
+    ) -> Duration {
+        // A daemon that loses datagrams itself is the likelier cause, and will probably leave the ring first.
+        let mut limit = self.silence_limit * if self.is_link_lossy { LOSSY_LINK_FACTOR } else { 1 };
+        // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
+        let is_path_new = channel.heard_at.is_none()
+            || context.now - opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();
+        if is_path_new && !is_suspect {
+            limit = limit * 5 / 2;
+        }
+        limit + 2 * channel.sender.round_trip.get_min()
     }
 
     /// Whether something that follows each visit of the token is overdue after `delay`.

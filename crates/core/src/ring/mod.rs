@@ -33,7 +33,7 @@ use log::{Fragment, Log};
 use loss::LossMeter;
 pub(crate) use loss::LossReport;
 use repair::Repair;
-pub(crate) use token::{LeaseReport, Load, Queueing, Summary, Token};
+pub(crate) use token::{LeaseState, Load, Queueing, Summary, Token};
 
 /// Entries that every member holds are kept up to this size, for a learner that is about to be promoted.
 const LOG_TAIL_BYTES: usize = 2 << 20;

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::window::BASE_WINDOW_BYTES;
 use super::{ChangeRequests, LossReport};
-use crate::sequencer::Slot;
+use crate::sequencer::{DaemonSet, Slot};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Token {
@@ -41,10 +41,7 @@ pub(crate) struct Token {
     pub partial_summary: Option<Summary>,
     /// The reports of all members in the previous rotation.
     pub summary: Option<Summary>,
-    /// The leases of this rotation's holders so far.
-    pub partial_lease: LeaseReport,
-    /// Those of the previous rotation. An epoch's first has none, and orders no client record.
-    pub lease: LeaseReport,
+    pub lease: LeaseState,
 }
 
 impl Token {
@@ -63,26 +60,25 @@ impl Token {
     }
 }
 
-/// The quorum lease of one member, or of several. The default allows no ordering.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LeaseReport {
-    /// The shortest lease.
+/// The quorum lease, as the leader has written it for this rotation, and the members' additions. See `replica::lease`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LeaseState {
+    /// Of the lease on a quorum, and of the one on every host.
     pub remaining_time: Duration,
+    pub all_hosts_remaining_time: Duration,
+    /// The host list of that quorum.
+    pub hosts_digest: u64,
     /// Whether the lease ends early, because the ring could run on guests alone.
     pub is_reduced: bool,
-    /// Whether a member waits for new voters.
+    /// Whether the quorum depends on new voters.
     pub is_waiting: bool,
-}
-
-impl LeaseReport {
-    pub fn merge(self, other: Self) -> Self {
-        let remaining_time = self.remaining_time.min(other.remaining_time);
-        Self {
-            remaining_time,
-            is_reduced: self.is_reduced || other.is_reduced,
-            is_waiting: self.is_waiting || other.is_waiting,
-        }
-    }
+    pub round: u64,
+    /// The daemons that have echoed `round` or the one before it.
+    pub echoes: DaemonSet,
+    /// The lowest position of the holders' sequencers. A slot identifies only a daemon that was admitted by then.
+    pub position: u64,
+    /// The longest time that a holder's clock may have omitted since its previous visit.
+    pub omitted_time: Duration,
 }
 
 /// How long the streams of one member wait in queues, or the sum over several members that have leaves.
@@ -128,6 +124,8 @@ pub(crate) struct Load {
     pub is_backlog_full: bool,
     /// Whether a daemon is busy with deliveries to its clients. Only bulk records wait for it.
     pub is_delivery_behind: bool,
+    /// The upstreams that have recently admitted records of dense groups.
+    pub dense_upstream_count: u16,
     pub queueing: Queueing,
 }
 
@@ -139,6 +137,7 @@ impl Load {
             total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
             is_backlog_full: self.is_backlog_full || other.is_backlog_full,
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
+            dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
             queueing: self.queueing.merge(other.queueing),
         }
     }

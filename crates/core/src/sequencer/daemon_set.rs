@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 pub(crate) type Slot = u16;
 
 /// Inline for up to 512 daemons.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DaemonSet(SmallVec<[u64; 8]>);
 
 impl Clone for DaemonSet {

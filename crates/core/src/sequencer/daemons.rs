@@ -99,7 +99,7 @@ impl Sequencer {
         Attachment { slot, number: self.get_daemon(slot).attachment_number }
     }
 
-    pub(super) fn is_current(&self, attachment: Attachment) -> bool {
+    pub fn is_current(&self, attachment: Attachment) -> bool {
         self.find_daemon(attachment.slot).is_some_and(|daemon| daemon.attachment_number == attachment.number)
     }
 

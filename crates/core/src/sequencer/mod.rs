@@ -49,7 +49,8 @@ pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 use groups::Group;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
 pub(crate) use quorum::GuestMembers;
-use replicas::{Feed, Replicas};
+pub(crate) use replicas::Feed;
+use replicas::Replicas;
 use safe::SafeMessages;
 use stops::Stops;
 pub(crate) use stops::{StopReport, StopStage, StopState};
@@ -78,8 +79,7 @@ pub(crate) enum Change {
 pub(crate) struct Effects {
     pub items: Vec<Item>,
     pub changes: Vec<Change>,
-    /// The daemons that count for quorum from now on, after their admission or a suspension, or under another
-    /// upstream in the same epoch.
+    /// The daemons that count for quorum from now on, after their admission or a suspension.
     pub new_voters: Vec<Slot>,
 }
 

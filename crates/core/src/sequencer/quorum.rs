@@ -37,6 +37,31 @@ impl Sequencer {
         self.hosts.len().max(self.previous_hosts.as_ref().map_or(0, HostList::len))
     }
 
+    /// Whether every host is a voter, and no earlier list matters.
+    pub fn has_all_hosts(&self) -> bool {
+        self.voter_count == self.hosts.len() && self.previous_hosts.is_none()
+    }
+
+    fn is_previous_voter(&self, previous_hosts: &HostList, slot: Slot) -> bool {
+        let can_vote = |daemon: &Daemon| {
+            daemon.is_confirmed && daemon.is_host_list_checked && previous_hosts.contains(&daemon.identity.name)
+        };
+        !self.suspended_daemons.contains(slot) && self.find_daemon(slot).is_some_and(can_vote)
+    }
+
+    /// Returns the index in `slots` up to which their daemons are a quorum.
+    pub fn find_quorum_index(&self, mut slots: impl Iterator<Item = Slot>) -> Option<usize> {
+        let (mut count, mut previous_count) = (0, 0);
+        slots.position(|slot| {
+            count += usize::from(self.is_voter(slot));
+            let has_previous_majority = self.previous_hosts.as_ref().is_none_or(|hosts| {
+                previous_count += usize::from(self.is_previous_voter(hosts, slot));
+                hosts.is_majority(previous_count)
+            });
+            has_previous_majority && self.hosts.is_majority(count)
+        })
+    }
+
     pub(super) fn record_new_voter(&mut self, slot: Slot) {
         // A guest can count for `previous_hosts`.
         if self.is_voter(slot) || self.previous_hosts.is_some() {
@@ -97,13 +122,6 @@ impl Sequencer {
         self.iterate_daemons().filter(|&(slot, _)| self.is_voter(slot))
     }
 
-    fn has_previous_majority(&self) -> bool {
-        self.previous_hosts.as_ref().is_none_or(|hosts| {
-            let is_listed = |daemon: &&Daemon| daemon.is_host_list_checked && hosts.contains(&daemon.identity.name);
-            hosts.is_majority(self.iterate_voting_daemons().filter(is_listed).count())
-        })
-    }
-
     fn adopt_hosts(&mut self, hosts: HostList) {
         let previous_voters: DaemonSet = self.iterate_voters().map(|(slot, _)| slot).collect();
         for daemon in self.daemons.iter_mut().flatten() {
@@ -130,7 +148,7 @@ impl Sequencer {
     pub(super) fn update_quorum(&mut self) {
         let previous_state = self.get_quorum_state();
         self.voter_count = self.iterate_voters().count();
-        self.has_quorum = self.hosts.is_majority(self.voter_count) && self.has_previous_majority();
+        self.has_quorum = self.find_quorum_index(self.all_daemons.iterate_slots()).is_some();
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             self.adopt_hosts(hosts);
         }

@@ -20,6 +20,8 @@ pub(crate) struct Feed {
     pub feeder: u64,
     /// From the same counter as the attachments.
     pub number: u64,
+    /// Whether the failure of the previous feeder caused it, and may have affected the follower too.
+    pub is_suspect: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,10 +119,7 @@ impl Sequencer {
     /// Gives every follower a feeder and every leaf an upstream, if the followers have changed.
     pub(super) fn update_topology(&mut self) {
         if self.is_topology_stale {
-            // The new upstream's lease does not cover them yet, and only a new epoch would shorten it.
-            for slot in self.balance_leaves() {
-                self.record_new_voter(slot);
-            }
+            self.balance_leaves();
             self.assign_feeders(false);
         }
     }
@@ -168,12 +167,13 @@ impl Sequencer {
             return;
         }
         self.attachment_count += 1;
-        let feed = Feed { feeder, number: self.attachment_count };
+        let previous_feeder = self.get_daemon(slot).feed.map(|feed| self.find_slot(feed.feeder));
+        let is_suspect = previous_feeder.flatten().is_some_and(|previous| self.suspended_daemons.contains(previous));
+        let feed = Feed { feeder, number: self.attachment_count, is_suspect };
         if self.get_daemon_mut(slot).feed.replace(feed).is_some() && !is_new_epoch {
             let served = DaemonSet::from_iter(
                 self.all_daemons.iterate_slots().filter(|&each| self.get_daemon(each).upstream_slot == slot),
             );
-            served.iterate_slots().for_each(|served_slot| self.record_new_voter(served_slot));
             self.emit_cluster_item_to(ClusterItem::Resubmit, served);
         }
     }

@@ -67,10 +67,6 @@ impl Sequencer {
         let daemon = self.get_daemon_mut(slot);
         (daemon.upstream, daemon.upstream_slot) = (upstream, upstream_slot);
         (daemon.attachment_number, daemon.is_suspect) = (attachment_number, is_suspect);
-        // A new epoch shortens the leases of the members, but a follower's can have been verified without this daemon.
-        if has_followers {
-            self.record_new_voter(slot);
-        }
         self.effects.changes.push(Change::Attached(slot));
     }
 
@@ -183,11 +179,6 @@ impl Sequencer {
         self.effects.changes.push(Change::RingChanged);
     }
 
-    /// Whether the quorum has enough voters to spare, because a moved leaf does not count for the duration of a lease.
-    pub fn can_move_leaves(&self) -> bool {
-        self.hosts.is_majority(self.voter_count * 3 / 4)
-    }
-
     pub fn get_leaf_share(&self, incarnation: u64) -> u8 {
         self.find_slot(incarnation).map_or(FULL_LEAF_SHARE, |slot| self.get_daemon(slot).leaf_share)
     }
@@ -212,8 +203,7 @@ impl Sequencer {
         }
         self.get_daemon_mut(slot).leaf_share = leaf_share.clamp(1, FULL_LEAF_SHARE);
         self.record_domain_share(slot);
-        // The new upstream's lease does not cover them yet, and only a new epoch would shorten it.
-        self.balance_leaves().into_iter().for_each(|slot| self.record_new_voter(slot));
+        self.balance_leaves();
     }
 
     /// Returns the leaves that have a new upstream.

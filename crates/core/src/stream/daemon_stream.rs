@@ -8,6 +8,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::Kind;
+use crate::peak_delay::PeakDelay;
 use crate::record::Attachment;
 use crate::sequencer::{Sequencer, Slot};
 
@@ -21,8 +22,6 @@ const MIN_PROGRESS_BYTES: u64 = 32 << 10;
 /// A stream that lacks a payload requests those of this many stored items at once.
 const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 
-const PEAK_DELAY_LIFETIME: Duration = Duration::from_secs(1);
-
 /// Once the daemon has consumed the channel up to `offset`, it has all of its items up to `position`.
 struct Checkpoint {
     offset: u64,
@@ -35,9 +34,26 @@ struct Checkpoint {
 pub(super) struct Backlog {
     /// The channel has every item up to this position.
     pub position: u64,
+    /// About when the next item was ordered.
     pub since: Time,
+    /// A position of the sequencer and its time, which becomes `since` once the stream has passed it.
+    mark: Option<(u64, Time)>,
     /// Since when the next item has lacked its payload.
     pub blocked_since: Option<Time>,
+}
+
+impl Backlog {
+    pub fn new(now: Time, position: u64) -> Self {
+        Self { position, since: now, mark: None, blocked_since: None }
+    }
+
+    /// A stream that keeps waiting briefly for payloads may never leave its backlog, although it keeps up.
+    fn update_age(&mut self, now: Time, last_position: u64) {
+        if let Some((_, marked_at)) = self.mark.take_if(|(position, _)| *position <= self.position) {
+            self.since = marked_at;
+        }
+        self.mark.get_or_insert((last_position, now));
+    }
 }
 
 pub(crate) struct DaemonStream {
@@ -58,8 +74,7 @@ pub(crate) struct DaemonStream {
     pub opened_at: Time,
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
-    /// A recent long time that the daemon took to acknowledge a batch, and when that ended.
-    peak_delay: (Duration, Time),
+    peak_delay: PeakDelay,
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested in vain.
@@ -79,7 +94,7 @@ impl DaemonStream {
             ),
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
-            backlog: Some(Backlog { position, since: now, blocked_since: None }),
+            backlog: Some(Backlog::new(now, position)),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,
@@ -87,7 +102,7 @@ impl DaemonStream {
             progress_at: now,
             opened_at: now,
             timers_started_at: now,
-            peak_delay: (Duration::ZERO, now),
+            peak_delay: PeakDelay::default(),
             healthy_since: None,
             are_records_lost: false,
         }
@@ -128,6 +143,9 @@ impl DaemonStream {
     /// Translates the channel's consumed offset into a position. `last_position` is the sequencer's.
     #[inline]
     pub(super) fn update_acked_position(&mut self, now: Time, last_position: u64) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.update_age(now, last_position);
+        }
         let sender = &self.channel.sender;
         let (offset, position) =
             (sender.get_end_offset(), self.backlog.map_or(last_position, |backlog| backlog.position));
@@ -142,10 +160,7 @@ impl DaemonStream {
             self.checkpoints.front().filter(|checkpoint| checkpoint.offset <= sender.consumed_offset)
         {
             self.acked_position = self.acked_position.max(checkpoint.position);
-            let delay = now - checkpoint.created_at.max(self.timers_started_at);
-            if delay >= self.get_peak_delay(now) {
-                self.peak_delay = (delay.min(PEAK_DELAY_LIFETIME), now);
-            }
+            self.peak_delay.record_delay(now, now - checkpoint.created_at.max(self.timers_started_at));
             self.progress_at = now;
             self.checkpoints.pop_front();
         }
@@ -168,6 +183,14 @@ impl DaemonStream {
         blocked_since.map_or(Duration::ZERO, |since| now - since.max(self.timers_started_at))
     }
 
+    /// Whether the item that reports the loss of the quorum may wait behind a missing payload indefinitely. The upstream
+    /// then stays silent, so that the daemon's `removal_timeout` runs.
+    pub fn hides_quorum_loss(&self, sequencer: &Sequencer) -> bool {
+        !sequencer.has_quorum
+            && self.backlog.is_some_and(|backlog| backlog.blocked_since.is_some())
+            && sequencer.suspended_daemons.contains(self.attachment.slot)
+    }
+
     /// The age of the oldest item that the daemon has not acknowledged.
     pub fn get_lag(&self, now: Time) -> Duration {
         let oldest_checkpoint = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at);
@@ -177,13 +200,9 @@ impl DaemonStream {
             .max(self.timers_started_at)
     }
 
-    /// The longest recent acknowledgement delay. It decays linearly.
+    /// The longest recent acknowledgement delay.
     pub fn get_peak_delay(&self, now: Time) -> Duration {
-        let (delay, measured_at) = self.peak_delay;
-        let remaining = PEAK_DELAY_LIFETIME.saturating_sub(now - measured_at);
-        Duration::from_micros(
-            (delay.as_micros() as u64 * remaining.as_micros() as u64) / PEAK_DELAY_LIFETIME.as_micros() as u64,
-        )
+        self.peak_delay.get_delay(now)
     }
 
     pub fn get_silence(&self, now: Time) -> Duration {

@@ -2,6 +2,7 @@
 
 mod archive;
 mod daemon_stream;
+mod dense_pacer;
 mod store;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
 pub(crate) use archive::Archive;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
+use dense_pacer::DensePacer;
 pub(crate) use store::ItemStore;
 
 /// Batches sent in one poll, so that the token waits little.
@@ -48,11 +50,6 @@ const BULK_TURN_DIVISOR: usize = 8;
 /// That lengthens all turns of a visit together by at most its budget divided by this. Daemons that keep sending large
 /// messages would otherwise take most of each visit. See `journal/flow-control.md`.
 const EXEMPT_BUDGET_DIVISOR: usize = 4;
-/// About the least that a delivery costs a daemon. Admission is no faster, so little is ordered before one reports that
-/// it is behind. See `journal/large-fan-out.md`.
-const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
-/// How far admission may be ahead of that rate.
-const DENSE_BURST: Duration = Duration::from_millis(1);
 
 /// The payloads outside the log.
 pub(crate) trait PayloadSource {
@@ -73,8 +70,7 @@ pub(crate) struct Streams {
     intake_cursor: usize,
     /// The time up to which the batches sent so far have used their `stream_batch_spacing`.
     batch_clock: Time,
-    /// The earliest time at which a daemon can have delivered the admitted records of dense groups.
-    dense_clock: Time,
+    pub dense_pacer: DensePacer,
     /// The streams that lost a turn at a record of a dense group, each at most once. They get it before the round-robin
     /// continues, which could otherwise reach the same few streams first at every visit.
     deferred_indexes: VecDeque<usize>,
@@ -129,9 +125,7 @@ impl Streams {
             if stream.backlog.is_none() {
                 match stream.channel.sender.reserve_frame().zip(payload) {
                     Some((output, payload)) => item.write(output, payload),
-                    None => {
-                        stream.backlog = Some(Backlog { position: item.position - 1, since: now, blocked_since: None })
-                    }
+                    None => stream.backlog = Some(Backlog::new(now, item.position - 1)),
                 }
             }
         }
@@ -262,9 +256,8 @@ impl Streams {
         let (mut cost_bytes, mut empty_count, mut join_run) = (0, 0, JoinRun::default());
         let backlog_bytes = self.get_record_bytes().max(1);
         let mut exempt_budget_bytes = budget_bytes / EXEMPT_BUDGET_DIVISOR;
-        let max_dense_clock = context.now + DENSE_BURST;
         while cost_bytes < budget_bytes && empty_count < self.streams.len() {
-            let index = self.select_next_turn(!is_bulk_paused && self.dense_clock <= max_dense_clock);
+            let index = self.select_next_turn(!is_bulk_paused && self.dense_pacer.can_admit(context));
             let DaemonStream { channel, attachment, .. } = &mut self.streams[index];
             let next_origin_seq = sequencer.get_daemon(attachment.slot).next_origin_seq;
             // Turns in proportion to the backlogs drain all of them in the same time, as one FIFO would.
@@ -276,14 +269,13 @@ impl Streams {
             {
                 let fan_out = sequencer.estimate_fan_out(record, &mut join_run).unwrap_or_default();
                 if fan_out.dense_count > 0 {
-                    if is_bulk_paused || self.dense_clock > max_dense_clock {
+                    if is_bulk_paused || !self.dense_pacer.can_admit(context) {
                         if offset == 0 && !self.deferred_indexes.contains(&index) {
                             self.deferred_indexes.push_back(index);
                         }
                         break;
                     }
-                    self.dense_clock =
-                        self.dense_clock.max(context.now) + MIN_DELIVERY_TIME * fan_out.dense_count as u32;
+                    self.dense_pacer.record_admission(context, fan_out.dense_count);
                 } else if is_bulk_paused && fan_out.is_fragment {
                     break;
                 }
@@ -296,7 +288,7 @@ impl Streams {
                 let delivery_bytes = DELIVERY_COST_BYTES * fan_out.delivery_count;
                 let (plain_bytes, bulk_bytes) = match () {
                     _ if fan_out.is_fragment => (0, record.len()),
-                    // A longer turn could use all of `DENSE_BURST`, and leave none for the next daemon.
+                    // A longer turn could use the pacer's whole burst, and leave none for the next daemon.
                     _ if fan_out.dense_count > 0 => (record.len() + delivery_bytes, 0),
                     _ => (record.len(), delivery_bytes),
                 };

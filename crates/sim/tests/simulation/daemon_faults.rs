@@ -6,12 +6,44 @@ use ordercast_sim::{Cluster, Fault, Filter, HostIndex, LinkRule, Parameters, Sim
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, get_wait,
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
+    get_wait,
 };
 
 const HOST_COUNT: usize = 30;
 
-fn start_cluster() -> LoadedCluster {
+/// Returns the parameters for a number of hosts.
+type BuildParameters = fn(usize) -> Parameters;
+
+/// Declares each function as two tests: with the automatic `replica_count`, and without followers.
+macro_rules! test_both_data_paths {
+    ($($name:ident),* $(,)?) => {
+        mod with_followers {
+            $(#[test] fn $name() { super::$name(super::build_parameters) })*
+        }
+        mod without_followers {
+            $(#[test] fn $name() { super::$name(|host_count| super::disable_followers(super::build_parameters(host_count))) })*
+        }
+    };
+}
+
+test_both_data_paths!(
+    leaf_failure_delays_only_safe_messages,
+    ring_member_failure_costs_at_most_300_ms_and_two_reformations,
+    ring_member_pause_among_400_daemons_suspends_none_of_its_leaves,
+    graceful_stop_loses_no_send_and_costs_at_most_100_ms,
+    four_crashes_disconnect_only_their_own_clients,
+    crash_of_a_failure_domain_disconnects_only_its_own_clients,
+    partitioned_minority_orders_nothing_and_loses_nothing,
+    leaves_that_fail_and_return_together_share_their_views,
+    large_payloads_do_not_prolong_the_failure_of_ring_members,
+    idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts,
+    minority_with_the_whole_ring_stops_ordering,
+    loss_of_the_ring_majority_gives_notices_and_a_new_generation,
+    churn_and_reconnects_cause_no_reformation
+);
+
+fn start_cluster(build_parameters: BuildParameters) -> LoadedCluster {
     LoadedCluster::start_default(build_parameters(HOST_COUNT))
 }
 
@@ -38,8 +70,7 @@ fn run_crash(mut loaded: LoadedCluster, hosts: &[HostIndex]) -> Outcome {
     outcome
 }
 
-#[test]
-fn leaf_failure_delays_only_safe_messages() {
+fn leaf_failure_delays_only_safe_messages(build_parameters: BuildParameters) {
     for (safe_probability, max_wait) in [(0.0, 15 * MILLISECOND), (0.05, 300 * MILLISECOND)] {
         for is_crash in [false, true] {
             let workload = WorkloadParameters { safe_probability, ..WorkloadParameters::new(2 * HOST_COUNT) };
@@ -52,11 +83,10 @@ fn leaf_failure_delays_only_safe_messages() {
     }
 }
 
-#[test]
-fn ring_member_failure_costs_at_most_300_ms_and_two_reformations() {
+fn ring_member_failure_costs_at_most_300_ms_and_two_reformations(build_parameters: BuildParameters) {
     for index in [0, 1, 4, 8] {
         for is_crash in [false, true] {
-            let loaded = start_cluster();
+            let loaded = start_cluster(build_parameters);
             let member = loaded.ring[index];
             let outcome = if is_crash { run_crash(loaded, &[member]) } else { run_pause(loaded, member) };
             outcome.assert_max_reformations(2);
@@ -65,8 +95,7 @@ fn ring_member_failure_costs_at_most_300_ms_and_two_reformations() {
     }
 }
 
-#[test]
-fn ring_member_pause_among_400_daemons_suspends_none_of_its_leaves() {
+fn ring_member_pause_among_400_daemons_suspends_none_of_its_leaves(build_parameters: BuildParameters) {
     let loaded = LoadedCluster::start_default(build_parameters(400));
     let member = loaded.ring[3];
     let outcome = run_pause(loaded, member);
@@ -115,10 +144,9 @@ fn retention_limit_bounds_the_memory_for_a_paused_leaf_under_load() {
     assert_eq!(loaded.finish_run().list_disconnected_hosts(), [leaf].into());
 }
 
-#[test]
-fn graceful_stop_loses_no_send_and_costs_at_most_100_ms() {
+fn graceful_stop_loses_no_send_and_costs_at_most_100_ms(build_parameters: BuildParameters) {
     for index in [0, 4, 12] {
-        let mut loaded = start_cluster();
+        let mut loaded = start_cluster(build_parameters);
         let host = loaded.get_host(index);
         let cluster = &mut loaded.simulation.cluster;
         let sender = cluster.connect_client(host, "sender").unwrap();
@@ -160,17 +188,15 @@ fn rolling_restart_disconnects_each_client_once() {
     }
 }
 
-#[test]
-fn four_crashes_disconnect_only_their_own_clients() {
+fn four_crashes_disconnect_only_their_own_clients(build_parameters: BuildParameters) {
     for indexes in [[0, 1, 2, 3], [5, 6, 7, 8], [0, 2, 4, 6], [7, 8, 0, 15]] {
-        let loaded = start_cluster();
+        let loaded = start_cluster(build_parameters);
         let hosts = indexes.map(|index| loaded.get_host(index));
         run_crash(loaded, &hosts).assert_max_wait(&hosts, 500 * MILLISECOND);
     }
 }
 
-#[test]
-fn crash_of_a_failure_domain_disconnects_only_its_own_clients() {
+fn crash_of_a_failure_domain_disconnects_only_its_own_clients(build_parameters: BuildParameters) {
     for domain in 0..3 {
         let parameters = Parameters { failure_domain_count: 3, ..build_parameters(HOST_COUNT) };
         // The first domain starts early, so that the initial ring is not spread.
@@ -187,10 +213,9 @@ fn crash_of_a_failure_domain_disconnects_only_its_own_clients() {
     }
 }
 
-#[test]
-fn partitioned_minority_orders_nothing_and_loses_nothing() {
+fn partitioned_minority_orders_nothing_and_loses_nothing(build_parameters: BuildParameters) {
     for direction in 0..3 {
-        let mut loaded = start_cluster();
+        let mut loaded = start_cluster(build_parameters);
         let minority = [&loaded.ring[..4], &loaded.leaves[..8]].concat();
         let inbound = LinkRule::impair_inbound(&minority, Filter::All, BLOCKED);
         let fault = match direction {
@@ -211,9 +236,8 @@ fn partitioned_minority_orders_nothing_and_loses_nothing() {
     }
 }
 
-#[test]
-fn leaves_that_fail_and_return_together_share_their_views() {
-    let mut loaded = start_cluster();
+fn leaves_that_fail_and_return_together_share_their_views(build_parameters: BuildParameters) {
+    let mut loaded = start_cluster(build_parameters);
     let (observer, leaves) = (loaded.ring[0], loaded.leaves[..12].to_vec());
     loaded.run_fault(Fault::Partition(leaves.clone()), SECOND);
     let outcome = loaded.finish_run();
@@ -227,8 +251,7 @@ fn leaves_that_fail_and_return_together_share_their_views() {
     }
 }
 
-#[test]
-fn large_payloads_do_not_prolong_the_failure_of_ring_members() {
+fn large_payloads_do_not_prolong_the_failure_of_ring_members(build_parameters: BuildParameters) {
     for (member_count, max_wait) in [(1, 300 * MILLISECOND), (4, 500 * MILLISECOND)] {
         let workload =
             WorkloadParameters { large_payload_probability: 0.02, ..WorkloadParameters::new(2 * HOST_COUNT) };
@@ -242,8 +265,7 @@ fn large_payloads_do_not_prolong_the_failure_of_ring_members() {
     }
 }
 
-#[test]
-fn idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts() {
+fn idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts(build_parameters: BuildParameters) {
     let mut simulation = Simulation::form_cluster(build_parameters(HOST_COUNT));
     simulation.run_for(10 * SECOND);
     let ring = simulation.cluster.list_ring_members();
@@ -255,9 +277,8 @@ fn idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts() {
     assert!(datagram_count < 10 * 16 * (HOST_COUNT - ring.len()) as u64, "{datagram_count} datagrams in 10 s");
 }
 
-#[test]
-fn minority_with_the_whole_ring_stops_ordering() {
-    let mut loaded = start_cluster();
+fn minority_with_the_whole_ring_stops_ordering(build_parameters: BuildParameters) {
+    let mut loaded = start_cluster(build_parameters);
     let ring = loaded.ring.clone();
     loaded.simulation.cluster.inject_fault(Fault::Partition(ring.clone()));
     loaded.simulation.run_for(500 * MILLISECOND);
@@ -269,9 +290,8 @@ fn minority_with_the_whole_ring_stops_ordering() {
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }
 
-#[test]
-fn loss_of_the_ring_majority_gives_notices_and_a_new_generation() {
-    let mut loaded = start_cluster();
+fn loss_of_the_ring_majority_gives_notices_and_a_new_generation(build_parameters: BuildParameters) {
+    let mut loaded = start_cluster(build_parameters);
     let hosts = loaded.ring[..5].to_vec();
     let crash_time = loaded.simulation.cluster.get_time();
     loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
@@ -287,8 +307,7 @@ fn loss_of_the_ring_majority_gives_notices_and_a_new_generation() {
     assert_eq!(notice_count, 2 * (HOST_COUNT - hosts.len()));
 }
 
-#[test]
-fn churn_and_reconnects_cause_no_reformation() {
+fn churn_and_reconnects_cause_no_reformation(build_parameters: BuildParameters) {
     let workload = WorkloadParameters {
         join_or_leave_probability: 0.7,
         mean_interval: 30 * MILLISECOND / 1000,

@@ -10,7 +10,9 @@ use ordercast_sim::{
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss};
+use crate::support::{
+    LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss, disable_followers,
+};
 
 /// A ring of 9 with 8 leaves on each member.
 const HOST_COUNT: usize = 81;
@@ -48,7 +50,7 @@ fn build_fast_parameters(host_count: usize) -> Parameters {
 impl LoadedCluster {
     /// Starts [`SEND_RATE`] sends of 4,000 bytes per second, on links of [`FAST_LINK`]. A message reaches about 15 leaves.
     fn start_on_fast_links() -> Self {
-        let mut loaded = Self::start_with_groups(build_fast_parameters(HOST_COUNT), 12);
+        let mut loaded = Self::start_with_groups(disable_followers(build_fast_parameters(HOST_COUNT)), 12);
         loaded.set_send_rate(SEND_RATE);
         assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry SEND_RATE");
         loaded
@@ -168,7 +170,7 @@ fn slow_member_with_a_shallow_queue_is_relieved() {
 #[test]
 fn overload_of_equal_links_moves_no_leaf() {
     // Every leaf receives every message, so each member sends 290 bytes per microsecond for 8,000 sends per second.
-    let mut loaded = LoadedCluster::start_with_groups(build_fast_parameters(HOST_COUNT), 1);
+    let mut loaded = LoadedCluster::start_with_groups(disable_followers(build_fast_parameters(HOST_COUNT)), 1);
     loaded.set_send_rate(12_000);
     assert!(loaded.run_interval(3 * SECOND).refused_count > 0, "the load must exceed FAST_LINK");
     assert_eq!(loaded.count_share_changes(), 0);
@@ -233,8 +235,9 @@ fn link_that_stays_slow_causes_few_moves_and_no_further_refusal() {
     loaded.finish_without_blame();
 }
 
+/// A leaf echoes the lease rounds itself, through any upstream.
 #[test]
-fn quorum_that_depends_on_moved_leaves_waits_for_their_lease() {
+fn quorum_that_depends_on_moved_leaves_does_not_wait() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     let upstreams = loaded.list_upstreams();
     loaded.slow_down_members(&[4], SLOW_LINK);
@@ -242,7 +245,6 @@ fn quorum_that_depends_on_moved_leaves_waits_for_their_lease() {
         assert!(loaded.simulation.cluster.get_time() < Time(0) + 5 * SECOND, "no leaf has moved");
         loaded.simulation.run_for(MILLISECOND);
     }
-    let moved_at = loaded.simulation.cluster.get_time();
     loaded.set_send_rate(100);
     loaded.simulation.cluster.heal_all_faults();
     // The 41 hosts that remain are a majority only with the moved leaves.
@@ -257,11 +259,8 @@ fn quorum_that_depends_on_moved_leaves_waits_for_their_lease() {
     let cluster = &mut loaded.simulation.cluster;
     let sender = cluster.connect_client(member, "sender").unwrap();
     cluster.leave_group(sender, "empty");
-    loaded
-        .simulation
-        .wait_until("the request is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
-    let wait = loaded.simulation.cluster.get_time() - moved_at;
-    assert!((1200 * MILLISECOND..1600 * MILLISECOND).contains(&wait), "a request was ordered {wait:?} after the move");
+    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    loaded.simulation.wait_until("the request is ordered", 100 * MILLISECOND, is_ordered);
     loaded.finish_run();
 }
 
@@ -315,7 +314,7 @@ fn promotion_avoids_the_failure_domain_of_a_slow_member() {
     // One domain has no member, so two can supply the next one.
     let failure_domain_count = 10;
     for index in [1, 8] {
-        let parameters = Parameters { failure_domain_count, ..build_fast_parameters(HOST_COUNT) };
+        let parameters = disable_followers(Parameters { failure_domain_count, ..build_fast_parameters(HOST_COUNT) });
         let mut loaded = LoadedCluster::start_with_groups(parameters, 12);
         loaded.set_send_rate(SEND_RATE);
         loaded.slow_down_members(&[index], SLOW_LINK);

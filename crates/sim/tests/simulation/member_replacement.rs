@@ -9,13 +9,13 @@ use ordercast_wire::request::Service;
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+    disable_followers,
 };
 
 const HOST_COUNT: usize = 40;
 
 /// A log of 35 MB/s on links of 1 Gbit/s with a round trip of 4 ms. Each message goes to about 4 daemons.
-fn start_busy_cluster(seed: u64) -> LoadedCluster {
-    let mut parameters = Parameters { seed, ..build_parameters(HOST_COUNT) };
+fn start_busy_cluster(mut parameters: Parameters) -> LoadedCluster {
     parameters.network.bytes_per_microsecond = 125;
     (parameters.network.delay, parameters.network.jitter) = (3 * MILLISECOND / 2, MILLISECOND);
     let workload = WorkloadParameters {
@@ -40,8 +40,10 @@ fn get_max_log_bytes(simulation: &Simulation) -> u64 {
 
 #[test]
 fn busy_ring_replaces_its_members_within_2_s() {
-    for (seed, member_count) in [(0, 1), (1, 3)] {
-        let mut loaded = start_busy_cluster(seed);
+    for (seed, member_count, replica_count) in [(0, 1, None), (1, 3, None), (0, 1, Some(9)), (1, 3, Some(9))] {
+        let mut parameters = Parameters { seed, ..build_parameters(HOST_COUNT) };
+        parameters.tuning.replica_count = replica_count;
+        let mut loaded = start_busy_cluster(parameters);
         let hosts = loaded.ring[3..3 + member_count].to_vec();
         loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
         let duration = loaded.simulation.wait_until("the ring is complete", 2 * SECOND, |cluster| {
@@ -63,8 +65,11 @@ fn busy_ring_replaces_its_members_within_2_s() {
 fn overloaded_ring_replaces_its_members_within_2_s() {
     let (host_count, group_count, send_interval) = (81, 9, SECOND / 14_000);
     // In the second case, the learners fall far behind before they can request a repair.
-    for (seed, blocked_time) in [(0, Duration::ZERO), (1, SECOND)] {
+    for (seed, blocked_time, replica_count) in
+        [(0, Duration::ZERO, Some(9)), (1, SECOND, Some(9)), (0, Duration::ZERO, None)]
+    {
         let mut parameters = Parameters { seed, ..build_parameters(host_count) };
+        parameters.tuning.replica_count = replica_count;
         (parameters.settings.max_datagram_bytes, parameters.tuning.receive_buffer_bytes) = (8900, 8 << 20);
         (parameters.network.delay, parameters.network.jitter) = (MILLISECOND, MILLISECOND / 2);
         (parameters.network.bytes_per_microsecond, parameters.network.transmit_queue_bytes) = (140, 2800 << 10);
@@ -164,7 +169,7 @@ fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
 
 #[test]
 fn member_that_is_slow_during_a_transfer_stays() {
-    let mut loaded = start_busy_cluster(0);
+    let mut loaded = start_busy_cluster(disable_followers(build_parameters(HOST_COUNT)));
     let hosts = loaded.ring[5..].to_vec();
     loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");

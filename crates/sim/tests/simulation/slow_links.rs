@@ -4,7 +4,9 @@ use ordercast_sim::{
     Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
+};
 
 /// Bursts of up to 20 messages of 2,000 bytes: about 21 KB per operation.
 fn build_bulk_workload(operations_per_millisecond: u32) -> WorkloadParameters {
@@ -125,7 +127,8 @@ fn late_fragments_count_as_no_loss() {
 #[test]
 fn leaves_follow_an_upstream_in_their_failure_domain() {
     let (host_count, failure_domain_count) = (36, 3);
-    let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count, ..build_parameters(host_count) });
+    let parameters = disable_followers(Parameters { failure_domain_count, ..build_parameters(host_count) });
+    let mut simulation = Simulation::form_cluster(parameters);
     simulation.run_for(2 * SECOND);
     let upstreams = (0..host_count).filter_map(|host| Some((host, simulation.cluster.get_status(host).upstream?)));
     let near_leaves = upstreams

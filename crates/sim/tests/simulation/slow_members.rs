@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, WorkloadParameters};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, disable_followers};
 
 const HOST_COUNT: usize = 25;
 
 /// Starts a ring of 5, under 24 MB/s that reach few leaves.
 fn start_cluster() -> LoadedCluster {
-    let mut parameters = build_ring_parameters(HOST_COUNT, 5);
+    let mut parameters = disable_followers(build_ring_parameters(HOST_COUNT, 5));
     (parameters.settings.commit_copies, parameters.settings.max_datagram_bytes) = (3, 8900);
     let workload = WorkloadParameters {
         group_count: 50,

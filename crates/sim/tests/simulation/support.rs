@@ -7,7 +7,7 @@ use ordercast_checker::{End, Sample};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, ReformationReason};
 use ordercast_sim::{
-    Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation, TraceLevel,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation, TraceLevel,
     WorkloadParameters, parse_host_name,
 };
 
@@ -25,6 +25,17 @@ pub fn build_ring_parameters(host_count: usize, ring_size: usize) -> Parameters 
     let mut parameters = build_parameters(host_count);
     parameters.settings.ring_size = ring_size;
     parameters
+}
+
+/// Makes the ring members the only replicas, so that they serve every leaf and the log carries every payload.
+pub fn disable_followers(mut parameters: Parameters) -> Parameters {
+    parameters.tuning.replica_count = Some(parameters.settings.ring_size);
+    parameters
+}
+
+pub fn has_all_replicas(cluster: &Cluster) -> bool {
+    let status = cluster.get_status(cluster.list_ring_members()[0]);
+    status.is_ring_complete && status.replica_count >= status.target_replica_count
 }
 
 /// Returns a loss on every link, for which no host counts as faulty.
@@ -48,7 +59,9 @@ impl LoadedCluster {
     }
 
     pub fn start_workload(parameters: Parameters, workload: WorkloadParameters) -> Self {
-        Self::load_simulation(Simulation::form_cluster(parameters), workload)
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+        Self::load_simulation(simulation, workload)
     }
 
     pub fn load_simulation(mut simulation: Simulation, workload: WorkloadParameters) -> Self {
