@@ -45,6 +45,9 @@ impl<'a> Daemons<'a> {
             )?;
         }
         shared_config += "]\n";
+        if let Some(replica_count) = scenario.replica_count {
+            writeln!(shared_config, "replica_count = {replica_count}")?;
+        }
         if let Some(path) = &agent.key_file {
             writeln!(shared_config, "key_file = {}", toml::Value::try_from(std::path::absolute(path)?)?)?;
         }

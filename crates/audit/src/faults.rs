@@ -18,7 +18,7 @@ use crate::history::{Fault, Record, Recorder};
 use crate::scenario::{Action, FaultClass, Scenario, Target, parse_daemon_name};
 
 const LOSS_PERCENT: u32 = 15;
-/// How long before a fault the agents read the ring's members.
+/// How long before a fault the agents read the daemons' roles.
 const PREPARATION_MS: u32 = 700;
 
 struct ScheduledFault<'a> {
@@ -45,18 +45,22 @@ fn build_schedule(scenario: &Scenario) -> Vec<ScheduledFault<'_>> {
     schedule
 }
 
-fn select_targets(scenario: &Scenario, fault: &ScheduledFault, ring: &[u32]) -> Vec<u32> {
+/// `replicas` are those outside the ring.
+fn select_targets(scenario: &Scenario, fault: &ScheduledFault, ring: &[u32], replicas: &[u32]) -> Vec<u32> {
     let (target, host_count) = (fault.class.target, scenario.hosts.len());
     let mut candidates: Vec<Vec<u32>> = match target {
-        Target::Leaf | Target::RingMember => (0..scenario.daemon_count).map(|daemon| vec![daemon]).collect(),
+        Target::Leaf | Target::Replica | Target::RingMember => {
+            (0..scenario.daemon_count).map(|daemon| vec![daemon]).collect()
+        }
         Target::Host => (0..host_count).map(|host| scenario.list_daemons(host).collect()).collect(),
         Target::UpperHost => (host_count / 2..host_count).map(|host| scenario.list_daemons(host).collect()).collect(),
     };
-    // Filtering after the shuffle keeps agents in agreement even if one has a slightly older ring.
+    // Filtering after the shuffle keeps agents in agreement even if one has slightly older roles.
     Rng::with_seed(fault.seed).shuffle(&mut candidates);
     candidates.retain(|daemons| match target {
-        Target::Leaf => !ring.contains(&daemons[0]),
-        Target::RingMember => ring.contains(&daemons[0]),
+        Target::Leaf => !ring.contains(&daemons[0]) && !replicas.contains(&daemons[0]),
+        Target::Replica if !replicas.is_empty() => replicas.contains(&daemons[0]),
+        Target::Replica | Target::RingMember => ring.contains(&daemons[0]),
         Target::Host | Target::UpperHost => true,
     });
     candidates.into_iter().take(fault.class.count).flatten().collect()
@@ -90,7 +94,10 @@ impl Driver<'_> {
         let Some(status) = self.daemons.query_status() else { return Ok(()) };
         let names = status["ring"].as_array().context("the status has no ring")?;
         let ring: Vec<_> = names.iter().filter_map(|name| parse_daemon_name(name.as_str()?)).collect();
-        let targets = &select_targets(scenario, fault, &ring);
+        let daemons = status["daemons"].as_array().context("the status has no daemons")?;
+        let replicas = daemons.iter().filter(|daemon| daemon["role"] == "replica");
+        let replicas: Vec<_> = replicas.filter_map(|daemon| parse_daemon_name(daemon["name"].as_str()?)).collect();
+        let targets = &select_targets(scenario, fault, &ring, &replicas);
         self.recorder.sleep_until(fault.start_ms);
         thread::scope(|scope| {
             let mut threads = Vec::new();
@@ -172,5 +179,27 @@ impl Driver<'_> {
         nft.stdin.take().expect("stdin is piped").write_all(script.as_bytes())?;
         ensure!(nft.wait()?.success(), "nft refused the script {script:?}");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_sorted_targets(target: Target, replicas: &[u32]) -> Vec<u32> {
+        let class = &FaultClass { action: Action::Kill, target, count: 6, duration_ms: (0, 0), interval_ms: (1, 1) };
+        let scenario = Scenario { daemon_count: 6, ..Scenario::default() };
+        let mut targets =
+            select_targets(&scenario, &ScheduledFault { class, start_ms: 0, end_ms: 0, seed: 1 }, &[0, 1], replicas);
+        targets.sort_unstable();
+        targets
+    }
+
+    #[test]
+    fn each_target_selects_its_role() {
+        assert_eq!(select_sorted_targets(Target::RingMember, &[2, 4]), [0, 1]);
+        assert_eq!(select_sorted_targets(Target::Replica, &[2, 4]), [2, 4]);
+        assert_eq!(select_sorted_targets(Target::Leaf, &[2, 4]), [3, 5]);
+        assert_eq!(select_sorted_targets(Target::Replica, &[]), [0, 1]);
     }
 }

@@ -16,6 +16,8 @@ pub struct Scenario {
     pub base_port: u16,
     pub daemon_count: u32,
     pub ring_size: u32,
+    /// The replicas, with the ring members. Without it the daemons choose the number.
+    pub replica_count: Option<u32>,
     /// Client I connects to daemon I modulo `daemon_count`.
     pub client_count: u32,
     /// Every client whose index is a multiple of it reads too slowly for its receive limit.
@@ -90,7 +92,10 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Target {
+    /// A daemon that is no replica.
     Leaf,
+    /// A replica outside the ring, or a ring member if there is none.
+    Replica,
     RingMember,
     /// Every daemon of a host.
     Host,
@@ -116,6 +121,10 @@ impl Scenario {
         ensure!((1..=self.daemon_count).contains(&host_count), "hosts needs 1 to daemon_count entries");
         ensure!(self.client_count >= self.daemon_count, "client_count is under daemon_count");
         ensure!(self.daemon_count <= (u16::MAX - self.base_port).into(), "base_port + daemon_count exceeds 65535");
+        ensure!(
+            self.replica_count.is_none_or(|count| (self.ring_size..=self.daemon_count).contains(&count)),
+            "replica_count is not between ring_size and daemon_count"
+        );
         ensure!(self.recovery_s <= self.load_s, "recovery_s exceeds load_s");
         ensure!(!self.group_classes.is_empty(), "group_classes is empty");
         for GroupClass { group_count, member_count: (minimum, maximum), .. } in &self.group_classes {

@@ -11,6 +11,8 @@ pub struct FaultRecord {
     /// Daemon indices, or client indices for `kill_clients`. On all hosts together.
     pub targets: Vec<usize>,
     pub ring_member_count: usize,
+    /// The targets that were replicas outside the ring.
+    pub replica_count: usize,
     /// Just before the first target was affected.
     pub start_ns: u64,
     /// Just after the last target was affected.
@@ -38,12 +40,17 @@ impl FaultRecord {
             Action::Loss => &format!("{}% loss at", self.fault.loss_percent.unwrap_or_default()),
             Action::KillClients => return format!("kill {} clients", self.targets.len()),
         };
-        match (&self.targets[..], self.ring_member_count) {
-            (&[index], 0) => format!("{action} {} (leaf)", format_daemon_name(index)),
-            (&[index], _) => format!("{action} {} (ring member)", format_daemon_name(index)),
-            (targets, ring_member_count) => {
+        match (&self.targets[..], self.ring_member_count, self.replica_count) {
+            (&[index], 0, 0) => format!("{action} {} (leaf)", format_daemon_name(index)),
+            (&[index], 0, _) => format!("{action} {} (replica)", format_daemon_name(index)),
+            (&[index], ..) => format!("{action} {} (ring member)", format_daemon_name(index)),
+            (targets, ring_member_count, 0) => {
                 format!("{action} {} daemons ({ring_member_count} in the ring)", targets.len())
             }
+            (targets, ring_member_count, replica_count) => format!(
+                "{action} {} daemons ({ring_member_count} in the ring, {replica_count} other replicas)",
+                targets.len()
+            ),
         }
     }
 }

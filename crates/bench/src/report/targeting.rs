@@ -66,6 +66,7 @@ mod tests {
             fault: workload.faults[fault_index],
             targets: vec![daemon_index],
             ring_member_count: 0,
+            replica_count: 0,
             start_ns: 10 * SECOND_NS,
             effective_ns: 10 * SECOND_NS,
             end_ns: Some(12 * SECOND_NS),

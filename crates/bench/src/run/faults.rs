@@ -27,14 +27,15 @@ impl Run<'_> {
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault) -> Result<()> {
-        let ring = self.observer.poll_cluster(&self.cluster, self.clock, &self.faults);
+        let replicas = self.observer.poll_cluster(&self.cluster, self.clock, &self.faults);
         let merge = |left: (Option<_>, Option<_>), right: (_, _)| (left.0.or(right.0), left.1.or(right.1));
-        let (ring, last_ring) = self.hosts.combine_values((ring, self.observer.get_last_ring()), merge)?;
-        let ring = ring.or(last_ring).unwrap_or_default();
+        let (replicas, last_replicas) =
+            self.hosts.combine_values((replicas, self.observer.get_last_replicas()), merge)?;
+        let replicas = replicas.or(last_replicas).unwrap_or_default();
         let previous =
             self.faults.iter().rev().map(FaultRecord::get_daemon_indices).find(|indices| !indices.is_empty());
         let candidates = Candidates {
-            ring: &ring,
+            replicas: &replicas,
             excluded: &self.list_affected_daemons(|_| true),
             previous: previous.unwrap_or_default(),
         };
@@ -45,9 +46,19 @@ impl Run<'_> {
             Vec::new()
         });
         let start_ns = self.clock.read_ns();
-        let mut record =
-            FaultRecord { fault, targets, ring_member_count: 0, start_ns, effective_ns: start_ns, end_ns: None };
-        record.ring_member_count = record.get_daemon_indices().iter().filter(|index| ring.contains(index)).count();
+        let mut record = FaultRecord {
+            fault,
+            targets,
+            ring_member_count: 0,
+            replica_count: 0,
+            start_ns,
+            effective_ns: start_ns,
+            end_ns: None,
+        };
+        let count_targets =
+            |role: &[usize]| record.get_daemon_indices().iter().filter(|index| role.contains(index)).count();
+        (record.ring_member_count, record.replica_count) =
+            (count_targets(&replicas.ring), count_targets(&replicas.followers));
         let (daemon_indices, fault_index) = (self.list_local_targets(&record), self.faults.len());
         self.faults.push(record);
         match fault.action {

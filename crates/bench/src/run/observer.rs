@@ -1,6 +1,7 @@
-//! Follows the ring and the cluster's events through the status of one daemon at a time.
+//! Follows the replicas and the cluster's events through the status of one daemon at a time.
 
-use ordercast_daemon::admin::{Event, State, StatusReport};
+use ordercast_daemon::admin::{Event, Role, State, StatusReport};
+use serde::{Deserialize, Serialize};
 
 use crate::clock::{Clock, MILLISECOND_NS};
 use crate::cluster::{LocalCluster, parse_daemon_name};
@@ -13,6 +14,14 @@ const SAME_DAEMON_TOLERANCE_NS: u64 = 3 * MILLISECOND_NS;
 const OTHER_DAEMON_TOLERANCE_NS: u64 = 500 * MILLISECOND_NS;
 const MAX_ATTEMPT_COUNT: usize = 3;
 
+/// Daemon indices.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Replicas {
+    pub ring: Vec<usize>,
+    /// The replicas outside the ring.
+    pub followers: Vec<usize>,
+}
+
 #[derive(Default)]
 pub struct Observer {
     pub log: EventLog,
@@ -23,21 +32,22 @@ pub struct Observer {
     /// The current daemon's events before this time are in `log` already.
     source_horizon_ns: u64,
     last_poll_ns: u64,
-    /// The ring that a daemon reported last, also without a quorum.
-    ring: Vec<usize>,
+    /// Those that a daemon reported last, also without a quorum.
+    replicas: Replicas,
 }
 
 impl Observer {
-    /// Records new events. Returns the ring members, unless no daemon on this host can tell.
-    pub fn poll_cluster(&mut self, cluster: &LocalCluster, clock: Clock, faults: &[FaultRecord]) -> Option<Vec<usize>> {
+    /// Records new events. Returns the replicas, unless no daemon on this host can tell.
+    pub fn poll_cluster(&mut self, cluster: &LocalCluster, clock: Clock, faults: &[FaultRecord]) -> Option<Replicas> {
         let get_fault_end_ns = |index: usize| {
             let records = faults.iter().filter(|record| record.get_daemon_indices().contains(&index));
             records.map(|record| record.end_ns.unwrap_or(u64::MAX)).max()
         };
         let mut indices = cluster.get_local_indices();
         indices.retain(|&index| get_fault_end_ns(index) != Some(u64::MAX));
-        // A leaf is preferred, because answering delays the token.
-        indices.sort_by_cached_key(|&index| (get_fault_end_ns(index), self.ring.contains(&index), usize::MAX - index));
+        // A leaf is preferred, because answering delays the token or other daemons' messages.
+        let get_roles = |index| [&self.replicas.ring, &self.replicas.followers].map(|each| each.contains(&index));
+        indices.sort_by_cached_key(|&index| (get_fault_end_ns(index), get_roles(index), usize::MAX - index));
         let mut reports = indices.iter().take(MAX_ATTEMPT_COUNT).filter_map(|&index| cluster.query_status(index).ok());
         let Some(report) = reports.next() else {
             self.log.missed_poll_count += 1;
@@ -45,13 +55,17 @@ impl Observer {
         };
         self.record_events(&report, clock.read_ns());
         if !report.status.ring.is_empty() {
-            self.ring = report.status.ring.iter().filter_map(|name| parse_daemon_name(name)).collect();
+            let followers = report.status.daemons.iter().filter(|daemon| daemon.role == Role::Replica);
+            self.replicas = Replicas {
+                ring: report.status.ring.iter().filter_map(|name| parse_daemon_name(name)).collect(),
+                followers: followers.filter_map(|daemon| parse_daemon_name(&daemon.name)).collect(),
+            };
         }
-        (report.status.state == State::Active).then(|| self.ring.clone())
+        (report.status.state == State::Active).then(|| self.replicas.clone())
     }
 
-    pub fn get_last_ring(&self) -> Option<Vec<usize>> {
-        (!self.ring.is_empty()).then(|| self.ring.clone())
+    pub fn get_last_replicas(&self) -> Option<Replicas> {
+        (!self.replicas.ring.is_empty()).then(|| self.replicas.clone())
     }
 
     fn record_events(&mut self, report: &StatusReport, now_ns: u64) {

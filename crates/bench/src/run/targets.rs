@@ -3,12 +3,12 @@
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
+use super::observer::Replicas;
 use crate::workload::{Action, Fault, Target, Workload};
 
 /// The cluster at the start of a fault.
 pub struct Candidates<'a> {
-    /// Daemon indices of the ring members.
-    pub ring: &'a [usize],
+    pub replicas: &'a Replicas,
     /// The daemons of the faults that are in force. Only `previous` selects them again.
     pub excluded: &'a [usize],
     /// The daemons of the latest fault on daemons.
@@ -29,19 +29,24 @@ pub fn select_targets(
         Ok(indices)
     };
     let daemons = (0..workload.daemon_count).filter(|index| !candidates.excluded.contains(index));
-    let (ring_members, leaves): (Vec<_>, Vec<_>) = daemons.clone().partition(|index| candidates.ring.contains(index));
+    let Replicas { ring, followers } = candidates.replicas;
+    let (ring_members, others): (Vec<_>, Vec<_>) = daemons.clone().partition(|index| ring.contains(index));
+    let (other_replicas, leaves): (Vec<_>, Vec<_>) = others.iter().partition(|index| followers.contains(index));
     let mut targets = match (fault.target, fault.ring_member_count) {
         _ if fault.action == Action::KillClients => {
             draw_indices((0..workload.client_count).collect(), fault.count, "clients")?
         }
         (Target::Random, None) => draw_indices(daemons.collect(), fault.count, "daemons")?,
-        (Target::Random, Some(count)) => {
-            [draw_indices(ring_members, count, "ring members")?, draw_indices(leaves, fault.count - count, "leaves")?]
-                .concat()
-        }
+        (Target::Random, Some(count)) => [
+            draw_indices(ring_members, count, "ring members")?,
+            draw_indices(others, fault.count - count, "daemons outside the ring")?,
+        ]
+        .concat(),
         (Target::TokenHolder, _) => draw_indices(ring_members, fault.count, "ring members")?,
+        (Target::Replica, _) if followers.is_empty() => draw_indices(ring_members, fault.count, "replicas")?,
+        (Target::Replica, _) => draw_indices(other_replicas, fault.count, "replicas outside the ring")?,
         (Target::Leaf, _) => draw_indices(leaves, fault.count, "leaves")?,
-        (Target::RingMajority, _) => draw_indices(ring_members, candidates.ring.len() / 2 + 1, "ring members")?,
+        (Target::RingMajority, _) => draw_indices(ring_members, ring.len() / 2 + 1, "ring members")?,
         (Target::Previous, _) => candidates.previous.to_vec(),
         (Target::FailureDomain, _) => {
             let domains = draw_indices((0..workload.failure_domain_count).collect(), fault.count, "failure domains")?;
@@ -64,9 +69,14 @@ mod tests {
     const RING: [usize; 5] = [0, 3, 6, 9, 12];
 
     fn select_indices(keys: &str) -> Result<Vec<usize>> {
+        select_with_followers(keys, &[])
+    }
+
+    fn select_with_followers(keys: &str, followers: &[usize]) -> Result<Vec<usize>> {
         let fault = format!("fault.1={{at_s=11, action='kill', {keys}}}");
         let workload = load_small_workload(&["failure_domain_count=4", &fault])?;
-        let candidates = Candidates { ring: &RING, excluded: &[0], previous: &[0] };
+        let replicas = &Replicas { ring: RING.into(), followers: followers.into() };
+        let candidates = Candidates { replicas, excluded: &[0], previous: &[0] };
         select_targets(&workload, &workload.faults[1], &candidates, &mut Rng::with_seed(1))
     }
 
@@ -85,6 +95,16 @@ mod tests {
         assert_eq!(count_roles("count=7, ring_member_count=2"), (2, 5));
         let domain = select_indices("target='failure_domain'").unwrap();
         assert!(domain.len() >= 3 && domain.iter().all(|index| index % 4 == domain[0] % 4), "{domain:?}");
+    }
+
+    #[test]
+    fn replica_is_outside_the_ring_if_possible_and_is_no_leaf() {
+        let followers = [1, 2, 4, 5, 7, 8, 10];
+        assert_eq!(select_with_followers("target='replica', count=7", &followers).unwrap(), followers);
+        assert_eq!(select_with_followers("target='leaf', count=4", &followers).unwrap(), [11, 13, 14, 15]);
+        assert_eq!(select_indices("target='replica', count=4").unwrap(), [3, 6, 9, 12]);
+        let error = select_with_followers("target='replica', count=8", &followers).unwrap_err();
+        assert_eq!(error.to_string(), "it needs 8 replicas outside the ring, but there are 7");
     }
 
     #[test]

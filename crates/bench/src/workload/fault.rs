@@ -24,6 +24,7 @@ pub enum Target {
     Random,
     TokenHolder,
     Previous,
+    Replica,
     Leaf,
     RingMajority,
     FailureDomain,

@@ -177,6 +177,35 @@ fn every_action_runs_and_only_ended_connections_are_disconnects() {
 }
 
 #[test]
+fn small_workload_passes_with_replicas_outside_the_ring() {
+    let bench = Bench::new();
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/small.toml");
+    let faults = "fault=[
+        { at_s = 0.5, action = 'pause', target = 'replica', duration_s = 0.5 },
+        { at_s = 1.5, action = 'kill', target = 'replica', duration_s = 1 },
+        { at_s = 3.5, action = 'stop', target = 'leaf', duration_s = 0.5 },
+    ]";
+    let mut command = bench.build_command(&[workload, "--ring-size", "3", "--replica-count", "10"]);
+    // The slow readers would not reach their limit at this rate.
+    for setting in ["message_rate=1000", "warmup_s=0.5", "duration_s=5", "slow_reader=[]", faults] {
+        command.args(["--set", setting]);
+    }
+    Process::start(command.args(["--daemon-set", LONG_SUSPICION_TIMEOUT])).wait_for_exit().expect_success();
+    let report = bench.read_report();
+    let count_targets = |fault: &Value| ["ring_member_count", "replica_count"].map(|key| get_count(&fault[key]));
+    assert_eq!(
+        Vec::from_iter(report["faults"].as_array().unwrap().iter().map(count_targets)),
+        [[0, 1], [0, 1], [0, 0]]
+    );
+    assert!(get_count(&report["roles"]["replica"]["process_count"]) >= 5, "{}", report["roles"]);
+    // Only the 50 clients of each restarted daemon are disconnected.
+    assert_eq!(
+        (&report["disconnect_count"], &report["latency_ms"]["agreed"]["infinite_count"]),
+        (&100.into(), &0.into())
+    );
+}
+
+#[test]
 fn fault_targets_a_ring_member_while_there_is_no_quorum() {
     let bench = Bench::new();
     let faults = "fault=[
