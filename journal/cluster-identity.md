@@ -48,7 +48,7 @@ The original applied again only when it learned of its removal, 2.5 s later. Bef
 | --- | --- |
 | A coordinator yields if its voters hear the members that it does not | With one broken link, both ends have the same evidence |
 | Any datagram of the holder after the claimant's first probe is a denial | One reordered datagram of a crashed process would refuse its successor for `removal_timeout` |
-| A daemon that has received nothing for 2 suspicion timeouts probes the ring members in turn | Chosen. The probe is a claim against the clone, whose denial marks the address as shared. A delayed one only postpones a promotion. 1,000 seeds pass |
+| A daemon that has received nothing for 2 suspicion timeouts probes the ring members in turn | Chosen. The probe is a claim against the clone, whose denial marks the address as shared. A delayed one only postpones a promotion. Of 300 seeds 4 failed without it, and of 1,000 none with it |
 
 Not solved: a clone that takes every neighbor entry before any member has asked the original is indistinguishable from a replacement machine. It takes over once, and the original is then refused and reported.
 In 32 runs with real namespaces and alternating neighbor entries, a clone took over in one, and no healthy host was suspended in any.
