@@ -2,6 +2,7 @@
 
 use ordercast_core::status::{DemotionReason, Event, Role};
 use ordercast_sim::{Fault, Filter, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
+use ordercast_wire::request::Service;
 
 use super::setup::{REPLICA_COUNT, ReplicaCluster, build_delay, build_replica_parameters};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_ring_parameters};
@@ -114,24 +115,50 @@ fn leaf_only_daemons_never_become_replicas() {
 /// feed before the second snapshot.
 #[test]
 fn late_snapshot_does_not_replace_the_state_of_a_new_follower() {
-    for step_index in 0..40 {
+    for step_index in 0..60 {
         let mut parameters = build_ring_parameters(8, 3);
-        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(8));
-        parameters.network.delay = 4 * MILLISECOND;
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (3, Some(8));
+        parameters.network.delay = 5 * MILLISECOND;
         let mut simulation = Simulation::new(parameters);
         let snapshot_delay = LinkRule::impair_all(Filter::Kind("TransferDown"), build_delay(40 * MILLISECOND));
-        simulation.cluster.inject_fault(Fault::Noise(vec![snapshot_delay]));
+        // This lengthens the time from the leader's request until it has applied the record.
+        let commit_delay = LinkRule::impair_all(Filter::Kind("Progress"), build_delay(15 * MILLISECOND));
+        simulation.cluster.inject_fault(Fault::Noise(vec![snapshot_delay, commit_delay]));
         simulation.start_cluster(8);
         // The first learners become ready at a time that varies around that of the member's stop.
         let ack_loss = LinkRule::impair_all(Filter::Kind("TransferUp"), BLOCKED);
         let ack_loss = simulation.cluster.inject_fault(Fault::Noise(vec![ack_loss]));
-        simulation.start_workload(WorkloadParameters::new(8));
+        simulation.start_workload(WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(8) });
         let (start, member) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members()[1]);
-        simulation.run_for(300 * MILLISECOND);
+        simulation.run_for(400 * MILLISECOND - 3 * MILLISECOND * step_index);
         simulation.cluster.inject_fault(Fault::Stop(vec![member]));
-        simulation.run_for(4 * MILLISECOND * step_index);
+        simulation.run_for(3 * MILLISECOND * step_index);
         simulation.cluster.heal_fault(ack_loss);
         simulation.run_for(2 * SECOND);
         Outcome { report: simulation.finish_run(), start }.assert_only_affected(&[member]);
     }
+}
+
+/// A pause does not count toward the suspension of the followers, whose last reports must not renew the lease.
+#[test]
+fn paused_ring_orders_nothing_after_its_followers_have_founded_a_generation() {
+    let mut parameters = build_ring_parameters(11, 5);
+    parameters.tuning.replica_count = Some(11);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(11);
+    simulation.run_for(SECOND);
+    let [ring, followers] = [Role::RingMember, Role::Replica].map(|role| simulation.cluster.list_hosts_with_role(role));
+    let old_sender = simulation.cluster.connect_client(ring[0], "sender").unwrap();
+    let pause = simulation.cluster.inject_fault(Fault::Pause(ring.clone()));
+    simulation.cluster.inject_fault(Fault::Partition(ring));
+    simulation.cluster.restart_daemons(&followers);
+    let new_sender = simulation.cluster.connect_client(followers[0], "sender").unwrap();
+    assert!(simulation.cluster.send_message(new_sender, Service::Agreed, &["g0"], 10));
+    simulation
+        .wait_until("the new generation orders", 3 * SECOND, |cluster| cluster.get_unconfirmed_count(new_sender) == 0);
+    simulation.cluster.heal_fault(pause);
+    assert!(simulation.cluster.send_message(old_sender, Service::Agreed, &["g0"], 10));
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_unconfirmed_count(old_sender), 1);
+    simulation.finish_run();
 }

@@ -127,31 +127,42 @@ fn records_that_a_failed_relay_had_taken_are_submitted_again() {
 /// when it submits the message again, so it builds a descriptor for all of it.
 #[test]
 fn descriptor_replaces_the_fragments_that_are_in_the_log() {
-    for step_index in 0..80 {
+    for seed in 0..8 {
         let mut parameters = build_ring_parameters(9, 3);
-        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(9));
+        (parameters.seed, parameters.settings.commit_copies, parameters.tuning.replica_count) = (seed, 3, Some(9));
         let mut simulation = Simulation::new(parameters);
         (3..5).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
         simulation.start_cluster(5);
         let snapshot_loss = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
         let snapshot_loss = simulation.cluster.inject_fault(Fault::Noise(vec![snapshot_loss]));
-        // The members order further entries before they learn that the first is committed.
+        // The members order further entries before they learn that one is committed, and large entries arrive last.
+        let hosts = Vec::from_iter(5..9);
         let delay_kind = |(kind, delay)| LinkRule::impair_all(Filter::Kind(kind), build_delay(delay * MILLISECOND));
-        simulation
-            .cluster
-            .inject_fault(Fault::Noise([("Token", 4), ("Entry", 4), ("Progress", 12)].map(delay_kind).into()));
-        (5..9).for_each(|host| simulation.cluster.start_daemon(host));
+        let mut rules = Vec::from([("Token", 4), ("Entry", 4), ("Progress", 12)].map(delay_kind));
+        rules.push(LinkRule::impair_inbound(&hosts, Filter::LargerThan(1000), build_delay(10 * MILLISECOND)));
+        simulation.cluster.inject_fault(Fault::Noise(rules));
+        // Nearly every token visit finds a part of a message.
+        let capacity = LinkCapacity { bytes_per_microsecond: 10, transmit_queue_bytes: 4 << 20 };
+        simulation.cluster.inject_fault(Fault::SlowLink(hosts.clone(), capacity));
+        hosts.iter().for_each(|&host| simulation.cluster.start_daemon(host));
+        let senders =
+            Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
         simulation.run_for(600 * MILLISECOND);
-        let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
-        assert_eq!(leaves.len(), 6);
         simulation.cluster.heal_fault(snapshot_loss);
-        simulation.run_for(MILLISECOND * step_index);
-        for leaf in leaves {
-            let sender = simulation.cluster.connect_client(leaf, "sender").unwrap();
-            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["empty"], 500_000));
+        for _ in 0..100 {
+            if simulation.cluster.list_hosts_with_role(Role::Replica) == hosts {
+                break;
+            }
+            assert!(senders.iter().all(|&sender| simulation.cluster.send_message(
+                sender,
+                Service::Agreed,
+                &["empty"],
+                50_000
+            )));
+            simulation.run_for(6 * MILLISECOND);
         }
         simulation.wait_until("every message is ordered", 2 * SECOND, |cluster| {
-            cluster.iterate_nodes().all(|node| node.get_counters().send_buffer_bytes == 0)
+            senders.iter().all(|&sender| cluster.get_unconfirmed_count(sender) == 0)
         });
         simulation.finish_run();
     }
