@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::reformation::ReformationMessage;
-use crate::ring::{FragmentSet, RingConfig, Token};
+use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
 use crate::sequencer::StopReport;
 
 /// What a daemon states about itself when it asks for admission.
@@ -102,6 +102,7 @@ pub(crate) enum RingMessage {
         commit_seq: u64,
         aru: u64,
     },
+    ForwardedRecords(ForwardedRecords),
     /// Asks the leader to release an idle token.
     TokenRequest,
     /// Asks for fragments of entries, by `seq`.

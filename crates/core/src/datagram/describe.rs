@@ -8,7 +8,7 @@ use crate::reformation::ReformationMessage;
 pub const DATAGRAM_KINDS: &[&str] = &[
     "Probe", "Offer", "Join", "Reattach", "Removed", "Decided", "Token", "Progress", "RepairRequest", "PreVote",
     "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown", "TransferUp",
-    "FeedDown", "FeedUp", "Link",
+    "FeedDown", "FeedUp", "Link", "ForwardedRecords",
 ];
 
 /// Returns the name of a datagram's message type. Closely related types share one name.
@@ -42,6 +42,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Ring { message, .. } => match message {
             RingMessage::Token(_) => "Token",
             RingMessage::Progress { .. } | RingMessage::TokenRequest | RingMessage::EpochQuery => "Progress",
+            RingMessage::ForwardedRecords(_) => "ForwardedRecords",
             RingMessage::RepairRequest(_) => "RepairRequest",
             RingMessage::Reformation(message) => match message {
                 ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::datagram::{Control, Identity, RingMessage};
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
-use crate::ring::{Circulation, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
+use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
 use crate::{InputDeferral, Time};
 
@@ -28,6 +28,7 @@ pub(crate) struct Member {
     pub(super) planner: Planner,
     pub(super) circulation: Circulation,
     pub(super) reformation: Reformation,
+    forwarding: Forwarding,
     batcher: Batcher,
     leaf_share: LeafShare,
     link_check: LinkCheck,
@@ -44,6 +45,7 @@ impl Member {
         Self {
             circulation: Circulation::new(context.now, &ring, index, None),
             reformation: Reformation::new(context, index),
+            forwarding: Forwarding::default(),
             batcher: Batcher::default(),
             leaf_share: LeafShare::default(),
             link_check: LinkCheck::default(),
@@ -60,6 +62,7 @@ impl Member {
         let index = self.ring.index.expect("the ring lists this daemon");
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
+        self.forwarding.begin_epoch();
         self.planner.begin_epoch();
         self.link_check = LinkCheck::default();
         self.lease.begin_epoch();
@@ -89,6 +92,7 @@ impl Member {
                 self.ring.handle_progress(context.now, hop, commit_seq);
                 self.ring.handle_acknowledgement(context.now, sender_index, aru);
             }
+            RingMessage::ForwardedRecords(records) => self.forwarding.handle_records(sender_index, records),
             RingMessage::TokenRequest => self.circulation.handle_token_request(),
             RingMessage::Reformation(message) => {
                 let was_stopped = self.reformation.is_token_stopped();
@@ -162,6 +166,7 @@ impl Member {
         self.apply_entries(context);
         let conditions = self.circulation.get_conditions(context);
         self.upstream.poll_intake(context, &conditions);
+        self.forward_records(context);
         // A member without a working ring stays silent, so that its leaves look for another.
         if self.is_working(context) {
             self.upstream.serve_daemons(context, &self.ring, &conditions, self.visit_count);
@@ -212,7 +217,20 @@ impl Member {
 
     /// Whether this member needs the token to keep moving.
     fn has_work(&self) -> bool {
-        self.upstream.has_control_records() || self.upstream.has_records()
+        self.upstream.has_control_records() || self.has_records()
+    }
+
+    fn has_records(&self) -> bool {
+        self.upstream.has_records() || self.forwarding.get_record_bytes() > 0
+    }
+
+    /// Without followers the records contain the payloads, whose further copies would fill the members' links.
+    fn forward_records(&mut self, context: &mut Context) {
+        if !self.upstream.machine.sequencer.replicas.followers.is_empty() && !self.reformation.is_token_stopped() {
+            self.forwarding.poll_records(context, &self.ring, &self.circulation, |context, budget_bytes, output| {
+                self.upstream.take_records(context, budget_bytes, false, |record| output.extend_from_slice(record))
+            });
+        }
     }
 
     fn visit_token(&mut self, context: &mut Context) {
@@ -250,7 +268,10 @@ impl Member {
         let lease_state = &mut self.circulation.get_token_mut().lease;
         let has_lease = self.lease.visit_token(context, &mut self.upstream, &self.ring, lease_state);
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
-        self.upstream.take_records(context, if has_lease { budget_bytes } else { 0 }, is_bulk_paused, add_record);
+        let (index, token) = (self.ring.index.expect("the ring lists this daemon"), self.circulation.get_token_mut());
+        let budget_bytes =
+            self.forwarding.visit_token(token, index, if has_lease { budget_bytes } else { 0 }, &mut add_record);
+        self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
         let sequencer = &self.upstream.machine.sequencer;
         let mut load = self.upstream.measure_load(context, &conditions);
         load.queueing = self.leaf_share.measure_queueing(&self.upstream);
@@ -263,7 +284,7 @@ impl Member {
         );
         let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
         load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
-        let is_busy = self.upstream.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
+        let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
         let progress_seq =

@@ -18,6 +18,8 @@ const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
 /// A member that is closer to the token than these reads its inputs at once.
 const MIN_HOPS_TO_TOKEN: u64 = 32;
 const MIN_HOPS_SINCE_VISIT: u64 = 4;
+/// The token is one hop beyond the last known holder, and forwarded records take another. The third allows for jitter.
+const FORWARDING_HOP_COUNT: u64 = 3;
 const INITIAL_HOP_TIME: Duration = Duration::from_millis(1);
 /// A ring of one has no hop to pace its token while backpressure holds back its records.
 const THROTTLED_VISIT_INTERVAL: Duration = Duration::from_millis(1);
@@ -173,6 +175,16 @@ impl Circulation {
             hop if self.has_token() => hop,
             hop => hop.saturating_add(self.get_member_count() as u64),
         }
+    }
+
+    /// Returns the hop whose holder can still be sent records in time, if that precedes this member's next visit.
+    /// Forwarding trades datagrams for hops, so it has the same conditions as separate acknowledgements.
+    pub fn select_forwarding_hop(&self, context: &Context, ring: &Ring) -> Option<u64> {
+        self.select_broadcast_state(ring)?;
+        // Visits without entries are not announced.
+        let unreported_count = ((context.now - ring.progress_at).as_nanos() / self.hop_time.as_nanos()) as u64;
+        Some(ring.known_hop.saturating_add(FORWARDING_HOP_COUNT + unreported_count))
+            .filter(|&hop| hop < self.get_max_hop())
     }
 
     pub fn handle_token(&mut self, context: &mut Context, ring: &mut Ring, token: Box<Token>, is_stopped: bool) {

@@ -1,10 +1,12 @@
 //! The token and the commit rule.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
 use super::{ChangeRequests, LossReport};
 use crate::sequencer::{DaemonSet, Slot};
@@ -18,6 +20,8 @@ pub(crate) struct Token {
     pub commit_seq: u64,
     /// The `aru` of the latest holders, oldest first. It starts empty in each epoch.
     pub arus: SmallVec<[u64; 8]>,
+    /// By member index, the forwarded records that have been ordered.
+    pub ordered_prefixes: BTreeMap<u16, RecordPrefix>,
     /// Entry bytes of the last rotation.
     pub rotation_bytes: usize,
     /// The records that waited at all members at their last visits. A member's share of the window follows its part.

@@ -22,6 +22,7 @@ mod network_failures;
 mod omitted_pauses;
 mod quorum_lease;
 mod random_delays;
+mod record_forwarding;
 mod replicas;
 mod ring_redundancy;
 mod seeds;
