@@ -26,6 +26,7 @@ EVENT_TYPES: dict[type, str] = {
 }
 ERROR_NAMES: dict[type[Exception], str] = {
     ordercast.RefusedError: "refused",
+    ordercast.SendDeniedError: "send_denied",
     ordercast.DisconnectedError: "disconnected",
     ordercast.RejectedError: "rejected",
     ordercast.DaemonLostError: "daemon_lost",

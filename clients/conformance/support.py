@@ -57,6 +57,12 @@ class Cluster:
             for index in indices:
                 self.processes[index].send_signal(signal.SIGCONT)
 
+    def replace_settings(self, index, old_text, new_text):
+        """Edits a daemon's configuration file, and requests a reload."""
+        config_path = self.processes[index].args[-1]
+        config_path.write_text(config_path.read_text().replace(old_text, new_text))
+        self.processes[index].send_signal(signal.SIGHUP)
+
     def kill_daemon(self, index):
         self.processes[index].kill()
         self.processes[index].wait()

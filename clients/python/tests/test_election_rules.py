@@ -37,6 +37,24 @@ def test_claim_after_message_of_rival_fails():
     assert candidate.events == [Elected("e", 101)]
 
 
+def test_denied_claim_is_repeated_after_one_lease():
+    candidate = Candidate()
+    candidate.election.handle_denial(1.1)
+    assert not candidate.try_send(2.05)
+    assert candidate.try_send(2.15)
+    candidate.deliver_message(OWN, 2.2)
+    assert candidate.events == [Elected("e", 100)]
+
+
+def test_denied_renewal_is_repeated_and_does_not_extend_the_term():
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 1.1)
+    assert candidate.try_send(1.2)
+    candidate.election.handle_denial(1.25)
+    assert candidate.try_send(1.4)
+    assert (candidate.election.get_token(1.85), candidate.election.get_token(1.95)) == (100, None)
+
+
 def test_late_claim_fails():
     candidate = Candidate()
     candidate.deliver_message(OWN, 1.95)

@@ -89,6 +89,8 @@ impl Sender {
     }
 
     fn send_message(&mut self, payload: &[u8]) -> anyhow::Result<()> {
+        // Without this, an input that never ends would hide a denial.
+        self.connection.try_receive_ref().map(drop).map_err(|error| self.explain_error(error))?;
         let result = self.connection.send_blocking(self.service, &self.groups, payload, self.timeout);
         result.map_err(|error| self.explain_error(error))?;
         self.accepted_count += 1;
@@ -99,12 +101,13 @@ impl Sender {
         self.connection.flush(self.timeout).map_err(|error| self.explain_error(error))
     }
 
-    /// Adds the outcome of the input to `error`, and replaces `Error::Closing` with the reason for closing.
+    /// Adds the outcome of the input to `error`, and replaces `Error::Closing` and `Error::SendsDenied` with their causes.
     fn explain_error(&mut self, mut error: Error) -> anyhow::Error {
-        while matches!(error, Error::Closing) {
+        while matches!(error, Error::Closing | Error::SendsDenied { .. }) {
             error = self.connection.receive_ref(self.timeout).err().unwrap_or(error);
         }
         let outcome = match (self.accepted_count, &error) {
+            (_, Error::SendDenied { send_index, .. }) => format!("line {} reached no group", send_index + 1),
             (0, _) => "no line was sent".to_owned(),
             (count, Error::Timeout) => {
                 format!("the first {count} lines can still be ordered, and no later line was sent")

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ordercast_shm::queue::QueueError;
 use ordercast_shm::{ClientChannel, DESCRIPTOR_COUNT, Wakeup};
 use ordercast_wire::handshake::Welcome;
-use ordercast_wire::session::{Credit, EventRef};
+use ordercast_wire::session::{Credit, EventRef, SendDenial};
 use rustix::event::PollFlags;
 
 use crate::error::Ending;
@@ -37,6 +37,9 @@ pub struct Channel {
     /// Whether the previous `poll_event` found an event. The daemon is then alive, and the clock need not be read.
     has_recent_event: bool,
     refused_count: u64,
+    /// The denied sends that receives have reported, and those that a receive or a flush has.
+    received_denial_count: u64,
+    reported_denial_count: u64,
 }
 
 impl Channel {
@@ -69,6 +72,8 @@ impl Channel {
             final_ending: None,
             has_recent_event: false,
             refused_count: 0,
+            received_denial_count: 0,
+            reported_denial_count: 0,
         })
     }
 
@@ -138,6 +143,11 @@ impl Channel {
             Carrier::SharedMemory(memory) => memory.take_frame().map_err(Ending::InvalidQueue),
             Carrier::Socket(socket) => Ok(socket.take_frame()),
         };
+        if let Ok(Ok(SendDenial { send_index, group })) = frame.map(SendDenial::decode) {
+            self.received_denial_count += 1;
+            self.reported_denial_count = self.reported_denial_count.max(self.received_denial_count);
+            return Err(Error::SendDenied { send_index, group: group.into() });
+        }
         let event = frame.and_then(|frame| {
             let event = EventRef::decode(frame).map_err(Ending::InvalidFrame)?;
             if let (Some(views), EventRef::View(view)) = (views, &event) {
@@ -230,6 +240,13 @@ impl Channel {
             Carrier::Socket(socket) => socket.read_credit(&self.stream)?,
         }
         Ok(())
+    }
+
+    /// Fails if sends were denied that no call has reported.
+    pub fn check_denials(&mut self) -> Result<()> {
+        let count = self.get_credit().denied_send_count.saturating_sub(self.reported_denial_count);
+        self.reported_denial_count += count;
+        if count == 0 { Ok(()) } else { Err(Error::SendsDenied { count }) }
     }
 
     pub fn record_refusal(&mut self, refusal: Refusal) -> Error {

@@ -24,6 +24,13 @@ pub enum Error {
     /// Retry after [`Connection::wait_until_sendable`](crate::Connection::wait_until_sendable).
     #[error("the request was refused: {0}")]
     Refused(Refusal),
+    /// From a receive: an accepted message reaches nobody. `send_index` counts the connection's accepted messages
+    /// before it. The connection stays usable.
+    #[error("the daemon's access rules do not allow a send to {group:?}")]
+    SendDenied { send_index: u64, group: String },
+    /// From a flush: every other request is ordered. Receiving gives an [`Error::SendDenied`] for each.
+    #[error("the daemon's access rules have denied {count} of the flushed sends")]
+    SendsDenied { count: u64 },
     /// The caller's timeout expired. An established connection stays usable.
     #[error("the timeout expired")]
     Timeout,

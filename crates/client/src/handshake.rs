@@ -11,7 +11,7 @@ use ordercast_shm::DESCRIPTOR_COUNT;
 use ordercast_wire::DecodeError;
 use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
-    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
+    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, capability, check_client_name,
 };
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix};
@@ -68,7 +68,10 @@ fn decode_answer(frame: &[u8]) -> Result<Answer<'_>> {
 
 fn exchange_frames(socket_path: &Path, opening: Opening, timeout: Duration) -> Result<Exchange> {
     let mut frame = Vec::new();
-    opening.write(&mut frame);
+    match opening {
+        Opening::Hello(hello) => hello.write_with_capabilities(capability::DENIALS, &mut frame),
+        Opening::Query(_) => opening.write(&mut frame),
+    }
     if frame.len() > MAX_OPENING_FRAME_BYTES {
         let message = format!("the query has {} bytes, expected at most {MAX_OPENING_FRAME_BYTES}", frame.len());
         return Err(Error::InvalidArgument(message));

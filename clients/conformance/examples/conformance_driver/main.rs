@@ -137,6 +137,7 @@ fn format_error(error: Error) -> Value {
         Error::Refused(ordercast::Refusal::SendWindowFull) => ("refused", json!("send_window_full")),
         Error::Disconnected(reason) => ("disconnected", json!(reason)),
         Error::Rejected { reason, .. } => ("rejected", json!(reason)),
+        Error::SendDenied { .. } | Error::SendsDenied { .. } => ("send_denied", Value::Null),
         Error::Timeout => ("timeout", Value::Null),
         Error::DaemonLost => ("daemon_lost", Value::Null),
         Error::DaemonSilent => ("daemon_silent", Value::Null),

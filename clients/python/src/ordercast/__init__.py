@@ -23,6 +23,7 @@ from ._errors import (
     ReceiveBufferFullError,
     RefusedError,
     RejectedError,
+    SendDeniedError,
 )
 from ._events import (
     Connected,
@@ -85,6 +86,7 @@ __all__ = [
     "RefusedError",
     "RejectReason",
     "RejectedError",
+    "SendDeniedError",
     "Service",
     "View",
     "ViewCause",

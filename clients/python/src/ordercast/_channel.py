@@ -21,6 +21,7 @@ from ._errors import (
     OrdercastError,
     ReceiveBufferFullError,
     RefusedError,
+    SendDeniedError,
 )
 from ._events import Member, Refusal, Service
 from ._fork import ProcessSocket
@@ -166,6 +167,7 @@ class Channel:
     def _flush(self, timeout: float | None) -> Operation:
         session, deadline = self._session, get_deadline(timeout)
         timeout_error = TimeoutError(f"the requests were not ordered within timeout={timeout} s")
+        reported_count = session.reported_denial_count
         partial_count = self._written_frame_count + bool(self._unwritten)
         if not (
             yield from self._wait_until(
@@ -188,6 +190,10 @@ class Channel:
         is_requested = is_confirmed() or (yield from self._wait_until(write_flush_frame, deadline, needs_write=True))
         if not is_requested or not (yield from self._wait_until(is_confirmed, deadline)):
             raise timeout_error
+        # Another task can report a denial during the wait, and this one must still learn of it.
+        if session.denied_send_count > reported_count:
+            session.reported_denial_count = max(session.reported_denial_count, session.denied_send_count)
+            raise SendDeniedError
 
     def _wait_until(
         self, condition: Callable[[], object], deadline: float, needs_write: bool = False

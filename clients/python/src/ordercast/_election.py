@@ -93,6 +93,12 @@ class Election:
                 self._report_event(Elected(self._name, token))
             self._token, self._expiry_time = token, expiry_time
 
+    def handle_denial(self, now: float) -> None:
+        """The daemon has denied the pending lease message, so it never arrives. A term lasts until its expiry."""
+        if self._pending_send_time is not None and self._token is None:
+            self._delay_claim(now)
+        self._pending_send_time = None
+
     def _get_send_time(self) -> float:
         if self._pending_send_time is not None:
             return math.inf

@@ -55,6 +55,12 @@ class Elections:
         self._deadline = min(map(Election.get_deadline, self._by_group.values()), default=math.inf)
         self._scan_time = _read_clock()
 
+    def handle_denial(self, group: str) -> None:
+        """Handles a denied send to `group`, which need not be an election's group."""
+        if election := self._by_group.get(group):
+            election.handle_denial(_read_clock())
+            self._deadline = min(self._deadline, election.get_deadline())
+
     def handle_event(self, event: Event, own_id: int) -> bool:
         """Returns whether `event` belongs to an election, and so not to the application."""
         if type(event) is Message and len(event.groups) == 1:

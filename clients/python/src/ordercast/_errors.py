@@ -34,6 +34,23 @@ class RefusedError(OrdercastError):
         return f"the request was refused with {self.reason.name}"
 
 
+class SendDeniedError(OrdercastError):
+    """The daemon's access rules do not allow an accepted message, so it reaches nobody. The connection stays usable.
+
+    `receive` raises it for each message, with the `group` and the number of accepted messages before it. `flush` raises
+    it once for the denials that no call has reported, and both are then `None`.
+    """
+
+    def __init__(self, group: str | None = None, send_index: int | None = None) -> None:
+        super().__init__(group, send_index)
+        self.group = group
+        self.send_index = send_index
+
+    def __str__(self) -> str:
+        subject = "some of the flushed sends" if self.group is None else f"a send to {self.group!r}"
+        return f"the daemon's access rules do not allow {subject}"
+
+
 class ReceiveBufferFullError(OrdercastError):
     """The call cannot wait until some events are received. No event is lost, and a request was not sent."""
 

@@ -60,6 +60,7 @@ class JoinRefusal(Enum):
 
     MEMBERSHIP_LIMIT = 0
     INVALID_GROUP_NAME = 1
+    ACCESS_DENIED = 2
 
 
 class Refusal(Enum):

@@ -17,6 +17,7 @@ from ._errors import (
     NotConnectedError,
     OrdercastError,
     RejectedError,
+    SendDeniedError,
 )
 from ._events import (
     Connected,
@@ -112,7 +113,12 @@ class Reconnector:
             if self._member is None:
                 wait = self._advance_attempt()
             elif self.channel._session.events:
-                event = self.channel._session.take_event()
+                try:
+                    event = self.channel._session.take_event()
+                except SendDeniedError as error:
+                    if error.group is not None:
+                        self._elections.handle_denial(error.group)
+                    raise
                 if self._elections.handle_event(event, self._member.connection_id):
                     continue
                 if type(event) is JoinRefused:
@@ -129,7 +135,11 @@ class Reconnector:
     def send_message(
         self, groups: str | Iterable[str], payload: Payload, service: Service, timeout: float | None
     ) -> Generator[Wait, None, int]:
-        frame = _codec.encode_send(service, groups if isinstance(groups, str) else tuple(groups), payload)
+        destinations = (groups,) if isinstance(groups, str) else tuple(groups)
+        # An election attributes each own message and each denial in its group to its pending lease message.
+        for group in destinations:
+            check_application_group(group)
+        frame = _codec.encode_send(service, destinations, payload)
         send_id = -1
 
         def record_send() -> None:

@@ -3,15 +3,16 @@
 import math
 import struct
 from collections import deque
-from typing import Final
+from typing import Final, cast
 
 from . import _codec
 from ._codec import HEADER, LENGTH_BYTES
-from ._errors import DisconnectedError, OrdercastError, ProtocolError, RejectedError
+from ._errors import DisconnectedError, OrdercastError, ProtocolError, RejectedError, SendDeniedError
 from ._events import Event, Member, Message, NoticeReason, Refusal, RejectReason, View
 
 _WELCOME_FIELDS: Final = struct.Struct("<QIII")
 _CREDIT_FIELDS: Final = struct.Struct("<Q?")
+_COUNT_FIELD: Final = struct.Struct("<Q")
 _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
 
@@ -27,11 +28,16 @@ class Session:
     def __init__(self) -> None:
         self.member: Member | None = None
         self.silence_timeout = math.inf
-        self.events: deque[Event] = deque()
+        self.events: deque[Event | SendDeniedError] = deque()
         self.end_error: OrdercastError | None = None
         """What to raise after the last event."""
         self.sent_bytes = 0
         self.confirmed_bytes = 0
+        self.denied_send_count = 0
+        self.reported_denial_count = 0
+        """The denied sends that a receive or a flush has reported."""
+        self._decoded_denial_count = 0
+        self._taken_denial_count = 0
         self._send_window_bytes = 0
         self._receive_limit_bytes = _MAX_FRAME_BYTES
         self._is_daemon_full = False
@@ -68,10 +74,16 @@ class Session:
         event = self.events.popleft()
         if type(event) is View:
             self._apply_view(event)
+        elif isinstance(event, SendDeniedError):
+            self._taken_denial_count += 1
+            self.reported_denial_count = max(self.reported_denial_count, self._taken_denial_count)
+            raise event
         return event
 
     def take_events(self) -> list[Event]:
-        events = list(self.events)
+        if self._taken_denial_count < self._decoded_denial_count:
+            return [self.take_event()]
+        events = cast("list[Event]", list(self.events))
         self.events.clear()
         for view in [event for event in events if type(event) is View]:
             self._apply_view(view)
@@ -125,7 +137,12 @@ class Session:
         if self.member is None:
             self._handle_handshake(frame_type, body)
         elif frame_type == _codec.CREDIT:
-            self.confirmed_bytes, self._is_daemon_full = _CREDIT_FIELDS.unpack(body)
+            self.confirmed_bytes, self._is_daemon_full = _CREDIT_FIELDS.unpack_from(body)
+            if len(body) > _CREDIT_FIELDS.size:
+                (self.denied_send_count,) = _COUNT_FIELD.unpack(body[_CREDIT_FIELDS.size :])
+        elif frame_type == _codec.SEND_DENIED:
+            self.events.append(SendDeniedError(body[_COUNT_FIELD.size :].decode(), _COUNT_FIELD.unpack_from(body)[0]))
+            self._decoded_denial_count += 1
         elif frame_type == _codec.VIEW:
             self.events.append(_codec.decode_view(body))
         elif frame_type == _codec.FRAGMENT:

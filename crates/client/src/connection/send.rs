@@ -111,7 +111,8 @@ while let Err(Error::Refused(_)) = connection.join("depot/7") {
     }
 
     /// Whether every accepted request has a position in the order. After false, the descriptor signals when to ask
-    /// again. Fails if the connection has ended with a request whose outcome is unknown.
+    /// again. Fails if the connection has ended with a request whose outcome is unknown, and once with
+    /// [`Error::SendsDenied`] for denials that no receive has reported.
     ///
     #[doc = example!(r#"
 connection.send(Service::Agreed, &["depot/7"], b"text")?;
@@ -121,14 +122,14 @@ assert!(connection.is_flushed()?);
     pub fn is_flushed(&mut self) -> Result<bool> {
         self.require_owner()?;
         if self.get_unordered_bytes() == 0 {
-            return Ok(true);
+            return self.channel.check_denials().map(|()| true);
         }
         let watch_result = self.channel.watch_confirmations(self.sent_bytes, self.sent_bytes);
         // The daemon confirms before it ends a connection, so the ending is read first.
         self.channel.sample_liveness(Instant::now());
         let ending = self.channel.get_ending();
         if self.get_unordered_bytes() == 0 {
-            return Ok(true);
+            return self.channel.check_denials().map(|()| true);
         }
         ending.map_or(watch_result.map(|()| false), |ending| Err(ending.into()))
     }

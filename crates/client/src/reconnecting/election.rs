@@ -124,6 +124,13 @@ impl Election {
         self.term.replace(Term { token, expires_at }).is_none().then_some(Transition::Elected(token))
     }
 
+    /// The daemon has denied the pending lease message, so it never arrives. A term lasts until its expiry.
+    pub fn handle_denial(&mut self, now: Duration) {
+        if self.pending.take().is_some() && self.term.is_none() {
+            self.delay_claim(now);
+        }
+    }
+
     fn get_send_time(&self) -> Option<Duration> {
         let next_send_at = self.next_send_at.filter(|_| self.pending.is_none())?;
         let rival_expiries = self.rival_expiries.values().filter(|_| self.term.is_none());

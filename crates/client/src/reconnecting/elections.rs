@@ -70,6 +70,14 @@ impl Elections {
         (self.deadline, self.scanned_at) = (self.by_group.values().filter_map(Election::get_deadline).min(), now);
     }
 
+    /// Handles a denied send to `group`, which need not be an election's group.
+    pub fn handle_denial(&mut self, group: &str) {
+        if let Some(election) = self.by_group.get_mut(group) {
+            election.handle_denial(read_clock());
+            self.deadline = self.deadline.into_iter().chain(election.get_deadline()).min();
+        }
+    }
+
     /// Returns whether `event` belongs to an election, and so not to the application.
     pub fn handle_event(&mut self, event: &Event, own_id: u64) -> bool {
         let group = match event {

@@ -110,6 +110,7 @@ impl ReconnectingConnection {
     ///
     /// # Errors
     /// [`Error::Timeout`], or an error that no retry can resolve, such as an invalid client name.
+    /// [`Error::SendDenied`] for each denied message, an election's included. The connection stays open.
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<ReconnectingEvent> {
         let mut start = None;
         loop {
@@ -155,6 +156,11 @@ impl ReconnectingConnection {
                     let _ = self.submit_pending_joins();
                     self.set_wakeup(self.elections.get_deadline());
                     return Ok(None);
+                }
+                Err(Error::SendDenied { send_index, group }) => {
+                    self.elections.handle_denial(&group);
+                    self.set_wakeup(self.elections.get_deadline());
+                    return Err(Error::SendDenied { send_index, group });
                 }
                 Err(cause) => self.record_loss(cause),
             }

@@ -16,6 +16,8 @@ impl ReconnectingConnection {
     ///
     /// From the end of a connection until the next `Connected` event, it returns [`Error::NotConnected`].
     pub fn send(&mut self, service: Service, groups: &[impl AsRef<str>], payload: &[u8]) -> Result<u64> {
+        // An election attributes each own message and each denial in its group to its pending lease message.
+        groups.iter().try_for_each(|group| check_application_group(group.as_ref()).map(drop))?;
         let sent_bytes = self.run_request(|connection| {
             connection.send(service, groups, payload)?;
             Ok(connection.get_sent_bytes())

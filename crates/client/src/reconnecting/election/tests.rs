@@ -114,3 +114,24 @@ fn successor_of_a_paused_leader_starts_within_one_lease_despite_clock_skew() {
         assert!(matches!(transitions[..], [Elected(old), Deposed(_), Elected(new)] if new > old), "{transitions:?}");
     }
 }
+
+#[test]
+fn denied_claim_and_denied_renewal_are_repeated() {
+    let to_time = Duration::from_millis;
+    let try_send = |election: &mut Election, now_ms| {
+        let mut sent_payload = None;
+        election.send_if_due(to_time(now_ms), 100, |payload| sent_payload.replace(payload.to_vec()).is_none());
+        sent_payload
+    };
+    let mut election = Election { next_send_at: Some(Duration::ZERO), ..Election::new(to_time(1000)) };
+    assert!(try_send(&mut election, 0).is_some());
+    election.handle_denial(to_time(100));
+    assert_eq!(try_send(&mut election, 1099), None);
+    let claim = try_send(&mut election, 1100).unwrap();
+    assert_eq!(election.handle_message(&claim, 1, 1, to_time(1200)), Some(Transition::Elected(100)));
+
+    assert!(try_send(&mut election, 1300).is_some());
+    election.handle_denial(to_time(1350));
+    assert!(try_send(&mut election, 1500).is_some());
+    assert_eq!([1999, 2000].map(|now_ms| election.get_token(to_time(now_ms))), [Some(100), None]);
+}

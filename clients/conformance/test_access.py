@@ -1,0 +1,95 @@
+"""Access rules, through every implementation and the command line."""
+
+import os
+import subprocess
+import time
+
+import pytest
+
+from support import TIMEOUT, ClientError
+
+RULES = f'[[access]]\nuids = [{os.geteuid()}]\njoin = ["open/"]\nsend = ["open/"]'
+
+
+def test_denial_is_an_error_that_leaves_the_connection_and_other_sends_intact(start_cluster, connect_client):
+    client = connect_client(start_cluster(settings=RULES).socket_paths[0])
+    assert client.join_group("secret") == {"type": "join_refused", "group": "secret", "reason": "access_denied"}
+    client.join_group("open/1")
+    client.send(["open/1"], b"first")
+    client.send(["open/1", "secret"], b"denied")
+    client.send(["open/1"], b"last")
+    with pytest.raises(ClientError, match="access rules") as flush_error:
+        client.flush()
+    assert flush_error.value.name == "send_denied"
+    client.flush()
+
+    payloads, errors = [], []
+    for _ in range(3):
+        try:
+            payloads.append(client.receive_payload())
+        except ClientError as error:
+            errors.append((error.name, "secret" in error.message))
+    assert (payloads, errors) == ([b"first", b"last"], [("send_denied", True)])
+
+
+def test_denial_that_was_received_does_not_fail_a_flush(start_cluster, connect_client):
+    client = connect_client(start_cluster(settings=RULES).socket_paths[0])
+    client.send(["secret"], b"")
+    with pytest.raises(ClientError, match="secret"):
+        client.receive()
+    client.flush()
+
+
+def receive_after_denials(client):
+    """Returns the next event. Every error before it must be a denial of the election's group."""
+    deadline = time.monotonic() + TIMEOUT
+    while time.monotonic() < deadline:
+        try:
+            return client.receive()
+        except ClientError as error:
+            if error.name != "send_denied" or "open/e#election" not in error.message:
+                raise
+    raise AssertionError(f"only denials arrived for {TIMEOUT} s")
+
+
+def test_election_reports_denials_and_continues_after_a_reload(start_cluster, connect_client):
+    allowing_rule, denying_rule = 'send = ["open/"]', 'send = ["other/"]'
+    cluster = start_cluster(settings=RULES.replace(allowing_rule, denying_rule))
+    client = connect_client(cluster.socket_paths[0], command="open")
+    client.run_command("join_election", name="open/e", lease=0.5)
+    client.receive_type("connected")
+    for _ in range(2):
+        with pytest.raises(ClientError, match=r"access rules.*open/e#election"):
+            client.receive()
+
+    cluster.replace_settings(0, denying_rule, allowing_rule)
+    first_term = receive_after_denials(client)
+    assert first_term["type"] == "elected"
+    cluster.replace_settings(0, allowing_rule, denying_rule)
+    with pytest.raises(ClientError, match=r"access rules.*open/e#election"):
+        client.receive_type("connection_lost")
+    while client.run_command("get_fencing_token", name="open/e") is not None:
+        assert receive_after_denials(client)["type"] == "deposed"
+
+    cluster.replace_settings(0, denying_rule, allowing_rule)
+    while (event := receive_after_denials(client))["type"] == "deposed":
+        pass
+    assert event["type"] == "elected"
+    assert event["token"] > first_term["token"]
+
+
+def test_reconnecting_client_cannot_send_to_an_election_group(start_cluster, connect_client):
+    client = connect_client(start_cluster().socket_paths[0], command="open")
+    client.receive_type("connected")
+    with pytest.raises(ClientError, match="reserved"):
+        client.send(["g", "e#election"], b"")
+
+
+@pytest.mark.parametrize(("subcommand", "expected_text"), [("send", "access rules"), ("listen", "access_denied")])
+def test_command_names_the_denied_group(start_cluster, subcommand, expected_text):
+    cluster = start_cluster(settings=RULES)
+    command = [cluster.executable, subcommand, "--socket", cluster.socket_paths[0], "secret"]
+    result = subprocess.run(command, input="text\n", capture_output=True, text=True, timeout=TIMEOUT, check=False)
+    assert result.returncode == 1
+    assert '"secret"' in result.stderr
+    assert expected_text in result.stderr
