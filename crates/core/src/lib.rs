@@ -1,8 +1,13 @@
 //! Ordercast's protocol, without sockets, threads or clock reads. [`Node`] is the entry point.
 //!
 //! A message passes through the modules in this order:
-//! `delivery` (origin) → `channel` → `stream` (intake) → `ring` → `sequencer` → `stream` → `channel` → `delivery`.
-//! `replica` connects the middle stages on a ring member, and `participant` the outer ones on every daemon.
+//! `delivery` (origin) → `channel` → `stream` → `payload` (intake) → `feed` → `ring` → `feed` → `sequencer` → `stream`
+//! → `channel` → `delivery`.
+//!
+//! `payload` replaces an agreed message with a `descriptor`, and carries its bytes to the other replicas outside the
+//! log. `feed` connects the followers with the ring. A cluster without followers bypasses both.
+//! `replica` connects the middle stages on a ring member or follower, and `participant` the outer ones on every daemon.
+//! `docs/architecture.md` defines these terms.
 
 mod admission;
 mod channel;
