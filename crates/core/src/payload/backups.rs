@@ -2,6 +2,9 @@
 //!
 //! The holders form fixed groups of `commit_copies`, and an upstream uses the others in its group. With few different
 //! sets, a large failure is unlikely to destroy one. A backup that is late is avoided for a while.
+//!
+//! A holder's index in its group is its *column*. Each holder of a batch pushes it to the replicas of one column, so a
+//! replica exchanges pushes with one holder of each group instead of with all.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -25,6 +28,8 @@ pub(super) struct Candidate {
 pub(super) struct Backups {
     /// In the order of preference.
     candidates: Vec<Candidate>,
+    /// By slot.
+    columns: Vec<u8>,
     /// From sending a batch until its first acknowledgement.
     pub ack_delay: RoundTrip,
     /// The replicas in the failure domains whose loss leaves a majority of the daemons.
@@ -53,12 +58,22 @@ impl Backups {
         let index =
             order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
         let (before, after) = order.split_at(index / group_size * group_size);
+        let slot_count = sequencer.replicas.all.iterate_slots().last().map_or(0, |slot| usize::from(slot) + 1);
+        self.columns = (0..slot_count).map(|slot| (slot % group_size) as u8).collect();
+        order
+            .iter()
+            .enumerate()
+            .for_each(|(index, &slot)| self.columns[usize::from(slot)] = (index % group_size) as u8);
         let create_candidate = |&slot: &Slot| {
             let previous = self.candidates.iter().find(|candidate| candidate.slot == slot);
             let avoided_until = previous.map_or(Time(0), |candidate| candidate.avoided_until);
             Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until }
         };
         self.candidates = after.iter().chain(before).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
+    }
+
+    pub fn get_column(&self, slot: Slot) -> u8 {
+        self.columns.get(usize::from(slot)).copied().unwrap_or(0)
     }
 
     /// Returns the best candidate that `is_usable` accepts. An avoided one is the last resort.

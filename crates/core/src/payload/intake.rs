@@ -8,7 +8,8 @@ use std::time::Duration;
 use ordercast_wire::buffer::ByteQueue;
 use smallvec::SmallVec;
 
-use super::backups::Backups;
+use super::add_recipients;
+use super::backups::{Backups, Candidate};
 use super::links::{LinkMessage, Links, get_max_transfer_time};
 use super::splitter::{Message, Splitter, Submission};
 use super::store::PayloadStore;
@@ -51,6 +52,8 @@ struct BackupCopy {
     slot: Slot,
     address: SocketAddr,
 
+    /// The replicas to which it pushes the batch.
+    column: u8,
     state: CopyState,
 }
 
@@ -193,17 +196,28 @@ impl Intake {
         }
         let (number, position) = (self.batch_count, sequencer.position);
         let byte_count = submissions.iter().map(|submission| submission.records.len()).sum();
-        let own_copy = BackupCopy { slot: peers.slot, address: context.config.address, state: CopyState::Held };
+        let own_copy = BackupCopy {
+            slot: peers.slot,
+            address: context.config.address,
+            column: self.backups.get_column(peers.slot),
+            state: CopyState::Held,
+        };
         let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
         let mut batch = Batch { number, position, submissions, byte_count, copies, first_ack_delay: None };
         self.batch_count += 1;
-        self.send_copies(context, peers, &mut batch);
-        for message in batch.iterate_messages() {
+        for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
             if let Some(recipients) = peers.store.insert_own(message.id, position, &message.payload) {
                 recipients.insert(peers.slot);
-                batch.copies.iter().for_each(|copy| recipients.insert(copy.slot));
-                let destinations = sequencer.route_message(message.get_route());
-                peers.links.push_payload(sequencer, message.id, &message.payload, &destinations, recipients);
+                message.recipients =
+                    add_recipients(sequencer, &sequencer.route_message(message.get_route()), recipients);
+            }
+        }
+        let own_column = batch.copies.first().map(|copy| copy.column);
+        self.send_copies(context, peers, &mut batch);
+        if let Some(column) = own_column {
+            for message in batch.iterate_messages() {
+                let recipients = self.select_recipients(&batch, message, column);
+                peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
             }
         }
         if let Some(last) = batch.iterate_messages().last() {
@@ -233,6 +247,7 @@ impl Intake {
                 context.counters.backup_bypass_count += 1;
             }
         }
+        let previous_count = batch.copies.len();
         while batch.iterate_messages().next().is_some()
             && !sequencer.replicas.followers.is_empty()
             && batch.count_copies(|state| state != CopyState::Late) < context.config.settings.commit_copies
@@ -245,16 +260,39 @@ impl Intake {
                     && batch.copies.iter().all(|copy| copy.slot != slot)
                     && !peers.links.get_link(sequencer, slot).is_window_full()
             };
-            let Some(backup) = self.backups.select_backup(now, is_usable) else { return };
-            let link = peers.links.get_link(sequencer, backup.slot);
-            for Message { id, payload, .. } in batch.iterate_messages() {
-                link.queue_message(&LinkMessage::Payload { id: *id, position: batch.position, bytes: payload });
+            let Some(&Candidate { slot, address, .. }) = self.backups.select_backup(now, is_usable) else { break };
+            // A substitute takes over the pushes of the backup that it replaces.
+            let is_free =
+                |column: &u8| batch.copies.iter().all(|copy| copy.state == CopyState::Late || copy.column != *column);
+            let column = [self.backups.get_column(slot)].into_iter().chain(0..u8::MAX).find(is_free).unwrap_or(0);
+            batch.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now) });
+        }
+        for copy in &batch.copies[previous_count..] {
+            let link = peers.links.get_link(sequencer, copy.slot);
+            for message @ Message { id, payload, .. } in batch.iterate_messages() {
+                let recipients = self.select_recipients(batch, message, copy.column).collect();
+                link.queue_message(&LinkMessage::Payload {
+                    id: *id,
+                    position: batch.position,
+                    recipients,
+                    bytes: payload,
+                });
             }
             link.send_now(&LinkMessage::BackupRequest(batch.number));
-            let state = CopyState::Sent(now);
-            batch.copies.push(BackupCopy { slot: backup.slot, address: backup.address, state });
             context.wake_at(self.backups.get_bypass_time(context, now, batch.first_ack_delay));
         }
+    }
+
+    /// Iterates over the recipients of `message` in `column`, other than the holders of `batch`.
+    fn select_recipients<'a>(
+        &'a self,
+        batch: &'a Batch,
+        message: &'a Message,
+        column: u8,
+    ) -> impl Iterator<Item = Slot> + 'a {
+        let recipients =
+            message.recipients.iter().copied().filter(move |&slot| self.backups.get_column(slot) == column);
+        recipients.filter(|&slot| batch.copies.iter().all(|copy| copy.slot != slot))
     }
 
     /// Returns whether the batch's records have been released. Without enough backups, its payloads stay in the log.

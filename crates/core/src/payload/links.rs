@@ -9,13 +9,14 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::descriptor::PayloadId;
-use crate::sequencer::{DaemonSet, Sequencer, Slot};
+use crate::sequencer::{Sequencer, Slot};
 
 /// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -27,12 +28,15 @@ pub(super) fn get_max_transfer_time(byte_count: usize) -> Duration {
     Duration::from_micros(byte_count as u64)
 }
 
+pub(super) type Recipients = SmallVec<[Slot; 12]>;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum LinkMessage<'a> {
-    /// `position` is one at which the origin was admitted.
+    /// `position` is one at which the origin was admitted. A backup pushes the payload to `recipients`.
     Payload {
         id: PayloadId,
         position: u64,
+        recipients: Recipients,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
@@ -204,31 +208,26 @@ impl Links {
         }
     }
 
-    /// Sends a payload to the upstreams of `destinations` that are not in `recipients`, and adds them to that set.
+    /// Queues a payload for each of `recipients` that is a replica. One with a full window fetches it later.
     pub fn push_payload(
         &mut self,
         sequencer: &Sequencer,
-        id: PayloadId,
+        (id, position): (PayloadId, u64),
         bytes: &[u8],
-        destinations: &DaemonSet,
-        recipients: &mut DaemonSet,
+        recipients: impl Iterator<Item = Slot>,
     ) {
         let mut frame = std::mem::take(&mut self.buffer);
         frame.clear();
-        for slot in destinations.iterate_slots().filter_map(|slot| Some(sequencer.find_daemon(slot)?.upstream_slot)) {
-            if recipients.contains(slot) || !sequencer.replicas.all.contains(slot) {
-                continue;
-            }
+        // The item of an ordered payload is already waiting for it.
+        let is_urgent = !sequencer.can_order_payload(id, position);
+        for slot in recipients.filter(|&slot| sequencer.replicas.all.contains(slot)) {
             if frame.is_empty() {
-                write_message(&mut frame, &LinkMessage::Payload { id, position: sequencer.position, bytes });
+                write_message(&mut frame, &LinkMessage::Payload { id, position, recipients: Recipients::new(), bytes });
             }
             let link = self.get_link(sequencer, slot);
-            // A replica with a full window fetches the payload later.
             if let Some(output) = link.channel.sender.reserve_frame() {
                 output.extend_from_slice(&frame);
-                recipients.insert(slot);
-                // The item of an ordered payload is already waiting for it.
-                link.is_urgent |= !sequencer.can_order_payload(id, 0);
+                link.is_urgent |= is_urgent;
             }
         }
         if frame.capacity() <= FULL_BATCH_BYTES as usize {

@@ -1,7 +1,7 @@
 //! Payloads outside the log. See `journal/replicas.md`.
 //!
 //! An upstream's `intake` splits each agreed message into a descriptor and a payload. It submits the descriptor once
-//! its `backups` hold the payload, and pushes the payload over `links` to the upstreams of the likely recipients. Each
+//! its `backups` hold the payload. Those share the pushes over `links` to the upstreams of the likely recipients. Each
 //! replica keeps what it gets in its `store`, and its `fetcher` asks the holders for what it lacks.
 
 mod backups;
@@ -23,7 +23,7 @@ use crate::sequencer::{DaemonSet, Sequencer, Slot};
 use crate::stream::{ItemStore, PayloadSource, Streams};
 use fetcher::Fetcher;
 pub(crate) use intake::Intake;
-use links::{LinkMessage, Links};
+use links::{LinkMessage, Links, Recipients};
 use store::PayloadStore;
 
 /// Stored items that one step of the search for missing holders examines.
@@ -36,6 +36,8 @@ pub(crate) struct PayloadExchange {
     pub intake: Intake,
     links: Links,
     fetcher: Fetcher,
+    /// The payloads that have just arrived for a backup, each with its position and the replicas to push it to.
+    forwarded: Vec<(PayloadId, u64, Recipients)>,
     /// This daemon's slot, once the applied log lists it as a replica.
     slot: Option<Slot>,
     /// When to search the items for payloads that need this replica as a new holder.
@@ -47,6 +49,18 @@ pub(crate) struct PayloadExchange {
     stop_position: Option<u64>,
 }
 
+/// Adds the upstreams of `destinations` to `recipients`, and returns those that it lacked.
+fn add_recipients(sequencer: &Sequencer, destinations: &DaemonSet, recipients: &mut DaemonSet) -> Recipients {
+    let mut added = Recipients::new();
+    for daemon in destinations.iterate_slots().filter_map(|slot| sequencer.find_daemon(slot)) {
+        if !recipients.contains(daemon.upstream_slot) {
+            recipients.insert(daemon.upstream_slot);
+            added.push(daemon.upstream_slot);
+        }
+    }
+    added
+}
+
 impl PayloadExchange {
     pub fn new(generation: u64) -> Self {
         Self {
@@ -54,6 +68,7 @@ impl PayloadExchange {
             intake: Intake::default(),
             links: Links::new(generation),
             fetcher: Fetcher::default(),
+            forwarded: Vec::new(),
             slot: None,
             scan_at: Time::NEVER,
             scan_position: None,
@@ -102,9 +117,12 @@ impl PayloadExchange {
 
     /// Handles the messages that have arrived. A former replica, which has no `sequencer`, only answers fetches.
     pub fn receive_messages(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
-        let Self { store, intake, links, fetcher, .. } = self;
+        let Self { store, intake, links, fetcher, forwarded, .. } = self;
         links.receive_messages(context, |context, link, message| match message {
-            LinkMessage::Payload { id, position, bytes } => {
+            LinkMessage::Payload { id, position, recipients, bytes } => {
+                if !recipients.is_empty() {
+                    forwarded.push((id, position, recipients));
+                }
                 if let Some(is_duty) = fetcher.finish_fetch(id) {
                     store.insert_ordered(id, bytes, is_duty);
                 } else if sequencer.is_none() || store.unordered_bytes >= context.config.tuning.retention_bytes {
@@ -120,11 +138,18 @@ impl PayloadExchange {
             }
             LinkMessage::BackupAck(number) => intake.handle_backup_ack(context.now, link.get_peer(), number),
             LinkMessage::Fetch(id) => match store.get_payload(id).filter(|_| !link.is_window_full()) {
-                Some(bytes) => link.send_now(&LinkMessage::Payload { id, position: 0, bytes }),
+                Some(bytes) => {
+                    link.send_now(&LinkMessage::Payload { id, position: 0, recipients: Recipients::new(), bytes })
+                }
                 None => link.send_now(&LinkMessage::Unavailable(id)),
             },
             LinkMessage::Unavailable(id) => fetcher.handle_refusal(context, link.get_peer(), id),
         });
+        for (id, position, recipients) in forwarded.drain(..) {
+            if let (Some(sequencer), Some(bytes)) = (sequencer, store.get_payload(id)) {
+                links.push_payload(sequencer, (id, position), bytes, recipients.into_iter());
+            }
+        }
     }
 
     /// Notes that `item` refers to `payload`, and returns the bytes if this replica has them.
@@ -150,7 +175,8 @@ impl PayloadExchange {
         };
         // A join or a move since the first push can have added a destination.
         if let Some(mut recipients) = recipients {
-            self.links.push_payload(sequencer, payload.id, bytes, &item.destinations, &mut recipients);
+            let added = add_recipients(sequencer, &item.destinations, &mut recipients);
+            self.links.push_payload(sequencer, (payload.id, 0), bytes, added.into_iter());
         }
         Some(bytes)
     }

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use ordercast_wire::frame::split_frame;
 
+use super::links::Recipients;
 use crate::datagram::Malformed;
 use crate::descriptor::{Descriptor, MAX_NAMES_BYTES, PayloadId};
 use crate::record::{RecordType, read_checksums, split_origin_record};
@@ -16,6 +17,8 @@ pub(super) struct Message {
     pub id: PayloadId,
     /// The body of its record, or the concatenation of those of its fragments.
     pub payload: Bytes,
+    /// The replicas that will probably need the payload, and have not been sent it before.
+    pub recipients: Recipients,
     /// Without `names`, which are part of `payload`.
     descriptor: Descriptor<'static>,
 }
@@ -110,5 +113,5 @@ fn build_message(sequencer: &Sequencer, origin: Slot, records: &Bytes, last_reco
         names: &[],
     };
     let id = PayloadId { incarnation, origin_seq: first_seq + later_bodies.len() as u64, checksum: checksums[1].get() };
-    Some(Message { id, payload, descriptor })
+    Some(Message { id, payload, recipients: Recipients::new(), descriptor })
 }
