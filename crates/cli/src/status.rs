@@ -117,6 +117,9 @@ fn describe_event(event: &Event) -> String {
         Event::Demotion { daemon, reason } => {
             format!("demotion of {} ({})", escape_text(daemon), VariantName(reason))
         }
+        Event::SlowHost { lateness_us, mean_lateness_us } => format!(
+            "this host is too slow for a replica: {lateness_us} us late, against a mean of {mean_lateness_us} us"
+        ),
         Event::Resumption { daemon } => format!("resumption of {}", escape_text(daemon)),
         Event::Removal { daemon, reason } => format!("removal of {} ({})", escape_text(daemon), VariantName(reason)),
         Event::Admission { generation } => format!("admitted to generation {generation:016x}"),

@@ -223,6 +223,8 @@ pub enum DemotionReason {
     Unresponsive,
     /// It applies the log too slowly.
     Lagging,
+    /// Its host is far later than the others. Its own log has the figures.
+    SlowHost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -258,6 +260,12 @@ pub enum Event {
     Demotion {
         daemon: String,
         reason: DemotionReason,
+    },
+    /// This replica asks to become a leaf, because its backups answer this much later than at best.
+    SlowHost {
+        lateness_us: u64,
+        /// Of the other replicas.
+        mean_lateness_us: u64,
     },
     Removal {
         daemon: String,

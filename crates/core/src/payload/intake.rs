@@ -16,6 +16,7 @@ use super::store::PayloadStore;
 use crate::Time;
 use crate::context::Context;
 use crate::descriptor::{Holders, PayloadId, write_descriptors};
+use crate::replica::Lateness;
 use crate::ring::Load;
 use crate::round_trip::RoundTrip;
 use crate::sequencer::{Sequencer, Slot};
@@ -29,6 +30,7 @@ const MAX_RELEASED_BYTES: usize = 256 << 10;
 const MAX_BATCHED_BYTES: usize = 2 << 20;
 /// How soon records that backpressure has held back are examined again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_SAMPLED_BATCH_BYTES: usize = 64 << 10;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
 
@@ -97,6 +99,8 @@ pub(crate) struct Intake {
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
     ordering_delay: RoundTrip,
+    pub lateness: Lateness,
+    large_batch_acked_at: Time,
 }
 
 impl Intake {
@@ -121,7 +125,7 @@ impl Intake {
         (self.backups.ack_delay.get_mean() / 2).min(MAX_BATCH_INTERVAL).min(context.get_suspicion_timeout() / 20)
     }
 
-    pub(super) fn handle_backup_ack(&mut self, now: Time, peer: SocketAddr, number: u64) {
+    pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
         let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
         let batch = &mut self.batches[index];
         // A delay since the first copy would include the waits for bypassed backups, and lengthen the next ones.
@@ -129,7 +133,14 @@ impl Intake {
             && let CopyState::Sent(sent_at) = std::mem::replace(&mut copy.state, CopyState::Held)
             && batch.first_ack_delay.is_none()
         {
-            self.backups.ack_delay.record_sample(*batch.first_ack_delay.insert(now - sent_at));
+            let delay = *batch.first_ack_delay.insert(context.now - sent_at);
+            self.backups.ack_delay.record_sample(delay);
+            // A large batch, and any behind it, is late on every host.
+            if batch.byte_count > MAX_SAMPLED_BATCH_BYTES {
+                self.large_batch_acked_at = context.now;
+            } else if sent_at > self.large_batch_acked_at {
+                self.lateness.record_sample(context, delay - self.backups.ack_delay.get_min());
+            }
         }
     }
 

@@ -136,7 +136,7 @@ impl PayloadExchange {
                     link.send_now(&LinkMessage::BackupAck(number));
                 }
             }
-            LinkMessage::BackupAck(number) => intake.handle_backup_ack(context.now, link.get_peer(), number),
+            LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
             LinkMessage::Fetch(id) => match store.get_payload(id).filter(|_| !link.is_window_full()) {
                 Some(bytes) => {
                     link.send_now(&LinkMessage::Payload { id, position: 0, recipients: Recipients::new(), bytes })

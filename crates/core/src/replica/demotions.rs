@@ -1,5 +1,6 @@
 //! The leader's memory of recent failures, from which the planner's backoffs derive.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
@@ -10,6 +11,8 @@ use crate::sequencer::{Daemon, Sequencer, Slot};
 
 /// After this long without a failure, a backoff starts again from the shortest.
 const BACKOFF_EXPIRY: Duration = Duration::from_secs(120);
+/// For each of the last three times that a host was slow, how long it gets no follower.
+const SLOW_HOST_BACKOFF: Duration = Duration::from_secs(30);
 /// How long after a daemon's failure other failure domains are preferred, even slow ones.
 const DOMAIN_AVOIDANCE_TIME: Duration = Duration::from_secs(15);
 /// In suspicion timeouts: how long after a failure a slow member stays, because the recovery needs the links.
@@ -39,6 +42,8 @@ impl Backoff {
 pub(super) struct Demotions {
     /// The times that each daemon was suspended, demoted or replaced, or failed as a learner.
     daemons: HashMap<Slot, Backoff>,
+    /// The hosts whose follower was demoted as slow.
+    slow_hosts: HashMap<IpAddr, Backoff>,
     /// The replacements of slow members, which gain nothing if every candidate is slow too.
     replacements: Backoff,
     /// The last suspension, demotion or failed transfer.
@@ -54,6 +59,18 @@ impl Demotions {
     pub fn record_replacement(&mut self, now: Time, slot: Slot) {
         self.daemons.entry(slot).or_default().record_failure(now);
         self.replacements.record_failure(now);
+    }
+
+    pub fn record_slow_host(&mut self, now: Time, host: IpAddr) {
+        self.slow_hosts.retain(|_, backoff| now - backoff.last_at < BACKOFF_EXPIRY);
+        self.slow_hosts.entry(host).or_default().record_failure(now);
+    }
+
+    /// A leaf has no score, so only a new trial shows whether its host has recovered. That costs every safe message.
+    pub fn is_host_slow(&self, context: &Context, host: IpAddr) -> bool {
+        self.slow_hosts
+            .get(&host)
+            .is_some_and(|backoff| context.now - backoff.last_at < SLOW_HOST_BACKOFF * backoff.count.min(3))
     }
 
     pub fn get_last_time(&self, slot: Slot) -> Option<Time> {

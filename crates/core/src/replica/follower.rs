@@ -4,13 +4,16 @@ use std::net::SocketAddr;
 
 use ordercast_wire::frame::peek_frame;
 
+use super::follower_selection::can_spare_follower;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
-use crate::ring::{Ring, RingConfig};
+use crate::record::StateChange;
+use crate::ring::{Ring, RingConditions, RingConfig};
+use crate::status::{DemotionReason, Event};
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
@@ -45,6 +48,8 @@ pub(super) struct Follower {
     pub first_number: u64,
     status: FeedStatus,
     assessed_visit_count: Option<u64>,
+    /// Whether it asks for its own demotion.
+    is_slow: bool,
 }
 
 impl Follower {
@@ -55,6 +60,7 @@ impl Follower {
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
+            is_slow: false,
             ring,
             upstream,
         }
@@ -188,12 +194,17 @@ impl Follower {
         {
             return;
         }
-        let report = FeedReport {
+        let mut report = FeedReport {
             applied_seq: self.upstream.machine.applied_seq,
             requests: self.upstream.assess_daemons(context, conditions),
             load: self.upstream.measure_load(context, conditions),
             echoes: self.upstream.iterate_echoes().collect(),
         };
+        self.is_slow = self.is_slow || check_lateness(context, &self.upstream, conditions);
+        let sequencer = &self.upstream.machine.sequencer;
+        if let Some(slot) = sequencer.find_slot(self.upstream.incarnation).filter(|_| self.is_slow) {
+            report.requests.due.push((StateChange::Demote(DemotionReason::SlowHost), sequencer.get_attachment(slot)));
+        }
         write_control_records(context, &mut self.upstream, channel);
         write_message(channel.sender.get_tail(), &UpMessage::Report(report));
     }
@@ -204,4 +215,17 @@ fn write_control_records(context: &Context, upstream: &mut Upstream, channel: &m
     if !records.is_empty() {
         write_message(channel.sender.get_tail(), &UpMessage::ControlRecords(records));
     }
+}
+
+/// Returns whether this follower is too slow for its role, and reports why.
+fn check_lateness(context: &mut Context, upstream: &Upstream, conditions: &RingConditions) -> bool {
+    let excess = conditions.load.and_then(|load| upstream.exchange.intake.lateness.find_excess(context, load.lateness));
+    let Some((score, mean)) = excess.filter(|_| can_spare_follower(context.config, &upstream.machine.sequencer)) else {
+        return false;
+    };
+    context.output.report_event(Event::SlowHost {
+        lateness_us: score.as_micros() as u64,
+        mean_lateness_us: mean.as_micros() as u64,
+    });
+    true
 }

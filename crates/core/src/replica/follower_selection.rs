@@ -14,16 +14,26 @@ const MAX_AUTOMATIC_REPLICA_COUNT: usize = 100;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 
+fn count_hosts(config: &Config) -> usize {
+    HashSet::<_>::from_iter(config.hosts.iter().filter_map(|host| Some(host.address?.ip()))).len()
+}
+
 /// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
 /// host, because daemons on one host share its link.
 pub(crate) fn compute_replica_count(config: &Config) -> usize {
     let ring_size = config.settings.ring_size;
-    let count_hosts = || HashSet::<_>::from_iter(config.hosts.iter().filter_map(|host| Some(host.address?.ip()))).len();
-    let get_automatic_count = || match count_hosts() {
+
+    let get_automatic_count = || match count_hosts(config) {
         host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
         host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
     };
     config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
+}
+
+/// Whether a slow follower may leave. If many had to, the load on the others would make those slow too.
+pub(super) fn can_spare_follower(config: &Config, sequencer: &Sequencer) -> bool {
+    let replica_count = compute_replica_count(config).min(sequencer.voter_count);
+    sequencer.replicas.all.count_slots() as usize > replica_count - replica_count / 6
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
@@ -42,10 +52,13 @@ pub(super) fn select_followers(
     if max_count == 0 {
         return Vec::new();
     }
-    let mut candidates =
-        Vec::from_iter((sequencer.iterate_daemons()).filter(|&(slot, daemon)| {
-            sequencer.is_promotable_leaf(slot) && demotions.can_promote(context, slot, daemon)
-        }));
+    // Unless `replica_count` demands it, a second replica on a host would only add to the load on its link.
+    let is_one_per_host = replica_count <= count_hosts(context.config);
+    let mut candidates = Vec::from_iter((sequencer.iterate_daemons()).filter(|&(slot, daemon)| {
+        sequencer.is_promotable_leaf(slot)
+            && demotions.can_promote(context, slot, daemon)
+            && !(is_one_per_host && demotions.is_host_slow(context, daemon.identity.address.ip()))
+    }));
     let (mut host_counts, mut domain_counts) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
     let mut counted = Vec::from_iter(sequencer.replicas.all.iterate_slots());
     let mut selected = Vec::new();
@@ -63,7 +76,10 @@ pub(super) fn select_followers(
             )
         };
         let Some(index) = (0..candidates.len()).min_by_key(rank_candidate) else { break };
-        let (slot, _) = candidates.remove(index);
+        let (slot, daemon) = candidates.remove(index);
+        if is_one_per_host && host_counts.contains_key(&daemon.identity.address.ip()) {
+            break;
+        }
         selected.push(slot);
         counted.push(slot);
     }

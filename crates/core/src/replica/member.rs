@@ -328,6 +328,7 @@ impl Member {
         for change in self.upstream.apply_entries(context, &self.ring) {
             match change {
                 Change::Demoted(slot) => self.planner.demotions.record_demotion(context.now, slot),
+                Change::SlowHost(host) => self.planner.demotions.record_slow_host(context.now, host),
                 Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
                     context.send_control(address, &Control::Removed { incarnation });
                 }

@@ -85,7 +85,7 @@ pub(crate) struct LeaseState {
     pub omitted_time: Duration,
 }
 
-/// How long the streams of one member wait in queues, or the sum over several members that have leaves.
+/// How long the data of one replica waits in queues, or the sum over several.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Queueing {
     total_delay_us: u32,
@@ -131,6 +131,8 @@ pub(crate) struct Load {
     /// The upstreams that have recently admitted records of dense groups.
     pub dense_upstream_count: u16,
     pub queueing: Queueing,
+    /// See [`Lateness`](crate::replica::Lateness).
+    pub lateness: Queueing,
 }
 
 impl Load {
@@ -143,6 +145,7 @@ impl Load {
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
             dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
             queueing: self.queueing.merge(other.queueing),
+            lateness: self.lateness.merge(other.lateness),
         }
     }
 

@@ -21,7 +21,7 @@ mod topology;
 
 use std::collections::VecDeque;
 use std::hint::black_box;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -64,6 +64,8 @@ pub(crate) enum Change {
     Attached(Slot),
     /// The daemon was suspended, or taken off the ring for a fault.
     Demoted(Slot),
+    /// A follower was demoted for a cause that the other daemons on its host share.
+    SlowHost(IpAddr),
     Removed {
         slot: Slot,
         incarnation: u64,

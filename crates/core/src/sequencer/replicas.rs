@@ -112,6 +112,10 @@ impl Sequencer {
             self.emit_cluster_item(ClusterItem::Event(Event::Demotion { daemon, reason }), None);
             self.remove_follower(slot);
             self.demote_daemon(slot);
+            if reason == DemotionReason::SlowHost {
+                let host = self.get_daemon(slot).identity.address.ip();
+                self.effects.changes.push(Change::SlowHost(host));
+            }
         }
         self.update_topology();
     }

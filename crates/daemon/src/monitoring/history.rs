@@ -48,6 +48,9 @@ fn log_event(event: &Event) {
         }
         Event::Suspension { daemon, reason } => warn!(daemon, ?reason, "daemon suspended"),
         Event::Demotion { daemon, reason } => warn!(daemon, ?reason, "replica demoted to a leaf"),
+        Event::SlowHost { lateness_us, mean_lateness_us } => {
+            warn!(lateness_us, mean_lateness_us, "this host is too slow for a replica, so the daemon becomes a leaf")
+        }
         Event::Resumption { daemon } => info!(daemon, "daemon resumed"),
         Event::Removal { daemon, reason } => info!(daemon, ?reason, "daemon removed"),
         Event::Admission { generation } => info!(generation, "admitted to the cluster"),
