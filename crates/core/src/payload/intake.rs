@@ -13,9 +13,10 @@ use super::backups::{Backups, Candidate};
 use super::links::{LinkMessage, Links, get_max_transfer_time};
 use super::splitter::{Message, Splitter, Submission};
 use super::store::PayloadStore;
+use super::window::IntakeWindow;
 use crate::Time;
 use crate::context::Context;
-use crate::descriptor::{Holders, PayloadId, write_descriptors};
+use crate::descriptor::{Holders, write_descriptors};
 use crate::replica::Lateness;
 use crate::ring::Load;
 use crate::round_trip::RoundTrip;
@@ -23,11 +24,8 @@ use crate::sequencer::{Sequencer, Slot};
 use crate::stream::Streams;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// No batch starts while the payloads that wait for their position add up to this.
-const MAX_UNORDERED_BYTES: usize = 2 << 20;
-/// Nor while the released records that wait for the log do, or the batches that wait for their backups.
+/// No batch starts while the released records that wait for the log add up to this.
 const MAX_RELEASED_BYTES: usize = 256 << 10;
-const MAX_BATCHED_BYTES: usize = 2 << 20;
 /// How soon records that backpressure has held back are examined again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SAMPLED_BATCH_BYTES: usize = 64 << 10;
@@ -80,9 +78,10 @@ impl Batch {
     }
 }
 
-/// A batch with payloads that has no position yet.
+/// A batch that has no position yet.
 struct UnorderedBatch {
-    last_id: PayloadId,
+    /// See [`Submission::last_record`].
+    last_record: (u64, u64),
     byte_count: usize,
     taken_at: Time,
 }
@@ -99,6 +98,9 @@ pub(crate) struct Intake {
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
     ordering_delay: RoundTrip,
+    /// When it last has.
+    ordered_at: Time,
+    window: IntakeWindow,
     pub lateness: Lateness,
     large_batch_acked_at: Time,
 }
@@ -152,8 +154,11 @@ impl Intake {
         // Without followers, records go from the streams to the log once the intake has drained.
         let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
         if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
-            if self.can_take_batch() && !load.is_overloaded() {
-                self.take_batch(context, peers, streams, load.is_delivery_behind);
+            let is_ordering = context.now - self.ordered_at < context.get_suspicion_timeout() / 4;
+            self.window.update_size(context, load, is_ordering);
+            let budget_bytes = self.compute_batch_bytes();
+            if budget_bytes > 0 && !load.is_backlog_full {
+                self.take_batch(context, peers, streams, budget_bytes, load.is_delivery_behind);
             }
             if streams.has_records() {
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
@@ -169,22 +174,34 @@ impl Intake {
         self.batches = batches;
     }
 
-    fn can_take_batch(&self) -> bool {
-        self.released.get_size() < MAX_RELEASED_BYTES
-            && self.batches.iter().map(|batch| batch.byte_count).sum::<usize>() < MAX_BATCHED_BYTES
-            && self.unordered.iter().map(|batch| batch.byte_count).sum::<usize>() < MAX_UNORDERED_BYTES
+    /// Returns the size of the next batch, which is zero while the window is full.
+    fn compute_batch_bytes(&mut self) -> usize {
+        let window_bytes = self.window.byte_count;
+        let unordered_bytes: usize = self.unordered.iter().map(|batch| batch.byte_count).sum();
+        // Each byte that waits for its backups is on this host's link several times, so those get a part of the window.
+        let batched_bytes: usize = self.batches.iter().map(|batch| batch.byte_count).sum();
+        let free_bytes = window_bytes.saturating_sub(unordered_bytes.max(2 * batched_bytes));
+        self.window.is_limiting |= free_bytes < window_bytes / 8;
+        if self.released.get_size() >= MAX_RELEASED_BYTES {
+            0
+        } else {
+            free_bytes.min(window_bytes / 8).min(MAX_BATCH_BYTES)
+        }
     }
 
     /// A batch also stops counting after a timeout, because the sequencer may have dropped it.
     fn remove_ordered_batches(&mut self, context: &Context, sequencer: &Sequencer) {
-        while let Some(&UnorderedBatch { last_id, taken_at, .. }) = self.unordered.front() {
-            let origin = sequencer.find_slot(last_id.incarnation).map(|slot| sequencer.get_daemon(slot));
-            if origin.is_none_or(|origin| origin.next_origin_seq > last_id.origin_seq) {
+        while let Some(&UnorderedBatch { last_record: (incarnation, origin_seq), taken_at, .. }) =
+            self.unordered.front()
+        {
+            let origin = sequencer.find_slot(incarnation).map(|slot| sequencer.get_daemon(slot));
+            if origin.is_none_or(|origin| origin.next_origin_seq > origin_seq) {
                 // After a stall, the mean would delay the pushes beyond their commit for many batches.
                 if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
                     self.ordering_delay = RoundTrip::default();
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
+                self.ordered_at = context.now;
             } else if context.now - taken_at < 3 * context.get_suspicion_timeout() {
                 break;
             }
@@ -192,10 +209,17 @@ impl Intake {
         }
     }
 
-    fn take_batch(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, is_bulk_paused: bool) {
+    fn take_batch(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        streams: &mut Streams,
+        budget_bytes: usize,
+        is_bulk_paused: bool,
+    ) {
         let (now, sequencer) = (context.now, peers.sequencer);
         let (mut submissions, mut malformed_count) = (Vec::new(), 0);
-        streams.take_records(context, sequencer, MAX_BATCH_BYTES, is_bulk_paused, |record| {
+        streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
             match self.splitter.add_record(sequencer, record) {
                 Ok(submission) => submissions.extend(submission),
                 Err(_) => malformed_count += 1,
@@ -231,11 +255,10 @@ impl Intake {
                 peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
             }
         }
-        if let Some(last) = batch.iterate_messages().last() {
-            self.unordered.push_back(UnorderedBatch { last_id: last.id, byte_count, taken_at: now });
-            if byte_count < MAX_BATCH_BYTES / 2 {
-                self.next_batch_at = now + self.get_batch_interval(context);
-            }
+        let last_record = batch.submissions[batch.submissions.len() - 1].last_record;
+        self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
+        if !batch.copies.iter().all(|copy| copy.state == CopyState::Held) && byte_count < MAX_BATCH_BYTES / 2 {
+            self.next_batch_at = now + self.get_batch_interval(context);
         }
         self.batches.push_back(batch);
     }

@@ -10,6 +10,7 @@ mod intake;
 mod links;
 mod splitter;
 mod store;
+mod window;
 
 use std::net::SocketAddr;
 

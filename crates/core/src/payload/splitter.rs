@@ -36,6 +36,8 @@ impl Message {
 /// Consecutive records of one origin.
 pub(super) struct Submission {
     pub records: Bytes,
+    /// The origin's incarnation, and the `origin_seq` of the last one.
+    pub last_record: (u64, u64),
     /// Present if a descriptor can replace the records.
     pub message: Option<Message>,
 }
@@ -85,7 +87,7 @@ impl Splitter {
             Some(origin) if record_type == RecordType::Message => build_message(sequencer, origin, &records, record),
             _ => None,
         };
-        Ok(Some(Submission { records, message }))
+        Ok(Some(Submission { records, last_record: (incarnation, origin_seq), message }))
     }
 }
 

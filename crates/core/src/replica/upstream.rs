@@ -304,6 +304,7 @@ impl Upstream {
         let mut load = self.monitor.measure_load(context, &self.machine.sequencer, &self.streams);
         load.is_backlog_full |= self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
         load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
+        load.has_intake = !self.machine.sequencer.replicas.followers.is_empty();
         load.lateness = self.exchange.intake.lateness.build_report(context);
         load.merge(self.feeds.measure_load(context, conditions))
     }

@@ -130,6 +130,8 @@ pub(crate) struct Load {
     pub is_delivery_behind: bool,
     /// The upstreams that have recently admitted records of dense groups.
     pub dense_upstream_count: u16,
+    /// Whether the upstreams limit their records themselves, so that the ring need not.
+    pub has_intake: bool,
     pub queueing: Queueing,
     /// See [`Lateness`](crate::replica::Lateness).
     pub lateness: Queueing,
@@ -144,6 +146,7 @@ impl Load {
             is_backlog_full: self.is_backlog_full || other.is_backlog_full,
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
             dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
+            has_intake: self.has_intake || other.has_intake,
             queueing: self.queueing.merge(other.queueing),
             lateness: self.lateness.merge(other.lateness),
         }

@@ -39,7 +39,7 @@ impl Window {
         let window_bytes = compute_window_bytes(context, token, member_count, self.growth_bytes);
         self.adapt_growth(context, token, window_bytes);
         // All members of one rotation see the same summary, so backpressure affects them equally.
-        if token.summary.is_some_and(|summary| summary.load.is_overloaded()) {
+        if token.summary.is_some_and(|summary| summary.load.is_overloaded() && !summary.load.has_intake) {
             context.counters.throttled_visit_count += 1;
             return 0;
         }
