@@ -76,7 +76,7 @@ impl Channel {
             received_pacing_us: 0,
             is_delivery_behind: false,
             watermark: Watermark::default(),
-            sender: Sender::new(window_bytes, matches!(kind, Kind::StreamUp | Kind::Link)),
+            sender: Sender::new(window_bytes, kind),
             receiver: Receiver::default(),
             kind,
             ack_at: Time::NEVER,

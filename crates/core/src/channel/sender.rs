@@ -8,7 +8,7 @@ use ordercast_wire::buffer::ByteQueue;
 use super::receiver::Receiver;
 use crate::Time;
 use crate::context::Context;
-use crate::datagram::{Malformed, MissingRange};
+use crate::datagram::{Kind, Malformed, MissingRange};
 use crate::round_trip::RoundTrip;
 
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
@@ -28,6 +28,8 @@ pub(crate) struct Sender {
     window_bytes: usize,
     /// Whether this is one of many daemons that send to one peer.
     is_one_of_many: bool,
+    /// Whether the rate of the data is given, so that a small window would only turn a delay into a growing lag.
+    is_inelastic: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -61,11 +63,12 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(window_bytes: usize, is_one_of_many: bool) -> Self {
+    pub fn new(window_bytes: usize, kind: Kind) -> Self {
         Self {
             queue: ByteQueue::default(),
             window_bytes,
-            is_one_of_many,
+            is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
+            is_inelastic: kind == Kind::FeedDown,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -160,8 +163,11 @@ impl Sender {
         if received_offset > self.acked_offset {
             let acked_bytes = received_offset - self.acked_offset;
             if self.queue.get_size() as u64 > self.congestion_window_bytes {
-                let max_bytes =
-                    if self.is_queueing { QUEUEING_CONGESTION_WINDOW_BYTES } else { MAX_CONGESTION_WINDOW_BYTES };
+                let max_bytes = if self.is_queueing && !self.is_inelastic {
+                    QUEUEING_CONGESTION_WINDOW_BYTES
+                } else {
+                    MAX_CONGESTION_WINDOW_BYTES
+                };
                 self.congestion_window_bytes = (self.congestion_window_bytes + acked_bytes / 2).min(max_bytes);
             }
             self.queue.discard(acked_bytes as usize);

@@ -23,7 +23,7 @@ use follower_feed::FollowerFeed;
 /// A follower submits no further client records while its feeder has yet to take this many bytes of them.
 pub(crate) const RECORD_WINDOW_BYTES: u64 = 512 << 10;
 
-const MAX_SEND_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_SEND_INTERVAL: Duration = Duration::from_micros(2500);
 
 /// What a feeder tells its followers about the ring.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -64,11 +64,11 @@ pub(crate) enum UpMessage<'a> {
     Report(FeedReport),
 }
 
-/// Sends the data of one end of a feed, at most once in half a round trip. `send_at` is the earliest time for that.
+/// Sends the data of one end of a feed, at most once per round trip. `send_at` is the earliest time for that.
 pub(crate) fn send_paced_data(context: &mut Context, channel: &mut Channel, send_at: &mut Time) {
     if channel.sender.get_sendable_bytes() > 0 && context.check_deadline(*send_at) {
         channel.send_data(context);
-        let interval = channel.sender.round_trip.get_min() / 2 + 2 * context.read_delay;
+        let interval = channel.sender.round_trip.get_min() + 2 * context.read_delay;
         *send_at = context.now + interval.min(MAX_SEND_INTERVAL);
     }
     channel.poll_timers(context);

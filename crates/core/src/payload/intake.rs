@@ -122,9 +122,9 @@ impl Intake {
         (self.ordering_delay.get_mean() / 2).min(MAX_PUSH_INTERVAL).min(context.get_suspicion_timeout() / 6)
     }
 
-    /// Half a round trip adds little to a batch's wait. A host that is short of CPU time gains more from larger batches.
+    /// One batch per round trip. A host that is short of CPU time gains more from larger batches.
     fn get_batch_interval(&self, context: &Context) -> Duration {
-        (self.backups.ack_delay.get_mean() / 2).min(MAX_BATCH_INTERVAL).min(context.get_suspicion_timeout() / 20)
+        self.backups.ack_delay.get_mean().min(MAX_BATCH_INTERVAL).min(context.get_suspicion_timeout() / 20)
     }
 
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
