@@ -5,8 +5,8 @@ use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
 
 use super::setup::{
-    GROUP, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, assert_stable_roles,
-    build_delay, list_waits,
+    COMMIT_COPIES, GROUP, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count,
+    assert_stable_roles, build_delay, list_waits,
 };
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
@@ -23,23 +23,29 @@ fn pushes_make_fetches_unnecessary_and_every_payload_is_freed() {
     assert_stable_roles(&cluster.finish_run());
 }
 
+/// Exactly one of the holders pushes to the recipient's upstream.
 #[test]
 fn late_or_lost_push_is_replaced_by_a_fetch() {
     for impairment in [BLOCKED, build_delay(300 * MILLISECOND)] {
-        let mut cluster = ReplicaCluster::start_default();
-        let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
-        let fault = cluster.impair_links(LinkRule::impair_pair(sender.upstream, recipient.upstream, LINK, impairment));
-        cluster.send_agreed_messages(20, 1000);
-        cluster.run_for(SECOND);
-        assert!(cluster.get_counters(recipient.upstream).payload_fetch_count >= 20);
-        // The pushes now arrive after their items have been freed.
-        cluster.heal_fault(fault);
-        cluster.run_for(SECOND);
-        assert_eq!(cluster.simulation.cluster.list_payload_hosts(), []);
-        let outcome = cluster.finish_run();
-        assert_stable_roles(&outcome);
-        let waits = list_waits(&outcome, sender, recipient);
-        assert!(waits.len() == 20 && waits.iter().all(|&wait| wait < 100 * MILLISECOND), "waits = {waits:?}");
+        let mut fetch_counts = Vec::new();
+        for holder_index in 0..COMMIT_COPIES {
+            let mut cluster = ReplicaCluster::start_default();
+            let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+            let rule = LinkRule::impair_pair(cluster.holders[holder_index], recipient.upstream, LINK, impairment);
+            let fault = cluster.impair_links(rule);
+            cluster.send_agreed_messages(20, 1000);
+            cluster.run_for(SECOND);
+            fetch_counts.push(cluster.get_counters(recipient.upstream).payload_fetch_count);
+            // The pushes now arrive after their items have been freed.
+            cluster.heal_fault(fault);
+            cluster.run_for(SECOND);
+            assert_eq!(cluster.simulation.cluster.list_payload_hosts(), []);
+            let outcome = cluster.finish_run();
+            assert_stable_roles(&outcome);
+            let waits = list_waits(&outcome, sender, recipient);
+            assert!(waits.len() == 20 && waits.iter().all(|&wait| wait < 100 * MILLISECOND), "waits = {waits:?}");
+        }
+        assert_eq!(fetch_counts.iter().filter(|&&count| count >= 20).count(), 1, "fetch_counts = {fetch_counts:?}");
     }
 }
 

@@ -4,7 +4,7 @@ use ordercast_core::status::{DemotionReason, Event, Role};
 use ordercast_sim::{Fault, Filter, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 use ordercast_wire::request::Service;
 
-use super::setup::{REPLICA_COUNT, ReplicaCluster, build_delay, build_replica_parameters};
+use super::setup::{LINK, REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_ring_parameters};
 
 fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
@@ -93,6 +93,26 @@ fn lagging_follower_is_demoted() {
     let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
     assert!(outcome.count_events(|event| *event == demotion) > 0);
     outcome.assert_only_affected(&[follower]);
+}
+
+/// A delay on every host makes none of them slow.
+#[test]
+fn follower_is_demoted_only_if_its_host_is_far_later_than_the_others() {
+    for is_every_host_late in [false, true] {
+        let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+        let follower = cluster.sender.upstream;
+        let late_hosts = if is_every_host_late { cluster.followers.clone() } else { vec![follower] };
+        cluster.impair_links(LinkRule::impair_inbound(&late_hosts, LINK, build_delay(10 * MILLISECOND)));
+        cluster.run_for(2 * SECOND);
+        let outcome = cluster.finish_run();
+        let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::SlowHost };
+        if is_every_host_late {
+            assert_stable_roles(&outcome);
+        } else {
+            assert!(outcome.count_events(|event| *event == demotion) > 0);
+            outcome.assert_only_affected(&[follower]);
+        }
+    }
 }
 
 #[test]
