@@ -9,8 +9,8 @@ use crate::sequencer::{Sequencer, Slot};
 
 /// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
 const MIN_HOST_COUNT: usize = 20;
-/// Each replica sends to every other, so more of them would only make the batches smaller.
-const MAX_AUTOMATIC_REPLICA_COUNT: usize = 100;
+/// More replicas make the batches of pushes smaller, and include more slow hosts. See `journal/replicas.md`.
+const MAX_AUTOMATIC_REPLICA_COUNT: usize = 75;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 
