@@ -59,3 +59,5 @@ They shifted the timing of every simulated run, and four other tests then failed
 | A restored follower had forgotten an acknowledgement, and suspended its leaf for the gap | 2 of 16 | The peer answers such a request with the acknowledged offset |
 | After its own brief partition, a coordinator excluded its successor | 44 of 1,500, now 0 | It repeats the token at its own promise too |
 | The token reached a lossy member during the pre-vote, so the reformation removed nobody | 0 of 150 | A silence that has just ended also causes a probe for loss |
+
+The last fix is tested with 80% loss, as in that run. At 60% the probe missed the member in 1 of 3 seeds, probably because late replies to the repeated `Prepare` count as replies to the probe.

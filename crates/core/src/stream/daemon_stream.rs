@@ -241,3 +241,6 @@ fn request_payloads(store: &ItemStore, position: u64, slot: Slot, payloads: &mut
         needed.for_each(|payload| _ = payloads.request_payload(payload));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -66,6 +66,31 @@ fn degraded_host_cannot_blame_healthy_ones() {
     }
 }
 
+/// The token reaches the lossy member after the pre-vote, and before its predecessor promises.
+#[test]
+fn lossy_member_is_probed_although_it_has_just_received_the_token() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(9) });
+        let (member, simulation) = (loaded.ring[4], &mut loaded.simulation);
+        let [token_loss, prepare_loss, _] = [
+            LinkRule::impair_inbound(&[member], Filter::Kind("Token"), BLOCKED),
+            LinkRule::impair_all(Filter::Kind("Prepare"), BLOCKED),
+            LinkRule::impair_inbound(&[member], Filter::Kind("Prepare"), Impairment::Loss(0.8)),
+        ]
+        .map(|rule| simulation.cluster.inject_fault(Fault::Noise(vec![rule])));
+        let epoch = simulation.cluster.get_status(member).ring_epoch;
+        simulation.run_until_trigger(Trigger::Datagram("PreVote"), SECOND).expect("the token times out");
+        simulation.run_for(MILLISECOND);
+        simulation.cluster.heal_fault(token_loss);
+        simulation.run_for(22 * MILLISECOND);
+        simulation.cluster.heal_fault(prepare_loss);
+        simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.get_status(member).ring_epoch > epoch);
+        assert!(!simulation.cluster.list_ring_members().contains(&member), "seed {seed}");
+        simulation.cluster.heal_all_faults();
+        loaded.finish_run().assert_only_affected(&[member]);
+    }
+}
+
 #[test]
 fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
     for (loss, is_inbound) in [(0.15, false), (0.5, false), (0.8, true), (0.8, false)] {
