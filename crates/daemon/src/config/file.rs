@@ -42,7 +42,8 @@ pub struct ConfigFile {
     pub leaf_only: bool,
     pub suspicion_timeout_ms: u64,
     pub removal_timeout_ms: u64,
-    pub mtu: usize,
+    /// Without it, 1,500 between loopback addresses, and otherwise 1,400.
+    pub mtu: Option<usize>,
     pub multicast_address: Option<SocketAddr>,
     pub hosts: Vec<HostEntry>,
     /// The value of `hosts` before a change of several names.
@@ -74,7 +75,7 @@ impl Default for ConfigFile {
             leaf_only: false,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
-            mtu: 1400,
+            mtu: None,
             multicast_address: None,
             hosts: Vec::new(),
             previous_hosts: Vec::new(),

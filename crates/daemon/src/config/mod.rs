@@ -31,6 +31,10 @@ use crate::envelope;
 
 const MAX_FILE_BYTES: u64 = 4 << 20;
 const DEFAULT_METRICS_ADDRESS: &str = "127.0.0.1:9813";
+/// Leaves room for the headers of a tunnel on an Ethernet link.
+const DEFAULT_MTU: usize = 1400;
+/// No tunnel lies between loopback addresses. See `journal/one-machine.md` for larger values.
+const DEFAULT_LOOPBACK_MTU: usize = 1500;
 const IPV4_UDP_HEADER_BYTES: usize = 20 + 8;
 const IPV6_UDP_HEADER_BYTES: usize = 40 + 8;
 /// The capacity of `sockaddr_un::sun_path`, without the terminator.
@@ -67,6 +71,10 @@ pub struct Config {
 impl Config {
     pub fn list_key_fingerprints(&self) -> Vec<String> {
         self.keys.iter().map(ClusterKey::compute_fingerprint).collect()
+    }
+
+    pub(crate) fn get_mtu(&self) -> usize {
+        select_mtu(&self.file, self.node.address)
     }
 
     pub(crate) fn log_warnings(&self) {
@@ -226,7 +234,7 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     check_range("replica_count", file.replica_count.unwrap_or(1), 1..=MAX_DAEMON_COUNT)?;
     check_range("suspicion_timeout_ms", file.suspicion_timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
     check_range("removal_timeout_ms", file.removal_timeout_ms, 2 * file.suspicion_timeout_ms..=MAX_TIMEOUT_MS)?;
-    check_range("mtu", file.mtu, 640..=65_535)?;
+    check_range("mtu", file.mtu.unwrap_or(DEFAULT_MTU), 640..=65_535)?;
     check_range("limits.max_client_count", limits.max_client_count, 1..=1_000_000)?;
     check_range("limits.max_membership_count", limits.max_membership_count, 1..=1 << 30)?;
     if let Some(byte_count) = limits.max_group_table_bytes {
@@ -251,6 +259,11 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// All daemons select the same value, because a cluster cannot mix loopback addresses with others.
+fn select_mtu(file: &ConfigFile, address: SocketAddr) -> usize {
+    file.mtu.unwrap_or(if address.ip().is_loopback() { DEFAULT_LOOPBACK_MTU } else { DEFAULT_MTU })
+}
+
 fn derive_settings(file: &ConfigFile, address: SocketAddr) -> Settings {
     let ring_size = match file.ring_size {
         RingSize::Count(count) => count,
@@ -262,7 +275,7 @@ fn derive_settings(file: &ConfigFile, address: SocketAddr) -> Settings {
         commit_copies: file.commit_copies.unwrap_or(Settings::default().commit_copies.min(ring_size / 2 + 1)),
         suspicion_timeout: Duration::from_millis(file.suspicion_timeout_ms),
         removal_timeout: Duration::from_millis(file.removal_timeout_ms),
-        max_datagram_bytes: envelope::get_max_plaintext_bytes(file.mtu - header_bytes),
+        max_datagram_bytes: envelope::get_max_plaintext_bytes(select_mtu(file, address) - header_bytes),
     }
 }
 

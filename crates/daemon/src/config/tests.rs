@@ -50,7 +50,7 @@ fn list_hosts(config: &Config) -> Vec<String> {
 fn no_file_gives_one_daemon_on_loopback_with_the_protocol_defaults() {
     let config = ConfigSource::default().load_config().unwrap();
     assert_eq!(list_hosts(&config), ["localhost=127.0.0.1:0"]);
-    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1328, ..Settings::default() });
+    assert_eq!(config.node.settings, Settings { max_datagram_bytes: 1424, ..Settings::default() });
     assert_eq!(config.node.tuning, Tuning::default());
     assert!(config.metrics_address.unwrap().ip().is_loopback());
 }
@@ -176,6 +176,20 @@ fn invalid_or_exposed_key_file_is_refused() {
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
     fixture.assert_error(CLUSTER_TEXT, "mode 0644");
     assert_eq!(create_key_file(&path).unwrap_err().kind(), std::io::ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn default_mtu_is_1500_only_between_loopback_addresses() {
+    let fixture = Fixture::new();
+    for (text, expected_mtu, expected_datagram_bytes) in [
+        ("hosts = [{ name = 'a', address = '127.0.0.1' }]", 1500, 1424),
+        ("hosts = [{ name = 'a', address = '203.0.113.1' }]", 1400, 1328),
+        ("hosts = [{ name = 'a', address = '127.0.0.1' }]\nmtu = 1400", 1400, 1328),
+    ] {
+        let config = fixture.load_text(&format!("name = 'a'\nkey_file = 'cluster.key'\n{text}")).unwrap();
+        let actual = (config.get_mtu(), config.node.settings.max_datagram_bytes);
+        assert_eq!(actual, (expected_mtu, expected_datagram_bytes), "{text}");
+    }
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl EventLoop {
             format!(
                 "no pending request has been ordered for {} ms; check the quorum, and the path MTU against mtu = {}",
                 timeout.as_millis(),
-                self.config.file.mtu
+                self.config.get_mtu()
             )
         })
     }

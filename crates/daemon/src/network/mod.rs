@@ -234,7 +234,7 @@ impl Network {
 /// Fails for an `mtu` above that of the routes to most of the other machines. That does not prevent a start, because a
 /// route's MTU can be a cached value of a path that has been repaired.
 fn check_mtu(config: &Config) -> anyhow::Result<()> {
-    let (own_ip, mtu) = (config.node.address.ip(), config.file.mtu);
+    let (own_ip, mtu) = (config.node.address.ip(), config.get_mtu());
     let peers = config.node.hosts.iter().filter_map(|host| host.address).filter(|peer| peer.ip() != own_ip);
     let mut routes: Vec<_> =
         peers.filter_map(|peer| Some((socket::find_route_mtu(own_ip, peer).ok()?, peer))).collect();

@@ -132,7 +132,7 @@ fn mtu_above_that_of_the_routes_is_detected() {
     let mut config = ConfigSource::default().load_config().unwrap();
     config.node.hosts[0].address = "127.0.0.2:1".parse().ok();
     check_mtu(&config).unwrap();
-    config.file.mtu = 70_000;
+    config.file.mtu = Some(70_000);
     assert!(
         check_mtu(&config).unwrap_err().to_string().starts_with("mtu = 70000: the route to 127.0.0.2:1 has an MTU")
     );
