@@ -13,7 +13,7 @@ group, so that nearly every payload has further copies.
 | Reading the code against each rule, then one script for each suspicion | `crates/sim/tests/simulation/replicas` | All faults below but one |
 | A crash of the upstream, the backups or a member at each 0.3 ms of a message's path | The same | Nothing |
 | The general random runs, after a change of timing | Seed 789 | The growing wait for a backup |
-| Random faults of followers and holder groups. Another daemon's notice is excused only if `commit_copies` replicas failed at once | `replica_faults.rs` | Nothing in 600 seeds |
+| Random faults of followers and holder groups. Another daemon's notice is excused only if `commit_copies` replicas failed at once | `replica_faults.rs` | Nothing in 1,300 seeds |
 | An exhaustive model of one payload, with 3 or 4 replicas | `crates/model/src/payloads.rs` | Nothing in 1.2 million states. Each of its 9 rules has a counterexample |
 | Fuzzing, with the checksum of a changed message corrected | `fuzz`, `datagrams` | Nothing in 151,000 inputs, which reached 10,816 edges |
 
@@ -35,6 +35,9 @@ The first version of the move came after 0.5 s, with the suspension. That restar
 
 One guess was wrong: a restored follower does complete a payload that its lost past began, but the message's checksum rejects it.
 
+The scripts detect 31 mutations of these rules. Two of them need a race with a window of a few ms.
+A change of the commit's timing once closed those windows in their scripts, which only the mutations showed.
+
 ## How often a payload is lost
 
 `cargo run --profile simulation -p ordercast-sim --example payload_loss` crashes random hosts at once, of 100 without failure domains, under
@@ -52,7 +55,7 @@ That is about the probability that a whole group of 5 fails: 1.8% for each group
 every payload. Pausing 3 daemons throughout the load changed the counts by at most 1.
 
 Such a run removed 1 to 7 daemons. In 8 of the 16 runs with 40 replicas, however, all 55 survivors gave notices. Suspending 5 of them ends the
-majority, and the cluster then starts a new generation.
+majority, and the cluster then starts a new generation. After the lease was rebuilt, that cell was 16 again: 1 to 19 daemons in 7 runs, and all in 9.
 
 ## Left open
 
