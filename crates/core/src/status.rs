@@ -221,6 +221,8 @@ pub enum SuspensionReason {
 pub enum DemotionReason {
     /// Its reports do not arrive.
     Unresponsive,
+    /// Its link lost datagrams, or it was much slower than the other replicas.
+    Degraded,
     /// It applies the log too slowly.
     Lagging,
     /// Its host is far later than the others. Its own log has the figures.

@@ -7,7 +7,10 @@ use hashbrown::{HashMap, HashSet};
 
 use crate::Time;
 use crate::context::Context;
+use crate::record::StateChange;
+use crate::ring::ChangeRequests;
 use crate::sequencer::{Daemon, Sequencer, Slot};
+use crate::status::DemotionReason;
 
 /// After this long without a failure, a backoff starts again from the shortest.
 const BACKOFF_EXPIRY: Duration = Duration::from_secs(120);
@@ -85,6 +88,20 @@ impl Demotions {
     pub fn can_replace_member(&self, context: &Context) -> bool {
         context.now - self.failed_at >= RECOVERY_TIMEOUT_COUNT * context.get_suspicion_timeout()
             && self.replacements.has_ended(context, u32::MAX)
+    }
+
+    /// Degraded followers share the backoff of slow members, because the cause can be a load that moves with the leaves.
+    pub fn limit_optional_demotions(&mut self, context: &Context, requests: &mut ChangeRequests) {
+        requests.due.retain(|&(change, attachment)| {
+            if change != StateChange::Demote(DemotionReason::Degraded) {
+                return true;
+            }
+            let is_allowed = self.can_replace_member(context);
+            if is_allowed {
+                self.record_replacement(context.now, attachment.slot);
+            }
+            is_allowed
+        });
     }
 
     /// Daemons in one domain often share the cause of a failure, such as their host's link.

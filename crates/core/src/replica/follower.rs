@@ -10,7 +10,9 @@ use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
-use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::feed::{
+    DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, has_recent_loss, send_paced_data,
+};
 use crate::record::StateChange;
 use crate::ring::{Ring, RingConditions, RingConfig};
 use crate::status::{DemotionReason, Event};
@@ -198,6 +200,7 @@ impl Follower {
             applied_seq: self.upstream.machine.applied_seq,
             requests: self.upstream.assess_daemons(context, conditions),
             load: self.upstream.measure_load(context, conditions),
+            has_lost_data: has_recent_loss(context, channel),
             echoes: self.upstream.iterate_echoes().collect(),
         };
         self.is_slow = self.is_slow || check_lateness(context, &self.upstream, conditions);

@@ -52,6 +52,15 @@ impl LeafShare {
         !self.excess_time.is_zero()
     }
 
+    /// Whether this member's channels queue far longer than the other members', at any load.
+    pub fn has_excess_queue(&self, context: &Context, circulation: &Circulation) -> bool {
+        let other_delay =
+            circulation.summary.and_then(|summary| summary.load.queueing.compute_mean_without(self.reported));
+        other_delay.is_some_and(|other_delay| {
+            self.reported.get_total() > 3 * other_delay + context.get_suspicion_timeout() / 20
+        })
+    }
+
     /// Runs at a token visit of the member in `slot`, before [`Self::measure_queueing`].
     pub fn poll_change(
         &mut self,

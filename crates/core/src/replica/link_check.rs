@@ -1,10 +1,11 @@
-//! A member's check of whether random delays on its own link make its leaves lag. See `journal/lossy-members.md`.
+//! A member's check of whether it is slow, or random delays on its link make its leaves lag. See `journal/lossy-members.md`.
 //!
 //! Each window of a stream then waits for its latest datagram, and the requests for it discard the round-trip samples.
 //! Neither the ring's loss meter nor the queueing delay behind the leaf shares shows that.
 
 use std::time::Duration;
 
+use super::Upstream;
 use super::leaf_share::LeafShare;
 use crate::Time;
 use crate::context::Context;
@@ -16,11 +17,15 @@ use crate::stream::{DaemonStream, Streams};
 const REPORT_TIMEOUT_COUNT: u32 = 3;
 /// Likewise how long a leaf's report of reordering counts.
 const REORDERING_TIMEOUT_COUNT: u32 = 10;
+/// Likewise the `slow_time` from which a member asks for its replacement.
+const SLOW_TIMEOUT_COUNT: u32 = 15;
 
 #[derive(Default)]
 pub(super) struct LinkCheck {
     /// The time for which both the streams and the token have been delayed, less the time for which they have not.
     degraded_time: Duration,
+    /// Likewise for the feeds and the token.
+    slow_time: Duration,
     visited_at: Time,
 }
 
@@ -29,12 +34,12 @@ impl LinkCheck {
     pub fn check_degradation(
         &mut self,
         context: &Context,
-        sequencer: &Sequencer,
-        streams: &Streams,
+        upstream: &Upstream,
         circulation: &Circulation,
         leaf_share: &LeafShare,
     ) -> bool {
-        let suspicion_timeout = context.get_suspicion_timeout();
+        let (sequencer, streams, suspicion_timeout) =
+            (&upstream.machine.sequencer, &upstream.streams, context.get_suspicion_timeout());
         let elapsed = (context.now - std::mem::replace(&mut self.visited_at, context.now)).min(suspicion_timeout / 2);
         let report_time = REPORT_TIMEOUT_COUNT * suspicion_timeout;
         // The successor can cause the first, and the leaves the second. This member is the likeliest cause of both.
@@ -45,7 +50,23 @@ impl LinkCheck {
         } else {
             self.degraded_time.saturating_sub(elapsed)
         };
+        // A queue that drops datagrams gives no round-trip samples, and a small delay degrades no feed.
+        let is_slow = !sequencer.are_members_upstreams()
+            && circulation.is_own_hop_slow(context)
+            && (leaf_share.has_excess_queue(context, circulation)
+                || upstream.feeds.is_feeder_degraded(context, sequencer, &circulation.get_conditions(context)));
+        let max_slow_time = 2 * SLOW_TIMEOUT_COUNT * suspicion_timeout;
+        self.slow_time = if is_slow {
+            (self.slow_time + elapsed).min(max_slow_time)
+        } else {
+            self.slow_time.saturating_sub(elapsed)
+        };
         self.degraded_time >= report_time
+    }
+
+    /// Whether this member should be replaced. It has no leaves that it could give up instead.
+    pub fn is_member_slow(&self, context: &Context) -> bool {
+        self.slow_time >= SLOW_TIMEOUT_COUNT * context.get_suspicion_timeout()
     }
 }
 

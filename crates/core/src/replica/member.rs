@@ -272,16 +272,12 @@ impl Member {
         let budget_bytes =
             self.forwarding.visit_token(token, index, if has_lease { budget_bytes } else { 0 }, &mut add_record);
         self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
-        let sequencer = &self.upstream.machine.sequencer;
         let mut load = self.upstream.measure_load(context, &conditions);
         load.queueing = self.leaf_share.measure_queueing(&self.upstream);
-        self.circulation.is_link_degraded = self.link_check.check_degradation(
-            context,
-            sequencer,
-            &self.upstream.streams,
-            &self.circulation,
-            &self.leaf_share,
-        );
+        self.circulation.is_link_degraded =
+            self.link_check.check_degradation(context, &self.upstream, &self.circulation, &self.leaf_share);
+        load.slow_member_index =
+            self.ring.index.filter(|_| self.link_check.is_member_slow(context)).map(|index| index as u16);
         let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
         load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
@@ -300,7 +296,8 @@ impl Member {
         change_requests.merge(self.upstream.assess_daemons(context, conditions));
         let mut records = self.upstream.take_control_records(context.now);
         if self.ring.index == Some(0) {
-            let change_requests = std::mem::take(change_requests);
+            let mut change_requests = std::mem::take(change_requests);
+            self.planner.demotions.limit_optional_demotions(context, &mut change_requests);
             records.extend(self.batcher.build_records(
                 context,
                 &self.upstream.machine.sequencer,

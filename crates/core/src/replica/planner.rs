@@ -151,9 +151,11 @@ impl Planner {
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
         // Fewer leaves do not help a member that delays the token. It stays until its replacement is ready.
-        let slow_index =
-            find_slow_index(sequencer, &members).filter(|_| members.len() == context.config.settings.ring_size);
-        let is_replacement_due = self.check_slow_time(context, circulation, slow_index.is_some());
+        let reported_index = circulation.summary.and_then(|summary| summary.load.slow_member_index).map(usize::from);
+        let slow_index = (reported_index.or_else(|| find_slow_index(sequencer, &members)))
+            .filter(|&index| members.len() == context.config.settings.ring_size && index < members.len());
+        let is_replacement_due =
+            self.check_slow_time(context, circulation, slow_index.is_some()) || reported_index.is_some();
         // Any promotion would replace that member, also one that only spreads the ring over failure domains.
         if slow_index.is_some() && !self.demotions.can_replace_member(context) {
             return None;

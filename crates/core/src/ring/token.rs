@@ -132,6 +132,10 @@ pub(crate) struct Load {
     pub dense_upstream_count: u16,
     /// Whether the upstreams limit their records themselves, so that the ring need not.
     pub has_intake: bool,
+    /// The feeds that lose datagrams or are slow.
+    pub degraded_feed_count: u16,
+    /// A member without leaves that delays both the token and its feeds.
+    pub slow_member_index: Option<u16>,
     pub queueing: Queueing,
     /// See [`Lateness`](crate::replica::Lateness).
     pub lateness: Queueing,
@@ -147,17 +151,21 @@ impl Load {
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
             dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
             has_intake: self.has_intake || other.has_intake,
+            degraded_feed_count: self.degraded_feed_count.saturating_add(other.degraded_feed_count),
+            slow_member_index: self.slow_member_index.or(other.slow_member_index),
             queueing: self.queueing.merge(other.queueing),
             lateness: self.lateness.merge(other.lateness),
         }
     }
 
+    pub fn get_mean_peak_delay(self) -> Duration {
+        Duration::from_micros((self.total_peak_delay_us / u32::from(self.daemon_count.max(1))).into())
+    }
+
     /// The silence that suggests a failure. When the daemons that do answer are slow, as on overloaded hosts, silence
     /// means less, and each false suspension would add load. See `journal/failure-detection.md`.
     pub fn get_silence_limit(self, suspicion_timeout: Duration) -> Duration {
-        let mean_peak_delay =
-            Duration::from_micros((self.total_peak_delay_us / u32::from(self.daemon_count.max(1))).into());
-        (4 * mean_peak_delay).clamp(suspicion_timeout, 10 * suspicion_timeout)
+        (4 * self.get_mean_peak_delay()).clamp(suspicion_timeout, 10 * suspicion_timeout)
     }
 
     /// One lagging daemon has probably paused, and must not delay the others. Many mean overload.

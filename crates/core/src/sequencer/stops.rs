@@ -87,6 +87,9 @@ impl Sequencer {
         if self.stops.state.is_none_or(|(previous, _)| previous != state) {
             self.emit_cluster_item_to(ClusterItem::Stop(state), self.stops.stopping.clone());
             self.stops.state = Some((state, self.position));
+            if stage == StopStage::Complete && !ends_quorum {
+                self.hand_over_leaves();
+            }
         }
     }
 

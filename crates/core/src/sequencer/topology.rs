@@ -19,6 +19,8 @@ struct Upstream {
     host: Option<IpAddr>,
     leaf_share: usize,
     max_leaf_count: usize,
+    /// Its part of the leaves, rounded up.
+    max_kept_count: usize,
     leaves: Vec<Slot>,
 }
 
@@ -39,6 +41,7 @@ fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
     let (mut upstreams, mut remainder) = (Vec::from_iter(upstreams), leaf_count);
     for upstream in &mut upstreams {
         upstream.max_leaf_count = leaf_count * upstream.leaf_share / total_share;
+        upstream.max_kept_count = (leaf_count * upstream.leaf_share).div_ceil(total_share);
         remainder -= upstream.max_leaf_count;
     }
     upstreams.sort_by_key(|upstream| Reverse(upstream.leaves.len().saturating_sub(upstream.max_leaf_count)));
@@ -80,11 +83,14 @@ impl Sequencer {
                 host: daemon.map(|daemon| daemon.identity.address.ip()),
                 leaf_share: self.get_leaf_share(incarnation).into(),
                 max_leaf_count: 0,
+                max_kept_count: 0,
                 leaves: Vec::new(),
             }
         };
-        let members = self.ring_members.iter().filter(|_| self.are_members_upstreams());
-        let followers = self.replicas.followers.iterate_slots().map(|slot| &self.get_daemon(slot).identity.incarnation);
+        let followers =
+            Vec::from_iter(self.replicas.followers.iterate_slots().filter(|&slot| !self.stops.is_stopping(slot)));
+        let members = self.ring_members.iter().filter(|_| self.are_members_upstreams() || followers.is_empty());
+        let followers = followers.iter().map(|&slot| &self.get_daemon(slot).identity.incarnation);
         let upstreams = members.chain(followers).map(create_upstream);
         let mut upstreams = Vec::from_iter(upstreams);
         let indexes: hashbrown::HashMap<_, _> =
@@ -206,6 +212,18 @@ impl Sequencer {
         self.balance_leaves();
     }
 
+    /// Moves the leaves of stopping followers, while those still answer fetches and relay the log.
+    pub(super) fn hand_over_leaves(&mut self) {
+        let has_stopping_upstream = |(slot, daemon): (Slot, &Daemon)| {
+            daemon.upstream_slot != slot
+                && self.replicas.followers.contains(daemon.upstream_slot)
+                && self.stops.is_stopping(daemon.upstream_slot)
+        };
+        if self.iterate_daemons().any(has_stopping_upstream) {
+            self.balance_leaves();
+        }
+    }
+
     /// Returns the leaves that have a new upstream.
     pub(super) fn balance_leaves(&mut self) -> Vec<Slot> {
         let (mut upstreams, mut unassigned) = self.list_upstreams();
@@ -232,9 +250,10 @@ impl Sequencer {
                 let domain = &self.get_daemon(slot).identity.failure_domain;
                 (!is_fixed(&slot), *domain != upstream.failure_domain, ring_domains.contains(domain))
             });
-
-            let kept_count =
-                upstream.max_leaf_count.max(upstream.leaves.partition_point(is_fixed)).min(upstream.leaves.len());
+            // A replacement for a follower stays empty until it is needed, because filling it would not lower the highest load.
+            let max_count =
+                if self.replicas.followers.is_empty() { upstream.max_leaf_count } else { upstream.max_kept_count };
+            let kept_count = max_count.max(upstream.leaves.partition_point(is_fixed)).min(upstream.leaves.len());
             unassigned.extend(upstream.leaves.drain(kept_count..));
         }
         let mut distant_leaves = Vec::new();

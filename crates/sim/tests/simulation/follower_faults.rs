@@ -1,0 +1,208 @@
+//! What clients see when a follower fails or stops, and that a degraded follower or member loses its role.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Trigger, parse_host_name};
+
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss};
+
+const HOST_COUNT: usize = 90;
+/// The 9 members feed 36 followers, of which 5 relay to one more each.
+const REPLICA_COUNT: usize = 50;
+
+/// A follower's position in the tree of feeds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum FeedPosition {
+    Direct,
+    Relay,
+    Relayed,
+}
+
+const FEED_POSITIONS: [FeedPosition; 3] = [FeedPosition::Direct, FeedPosition::Relay, FeedPosition::Relayed];
+
+fn start_cluster() -> LoadedCluster {
+    let mut parameters = build_parameters(HOST_COUNT);
+    parameters.tuning.replica_count = Some(REPLICA_COUNT);
+    LoadedCluster::start_default(parameters)
+}
+
+/// Returns the upstream of each leaf.
+fn list_upstreams(cluster: &Cluster) -> BTreeMap<HostIndex, HostIndex> {
+    let leaves = cluster.list_hosts_with_role(Role::Leaf).into_iter();
+    leaves.filter_map(|leaf| Some((leaf, cluster.get_upstream(leaf)?))).collect()
+}
+
+/// Returns a follower at `position`, with leaves if any such follower has them.
+fn find_follower(loaded: &mut LoadedCluster, position: FeedPosition) -> HostIndex {
+    let mut feeders = BTreeMap::new();
+    while feeders.len() < REPLICA_COUNT - loaded.ring.len() {
+        let [feeder, follower] = loaded.simulation.run_until_trigger(Trigger::Datagram("FeedDown"), SECOND).unwrap();
+        feeders.insert(follower, feeder);
+    }
+    let get_position = |follower| match () {
+        _ if !loaded.ring.contains(&feeders[follower]) => FeedPosition::Relayed,
+        _ if feeders.values().any(|feeder| feeder == follower) => FeedPosition::Relay,
+        _ => FeedPosition::Direct,
+    };
+    let upstreams = list_upstreams(&loaded.simulation.cluster);
+    let followers = feeders.keys().filter(|follower| get_position(*follower) == position);
+    *followers.max_by_key(|&follower| upstreams.values().filter(|&each| each == follower).count()).unwrap()
+}
+
+/// Runs until `host` is no replica, and another daemon has taken its role.
+fn wait_until_replaced(loaded: &mut LoadedCluster, host: HostIndex, timeout: Duration) {
+    let observer = *loaded.ring.iter().find(|&&member| member != host).unwrap();
+    let duration = loaded.simulation.wait_until("the replica is replaced", timeout, |cluster| {
+        let status = cluster.get_status(observer);
+        let mut replicas = status.daemons.iter().filter(|daemon| daemon.role != Role::Leaf);
+        status.replica_count == REPLICA_COUNT && replicas.all(|daemon| parse_host_name(&daemon.name) != host)
+    });
+    println!("d{host} was replaced after {duration:.0?}");
+}
+
+fn list_demoted_hosts(outcome: &Outcome) -> BTreeSet<HostIndex> {
+    let names = outcome.list_events().filter_map(|reported| match &reported.event {
+        Event::Demotion { daemon, .. } => Some(parse_host_name(daemon)),
+        _ => None,
+    });
+    names.collect()
+}
+
+#[track_caller]
+fn assert_only_blamed(outcome: &Outcome, host: HostIndex) {
+    outcome.assert_only_affected(&[host]);
+    let demoted = list_demoted_hosts(outcome);
+    assert!(demoted.iter().all(|&each| each == host), "a fault on d{host} demoted {demoted:?}");
+}
+
+fn assert_follower_fault(build_fault: fn(Vec<HostIndex>) -> Fault, max_wait: Duration) {
+    for position in FEED_POSITIONS {
+        let mut loaded = start_cluster();
+        let follower = find_follower(&mut loaded, position);
+        let upstreams = list_upstreams(&loaded.simulation.cluster);
+        println!("d{follower} is {position:?}");
+        loaded.simulation.cluster.inject_fault(build_fault(vec![follower]));
+        wait_until_replaced(&mut loaded, follower, SECOND);
+        let mut leaves = list_upstreams(&loaded.simulation.cluster).into_iter();
+        let moved =
+            leaves.find(|(leaf, upstream)| upstreams.get(leaf).is_some_and(|&old| old != follower && old != *upstream));
+        assert_eq!(moved, None, "a leaf of another upstream has moved");
+        let outcome = loaded.finish_run();
+        assert_only_blamed(&outcome, follower);
+        outcome.assert_max_reformations(0);
+        outcome.assert_max_wait(&[follower], max_wait);
+    }
+}
+
+#[test]
+fn pause_of_a_follower_costs_at_most_300_ms() {
+    assert_follower_fault(Fault::Pause, 300 * MILLISECOND);
+}
+
+#[test]
+fn crash_of_a_follower_costs_at_most_300_ms() {
+    assert_follower_fault(Fault::Crash, 300 * MILLISECOND);
+}
+
+#[test]
+fn partition_of_a_follower_costs_at_most_300_ms() {
+    assert_follower_fault(Fault::Partition, 300 * MILLISECOND);
+}
+
+#[test]
+fn follower_that_receives_nothing_costs_at_most_300_ms() {
+    let build_fault = |hosts: Vec<_>| Fault::Links(vec![LinkRule::impair_inbound(&hosts, Filter::All, BLOCKED)]);
+    assert_follower_fault(build_fault, 300 * MILLISECOND);
+}
+
+#[test]
+fn stop_of_a_follower_costs_at_most_100_ms() {
+    assert_follower_fault(Fault::Stop, 100 * MILLISECOND);
+}
+
+#[test]
+fn stopping_follower_hands_its_leaves_over_before_it_exits() {
+    let mut loaded = start_cluster();
+    let follower = find_follower(&mut loaded, FeedPosition::Direct);
+    let has_leaves = |cluster: &Cluster| list_upstreams(cluster).values().any(|&upstream| upstream == follower);
+    assert!(has_leaves(&loaded.simulation.cluster));
+    loaded.simulation.cluster.inject_fault(Fault::Stop(vec![follower]));
+    loaded.simulation.wait_until("the leaves have moved", SECOND, |cluster| !has_leaves(cluster));
+    assert!(loaded.simulation.cluster.list_hosts_with_role(Role::Replica).contains(&follower));
+    assert_only_blamed(&loaded.finish_run(), follower);
+}
+
+fn build_delay_fault(host: HostIndex) -> Fault {
+    let delay = Impairment::Delay { probability: 1.0, min: 35 * MILLISECOND, max: 35 * MILLISECOND };
+    Fault::Links(vec![LinkRule::impair_outbound(&[host], Filter::All, delay)])
+}
+
+fn build_inbound_loss(host: HostIndex) -> Fault {
+    Fault::Links(vec![LinkRule::impair_inbound(&[host], Filter::All, Impairment::Loss(0.15))])
+}
+
+fn build_outbound_loss(host: HostIndex) -> Fault {
+    Fault::Links(vec![LinkRule::impair_outbound(&[host], Filter::All, Impairment::Loss(0.15))])
+}
+
+fn build_cpu_limit(host: HostIndex) -> Fault {
+    Fault::SlowCpu(vec![host], 20 * MILLISECOND)
+}
+
+/// `position` is `None` for a ring member.
+fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
+    let mut loaded = start_cluster();
+    // No slow daemon is replaced within 4 s of a failure, or of the start.
+    loaded.simulation.get_workload_mut().mean_interval *= 20;
+    loaded.simulation.run_for(3 * SECOND);
+    loaded.simulation.get_workload_mut().mean_interval /= 20;
+    let host = position.map_or(loaded.ring[4], |position| find_follower(&mut loaded, position));
+    println!("{:?} on {position:?}", build_fault(host));
+    loaded.simulation.cluster.inject_fault(build_fault(host));
+    wait_until_replaced(&mut loaded, host, 5 * SECOND);
+    loaded.simulation.cluster.heal_all_faults();
+    let outcome = loaded.finish_run();
+    assert_only_blamed(&outcome, host);
+    outcome.assert_no_disconnect();
+}
+
+#[test]
+fn slow_replica_loses_its_role() {
+    FEED_POSITIONS
+        .map(Some)
+        .into_iter()
+        .chain([None])
+        .for_each(|position| assert_loss_of_role(position, build_delay_fault));
+}
+
+#[test]
+fn lossy_replica_loses_its_role() {
+    for position in [Some(FeedPosition::Relay), None] {
+        assert_loss_of_role(position, build_inbound_loss);
+        assert_loss_of_role(position, build_outbound_loss);
+    }
+}
+
+#[test]
+fn replica_with_a_cpu_limit_loses_its_role() {
+    [Some(FeedPosition::Relay), None].into_iter().for_each(|position| assert_loss_of_role(position, build_cpu_limit));
+}
+
+#[test]
+fn replica_with_a_full_link_loses_its_role() {
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64 << 10 };
+    for position in [Some(FeedPosition::Relay), None] {
+        assert_loss_of_role(position, |host| Fault::SlowLink(vec![host], capacity));
+    }
+}
+
+#[test]
+fn loss_on_every_link_demotes_no_follower() {
+    for probability in [0.003, 0.02] {
+        let mut loaded = start_cluster();
+        loaded.run_fault(build_uniform_loss(Filter::All, probability), 5 * SECOND);
+        assert_eq!(list_demoted_hosts(&loaded.finish_run()), BTreeSet::new(), "probability = {probability}");
+    }
+}
