@@ -21,7 +21,9 @@ A daemon can join another generation after `removal_timeout` without contact, or
 The third option's flaw was that its lease was longer than its wait. A leaf that answered at time T cannot count in a
 generation that orders before T plus the wait, so the lease may be no longer than that.
 
-## Design
+## The first design
+
+[Rounds that each daemon echoes](#rounds-that-each-daemon-echoes) has replaced the verification by members. The waits and the durations remain.
 
 Each member verifies, in rounds of at least half a `suspicion_timeout`, that all its active leaves answer. The lease runs
 from the start of the last complete round, on the clock that includes pauses. A member without a lease sets a flag in the
@@ -106,3 +108,38 @@ Both signals only advance the time against which a lease expires, so a false one
 | Every clock | Queued during the pause | 1, 5, 5 and 5 | Not run |
 
 The last row is the case of the proof: the members take the records before any answer can arrive.
+
+## Rounds that each daemon echoes
+
+Each member verified all of its own leaves, so the lease belonged to an assignment. With followers that failed in three ways:
+
+- Every moved leaf had to wait one lease like a new voter. A follower's addition or failure moves leaves, so in a cluster of 30 the stop of one follower delayed messages by 707 ms.
+- A round needed every daemon, so one slow follower stalled the whole ring.
+- The silence limit can reach 80 suspicion timeouts and the lease is 13, so a crashed leaf could stop the ordering before it was suspended.
+
+The safety argument needs less. Generation A orders at time t only if a majority has echoed a round that began after t minus one lease, and generation B counts only daemons that it admitted
+before that time. The two majorities share a host, which would have been in both generations at once. Upstreams do not occur in this.
+
+| Option | Result |
+| --- | --- |
+| Hierarchical rounds: a follower reports a round once all of its daemons have echoed it | Replaced, for the reasons above |
+| The token sums the echoes | Not built. A leaf that moves within a rotation would count twice. A set costs one bit for each daemon |
+| Every member evaluates the set | Not built. A promoted member would have no lease for several rotations |
+| One round at a time | Not built. By calculation the lease would have to last four rotations instead of three |
+| The leader evaluates the set, and two rounds overlap | Chosen |
+
+The token announces round n while it collects the echoes of n - 1 or n. The leader keeps the start of each daemon's last echoed round, and the lease runs from the time that a majority of those reach.
+Each member counts the remaining time from its own previous visit, so its first visit in an epoch orders nothing. That removed the three timestamps by which a learner or follower dated its promotion.
+
+| Case | Rule |
+| --- | --- |
+| A new leader | Round numbers start with the epoch. Every member keeps the last lease, so a failover needs no new round |
+| A reused slot | The token carries the lowest position of its holders, and only daemons that were admitted by then count |
+| A new host list | The lease names its list. After an adoption the leader evaluates the same echoes again |
+| A joint list | The echoes must be a majority of both. The first version counted only voters, and a cold start during a retirement never ordered |
+| An omitted pause | A member that notices one puts its duration into the token, and the leader's lease clock advances by it |
+| The short wait with every host | The token also carries the lease on all hosts, so that each member ends its own waits for the epoch in which it leads |
+
+A resumed daemon no longer needs its wait by this argument, because its echo is its own proof. The wait stays, since it only matters when the quorum depends on that daemon.
+
+The wrong guess was that the lease caused most of the slow failovers with followers. It explained the stop and the failure of one member. [Follower failures](follower-failures.md) has the other causes.

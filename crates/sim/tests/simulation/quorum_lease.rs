@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::Time;
-use ordercast_core::status::{Event, State};
+use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{
     Cluster, ConnectionIndex, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Simulation, Trigger,
     WorkloadParameters, get_host_name,
@@ -272,4 +272,26 @@ fn stale_datagrams_do_not_renew_the_quorum_of_a_resumed_ring() {
         loaded.simulation.run_for(20 * MILLISECOND);
     }
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+}
+
+/// The members have no leaves, and every follower answers. Only the leaves' own echoes are missing.
+#[test]
+fn replicas_that_resume_beside_a_new_generation_order_nothing() {
+    for pause_ms in (400..2000).step_by(400) {
+        let mut parameters = build_ring_parameters(21, 3);
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(10));
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until_replicated(10);
+        simulation.run_for(2 * SECOND);
+        let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+        let replicas = Vec::from_iter((0..21).filter(|host| !leaves.contains(host)));
+        simulation.cluster.inject_fault(Fault::Partition(replicas.clone()));
+        let pause = simulation.cluster.inject_fault(Fault::Pause(replicas.clone()));
+        simulation.cluster.restart_daemons(&leaves);
+        let senders = send_periodically(&mut simulation, &leaves[..1], pause_ms * MILLISECOND);
+        simulation.cluster.heal_fault(pause);
+        send_periodically(&mut simulation, &replicas, 2 * SECOND);
+        assert_eq!(simulation.cluster.get_unconfirmed_count(senders[0]), 0, "the new generation does not order");
+        simulation.finish_run();
+    }
 }

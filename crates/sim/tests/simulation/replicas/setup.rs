@@ -64,7 +64,7 @@ impl ReplicaCluster {
         let parameters = simulation.cluster.parameters.clone();
         simulation.start_cluster(parameters.host_count);
         simulation.wait_until_replicated(parameters.tuning.replica_count.expect("the test sets replica_count"));
-        // A leaf that has moved does not count for quorum until one lease has passed.
+        // The generation's first wait ends, and the paths no longer count as new.
         simulation.run_for(SECOND);
         let [followers, leaves] = [Role::Replica, Role::Leaf].map(|role| simulation.cluster.list_hosts_with_role(role));
         let sender = connect_client(&mut simulation, leaves[0], "sender");
