@@ -146,6 +146,17 @@ impl Intake {
         }
     }
 
+    /// Bypasses that backup now. The timeout of a large batch is seconds, for each backup in turn.
+    pub(super) fn handle_backup_refusal(&mut self, context: &mut Context, peer: SocketAddr, number: u64) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        let mut copies = self.batches[index].copies.iter_mut();
+        if let Some(copy) = copies.find(|copy| copy.address == peer && matches!(copy.state, CopyState::Sent(_))) {
+            copy.state = CopyState::Late;
+            self.backups.avoid_backup(context, copy.slot);
+            context.counters.backup_bypass_count += 1;
+        }
+    }
+
     pub(super) fn poll_records(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, load: Load) {
         self.remove_ordered_batches(context, peers.sequencer);
         self.splitter.retain_origins(|incarnation| {

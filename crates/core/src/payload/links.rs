@@ -43,6 +43,8 @@ pub(super) enum LinkMessage<'a> {
     /// Follows the payloads of the batch with this number.
     BackupRequest(u64),
     BackupAck(u64),
+    /// The backup has dropped a payload of that batch.
+    BackupRefusal(u64),
     Fetch(PayloadId),
     /// Answers a fetch.
     Unavailable(PayloadId),

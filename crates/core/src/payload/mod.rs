@@ -133,10 +133,14 @@ impl PayloadExchange {
                 }
             }
             LinkMessage::BackupRequest(number) => {
-                if !std::mem::take(&mut link.has_refused_payload) {
-                    link.send_now(&LinkMessage::BackupAck(number));
-                }
+                let is_refused = std::mem::take(&mut link.has_refused_payload);
+                link.send_now(&if is_refused {
+                    LinkMessage::BackupRefusal(number)
+                } else {
+                    LinkMessage::BackupAck(number)
+                });
             }
+            LinkMessage::BackupRefusal(number) => intake.handle_backup_refusal(context, link.get_peer(), number),
             LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
             LinkMessage::Fetch(id) => match store.get_payload(id).filter(|_| !link.is_window_full()) {
                 Some(bytes) => {

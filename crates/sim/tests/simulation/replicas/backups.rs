@@ -173,6 +173,23 @@ fn full_holder_is_not_counted_as_a_backup() {
     assert_delivery_count(&outcome, sender, recipient, 40);
 }
 
+/// The backups are full after the first message, which waits for the ring.
+#[test]
+fn large_message_that_the_backups_refuse_does_not_wait_for_timeouts() {
+    let mut parameters = build_replica_parameters();
+    parameters.tuning.retention_bytes = 50_000;
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let ring_delay = cluster.impair_links(LinkRule::impair_all(Filter::Kind("Token"), BLOCKED));
+    cluster.send_agreed_messages(1, 60_000);
+    cluster.send_agreed_messages(1, MAX_PAYLOAD_BYTES);
+    cluster.run_for(30 * MILLISECOND);
+    cluster.heal_fault(ring_delay);
+    let outcome = cluster.finish_run();
+    let waits = list_waits(&outcome, sender, recipient);
+    assert!(waits.len() == 2 && waits.iter().all(|&wait| wait < 300 * MILLISECOND), "waits = {waits:?}");
+}
+
 #[test]
 fn full_holder_answers_fetches() {
     let full_host = ReplicaCluster::start_default().holders[2];
