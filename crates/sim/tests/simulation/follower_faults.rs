@@ -4,9 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
-use ordercast_sim::{Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Trigger, parse_host_name};
+use ordercast_sim::{
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger, parse_host_name,
+};
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+};
 
 const HOST_COUNT: usize = 90;
 /// The 9 members feed 36 followers, of which 5 relay to one more each.
@@ -81,14 +85,9 @@ fn assert_follower_fault(build_fault: fn(Vec<HostIndex>) -> Fault, max_wait: Dur
     for position in FEED_POSITIONS {
         let mut loaded = start_cluster();
         let follower = find_follower(&mut loaded, position);
-        let upstreams = list_upstreams(&loaded.simulation.cluster);
         println!("d{follower} is {position:?}");
         loaded.simulation.cluster.inject_fault(build_fault(vec![follower]));
         wait_until_replaced(&mut loaded, follower, SECOND);
-        let mut leaves = list_upstreams(&loaded.simulation.cluster).into_iter();
-        let moved =
-            leaves.find(|(leaf, upstream)| upstreams.get(leaf).is_some_and(|&old| old != follower && old != *upstream));
-        assert_eq!(moved, None, "a leaf of another upstream has moved");
         let outcome = loaded.finish_run();
         assert_only_blamed(&outcome, follower);
         outcome.assert_max_reformations(0);
@@ -134,6 +133,23 @@ fn stopping_follower_hands_its_leaves_over_before_it_exits() {
     assert_only_blamed(&loaded.finish_run(), follower);
 }
 
+/// The 20 followers have two or three leaves each.
+#[test]
+fn replacement_of_a_follower_moves_no_leaf_of_another() {
+    let mut parameters = build_ring_parameters(73, 3);
+    parameters.tuning.replica_count = Some(23);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(23);
+    let previous_upstreams = list_upstreams(&simulation.cluster);
+    let follower = *previous_upstreams.values().next().unwrap();
+    simulation.cluster.inject_fault(Fault::Crash(vec![follower]));
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.list_hosts_with_role(Role::Replica).len(), 20);
+    for (leaf, upstream) in list_upstreams(&simulation.cluster) {
+        assert!([follower, upstream].contains(&previous_upstreams[&leaf]), "d{leaf} has moved to d{upstream}");
+    }
+}
+
 fn build_delay_fault(host: HostIndex) -> Fault {
     let delay = Impairment::Delay { probability: 1.0, min: 35 * MILLISECOND, max: 35 * MILLISECOND };
     Fault::Links(vec![LinkRule::impair_outbound(&[host], Filter::All, delay)])
@@ -151,8 +167,11 @@ fn build_cpu_limit(host: HostIndex) -> Fault {
     Fault::SlowCpu(vec![host], 20 * MILLISECOND)
 }
 
-/// `position` is `None` for a ring member.
-fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
+/// Returns the outcome and the degraded host. `position` is `None` for a ring member.
+fn run_until_replaced(
+    position: Option<FeedPosition>,
+    build_fault: impl Fn(HostIndex) -> Fault,
+) -> (Outcome, HostIndex) {
     let mut loaded = start_cluster();
     // No slow daemon is replaced within 4 s of a failure, or of the start.
     loaded.simulation.get_workload_mut().mean_interval *= 20;
@@ -164,8 +183,13 @@ fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(Host
     wait_until_replaced(&mut loaded, host, 5 * SECOND);
     loaded.simulation.cluster.heal_all_faults();
     let outcome = loaded.finish_run();
-    assert_only_blamed(&outcome, host);
     outcome.assert_no_disconnect();
+    (outcome, host)
+}
+
+fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
+    let (outcome, host) = run_until_replaced(position, build_fault);
+    assert_only_blamed(&outcome, host);
 }
 
 #[test]
@@ -193,9 +217,12 @@ fn replica_with_a_cpu_limit_loses_its_role() {
 #[test]
 fn replica_with_a_full_link_loses_its_role() {
     let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64 << 10 };
-    for position in [Some(FeedPosition::Relay), None] {
-        assert_loss_of_role(position, |host| Fault::SlowLink(vec![host], capacity));
-    }
+    let build_fault = |host| Fault::SlowLink(vec![host], capacity);
+    assert_loss_of_role(Some(FeedPosition::Relay), build_fault);
+    // The member's 4 followers can fall behind the log that the others keep, and then need a snapshot.
+    let (outcome, member) = run_until_replaced(None, build_fault);
+    outcome.assert_only_affected(&[member]);
+    assert!(list_demoted_hosts(&outcome).len() <= 4);
 }
 
 #[test]
