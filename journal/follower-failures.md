@@ -39,7 +39,7 @@ A member asks for its replacement when its hop of the token is slow and its feed
 
 - Round-trip times alone missed the full link, whose drops leave no samples. Degraded feeds alone missed the CPU limit, because that member's clock skips its own pauses. The member uses both.
 - The full link first had two of its healthy followers demoted. A feeder with mostly degraded feeds now waits longer.
-  Followers that it has left 2 s behind are still demoted after its replacement, because their new feeder lacks the entries.
+  Three were then demoted after its replacement. On the slow ring every follower had seemed to lag, so a leaf was promoted, whose log lacked their entries. The test for lag now allows a token timeout.
 - One message of 1 MiB on slow links demoted its upstream, which restarted the transfer: 7.1 s against a limit of 6. The time now counts only while other messages are ordered.
 
 ## Moves

@@ -121,7 +121,7 @@ impl Planner {
         {
             return None;
         }
-        if context.check_interval(&mut self.sample_at, context.get_suspicion_timeout()) {
+        if context.check_interval(&mut self.sample_at, circulation.get_token_timeout(context)) {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
         // A guest on the ring is a member that `hosts` has ceased to list.

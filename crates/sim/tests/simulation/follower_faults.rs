@@ -167,11 +167,8 @@ fn build_cpu_limit(host: HostIndex) -> Fault {
     Fault::SlowCpu(vec![host], 20 * MILLISECOND)
 }
 
-/// Returns the outcome and the degraded host. `position` is `None` for a ring member.
-fn run_until_replaced(
-    position: Option<FeedPosition>,
-    build_fault: impl Fn(HostIndex) -> Fault,
-) -> (Outcome, HostIndex) {
+/// `position` is `None` for a ring member.
+fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
     let mut loaded = start_cluster();
     // No slow daemon is replaced within 4 s of a failure, or of the start.
     loaded.simulation.get_workload_mut().mean_interval *= 20;
@@ -184,11 +181,6 @@ fn run_until_replaced(
     loaded.simulation.cluster.heal_all_faults();
     let outcome = loaded.finish_run();
     outcome.assert_no_disconnect();
-    (outcome, host)
-}
-
-fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
-    let (outcome, host) = run_until_replaced(position, build_fault);
     assert_only_blamed(&outcome, host);
 }
 
@@ -217,12 +209,9 @@ fn replica_with_a_cpu_limit_loses_its_role() {
 #[test]
 fn replica_with_a_full_link_loses_its_role() {
     let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64 << 10 };
-    let build_fault = |host| Fault::SlowLink(vec![host], capacity);
-    assert_loss_of_role(Some(FeedPosition::Relay), build_fault);
-    // The member's 4 followers can fall behind the log that the others keep, and then need a snapshot.
-    let (outcome, member) = run_until_replaced(None, build_fault);
-    outcome.assert_only_affected(&[member]);
-    assert!(list_demoted_hosts(&outcome).len() <= 4);
+    for position in [Some(FeedPosition::Relay), None] {
+        assert_loss_of_role(position, |host| Fault::SlowLink(vec![host], capacity));
+    }
 }
 
 #[test]
