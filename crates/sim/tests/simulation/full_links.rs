@@ -198,9 +198,13 @@ fn catch_up_that_fills_a_link_changes_at_most_one_share() {
     let pauses = [(member, 70 * MILLISECOND, 0), (leaf, 500 * MILLISECOND, 1), (member, 500 * MILLISECOND, 1)];
     for (host, duration, max_change_count) in pauses {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
-        let Interval { leaf_counts, .. } = loaded.run_interval(1500 * MILLISECOND);
+        let Interval { mut leaf_counts, .. } = loaded.run_interval(1500 * MILLISECOND);
         assert!(loaded.count_share_changes() <= max_change_count, "after a pause of d{host} for {duration:?}");
-        // The long pause takes the member off the ring.
+        // The long pause takes the member off the ring, and it becomes one more leaf.
+        let upstream = loaded.simulation.cluster.get_upstream(member);
+        if let Some(index) = loaded.ring.iter().position(|&host| Some(host) == upstream) {
+            leaf_counts[index] += 1;
+        }
         let other_counts = [&leaf_counts[..4], &leaf_counts[5..]].concat();
         assert!(other_counts.iter().all(|leaf_count| (7..=9).contains(leaf_count)), "{leaf_counts:?}");
     }
