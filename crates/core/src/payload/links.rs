@@ -108,6 +108,14 @@ impl Links {
         }
     }
 
+    /// A replica that has applied this daemon's next promotion can open a link before this daemon knows of that, and
+    /// never repeats the data that `former` has acknowledged. [`Self::update_replicas`] closes the older links.
+    pub fn inherit_links(&mut self, former: Self) {
+        if former.generation == self.generation {
+            *self = Self { min_number: None, ..former };
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.links.is_empty()
     }
@@ -190,6 +198,10 @@ impl Links {
         context: &mut Context,
         mut handle_message: impl FnMut(&mut Context, &mut Link, LinkMessage),
     ) {
+        // Inherited links are read once those of the previous term are closed.
+        if self.min_number.is_none() {
+            return;
+        }
         for index in self.readable_indexes.drain(..) {
             let link = &mut self.links[index];
             // The handler writes to the link while it reads the message.

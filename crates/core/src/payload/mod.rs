@@ -78,6 +78,12 @@ impl PayloadExchange {
         }
     }
 
+    /// Takes over the payloads of this daemon's previous term until `expires_at`, and its links.
+    pub fn inherit_state(&mut self, former: Self, expires_at: Time) {
+        self.store.inherit_payloads(former.store, expires_at);
+        self.links.inherit_links(former.links);
+    }
+
     /// Follows a change of the replicas. `slot` is this daemon's.
     pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Option<Slot>) {
         self.slot = slot.filter(|&slot| sequencer.replicas.all.contains(slot));

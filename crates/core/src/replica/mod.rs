@@ -177,11 +177,11 @@ impl Replica {
     }
 
     fn create_upstream(&mut self, context: &mut Context, machine: Machine) -> Upstream {
-        let mut upstream = Upstream::new(context, self.incarnation, machine);
-        if let Some((exchange, expires_at)) = self.former_exchange.take() {
-            upstream.exchange.store.inherit_payloads(exchange.store, expires_at);
+        let mut exchange = PayloadExchange::new(machine.sequencer.generation);
+        if let Some((former, expires_at)) = self.former_exchange.take() {
+            exchange.inherit_state(former, expires_at);
         }
-        upstream
+        Upstream::new(context, self.incarnation, machine, exchange)
     }
 
     fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
@@ -485,7 +485,10 @@ impl Replica {
             exchange.receive_messages(context, None);
             exchange.send_messages(context);
         }
-        if let Some((exchange, _)) = self.former_exchange.take_if(|(_, expires_at)| context.check_deadline(*expires_at))
+        // A learner's exchange can already have links of its next term.
+        if !matches!(self.stage, Stage::Learner(_))
+            && let Some((exchange, _)) =
+                self.former_exchange.take_if(|(_, expires_at)| context.check_deadline(*expires_at))
         {
             self.garbage.add_payloads(exchange);
         }

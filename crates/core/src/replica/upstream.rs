@@ -45,9 +45,9 @@ pub(crate) struct Upstream {
 
 impl Upstream {
     /// `machine` may already list this daemon as a replica.
-    pub(super) fn new(context: &mut Context, incarnation: u64, machine: Machine) -> Self {
+    pub(super) fn new(context: &mut Context, incarnation: u64, machine: Machine, exchange: PayloadExchange) -> Self {
         let mut upstream = Self {
-            exchange: PayloadExchange::new(machine.sequencer.generation),
+            exchange,
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
             lease_rounds: [0; 2],

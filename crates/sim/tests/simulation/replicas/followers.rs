@@ -182,3 +182,35 @@ fn paused_ring_orders_nothing_after_its_followers_have_founded_a_generation() {
     assert_eq!(simulation.cluster.get_unconfirmed_count(old_sender), 1);
     simulation.finish_run();
 }
+
+/// The other replicas open their links of its new term before its feed arrives, while it still answers as a former replica.
+#[test]
+fn former_replica_keeps_the_links_of_its_next_term() {
+    let mut parameters = build_replica_parameters();
+    parameters.host_count = REPLICA_COUNT + 1;
+    parameters.configured_host_count = parameters.host_count;
+    let mut simulation = Simulation::new(parameters);
+    simulation.cluster.get_config_mut(REPLICA_COUNT).tuning.is_leaf_only = true;
+    let mut cluster = start_loaded_cluster(simulation);
+    let follower = cluster.followers[4];
+    let pause = cluster.inject_fault(Fault::Pause(vec![follower]));
+    cluster.run_for(400 * MILLISECOND);
+    cluster.heal_fault(pause);
+    let rule = LinkRule::impair_inbound(&[follower], Filter::Kind("FeedDown"), build_delay(40 * MILLISECOND));
+    let feed_delay = cluster.impair_links(rule);
+    for role in [Role::Leaf, Role::Replica] {
+        let goal = format!("d{follower} has the role {role:?}");
+        cluster
+            .simulation
+            .wait_until(&goal, 3 * SECOND, |cluster| cluster.list_hosts_with_role(role).contains(&follower));
+    }
+    cluster.heal_fault(feed_delay);
+    cluster.run_for(SECOND);
+    let count_fetches = |cluster: &ReplicaCluster| -> u64 {
+        (0..REPLICA_COUNT).map(|host| cluster.get_counters(host).payload_fetch_count).sum()
+    };
+    let previous_count = count_fetches(&cluster);
+    cluster.run_for(SECOND);
+    assert_eq!(count_fetches(&cluster), previous_count, "pushes do not arrive");
+    cluster.finish_run().assert_only_affected(&[follower]);
+}
