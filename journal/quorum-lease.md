@@ -143,3 +143,13 @@ Each member counts the remaining time from its own previous visit, so its first 
 A resumed daemon no longer needs its wait by this argument, because its echo is its own proof. The wait stays, since it only matters when the quorum depends on that daemon.
 
 The wrong guess was that the lease caused most of the slow failovers with followers. It explained the stop and the failure of one member. [Follower failures](follower-failures.md) has the other causes.
+
+## A ring of the retired host
+
+The short wait assumed that both generations have the same list. One host can be retired without `previous_hosts`, so a new generation could have every host of its own list while a paused ring
+of that one host still held the long lease. Reading found this, and a scripted test then showed two generations ordering at once (P10.1).
+
+| Option | Result |
+| --- | --- |
+| Delete the short wait | Not built. It is the least code, but every cold start would take 1.3 s |
+| Count one host as a guest when deciding on the short lease | Chosen. It affects only a ring of one member, and `commit_copies = 1`, which now needs a rotation under about 130 ms |

@@ -35,15 +35,18 @@ fn compute_lease_duration(context: &Context, host_count: usize) -> Duration {
 }
 
 /// What a generation that has every configured host takes off its wait. Another ring can then only run on
-/// guests, and such a ring takes as much off its lease.
+/// guests and one retired host, and such a ring takes as much off its lease.
 fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
     get_lease_duration(context, sequencer) - 4 * context.get_suspicion_timeout()
 }
 
-/// Whether the guests on the ring could commit entries, or reform the ring, without a configured host.
+/// Whether the ring could commit entries, or reform, without a host of another generation's list. That list has none
+/// of the guests, and can lack one host of this ring's list: a larger change needs `previous_hosts`.
 fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
     let GuestMembers { count, max_run_length } = sequencer.guest_members;
-    max_run_length >= context.config.settings.commit_copies || count > sequencer.ring.members.len() / 2
+    let retired_count = usize::from(sequencer.hosts.len() > 1);
+    max_run_length + retired_count >= context.config.settings.commit_copies
+        || count + retired_count > sequencer.ring.members.len() / 2
 }
 
 /// The daemons that have recently been admitted or resumed, each with the real time until which another generation may

@@ -84,6 +84,24 @@ fn generation_with_every_host_waits_for_a_ring_of_unlisted_daemons() {
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }
 
+/// The ring never learns of the new list, in which every host is present without it.
+#[test]
+fn generation_with_every_host_waits_for_a_ring_of_the_host_that_it_has_retired() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(6, 1));
+    let (retired_host, leaves) = (loaded.ring[0], loaded.leaves.clone());
+    let cluster = &mut loaded.simulation.cluster;
+    cluster.inject_fault(Fault::Partition(vec![retired_host]));
+    let pause = cluster.inject_fault(Fault::Pause(vec![retired_host]));
+    leaves.iter().for_each(|&host| cluster.set_host_list(host, &leaves));
+    cluster.restart_daemons(&leaves);
+    let senders = send_periodically(&mut loaded.simulation, &leaves, 800 * MILLISECOND);
+    assert!(loaded.simulation.cluster.get_unconfirmed_count(senders[0]) < 10, "the new generation does not order");
+    loaded.simulation.cluster.heal_fault(pause);
+    loaded.simulation.run_for(SECOND);
+    loaded.simulation.cluster.set_host_list(retired_host, &leaves);
+    assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
+}
+
 /// The quorum never lapses: the restarted daemon is admitted before the other one fails.
 #[test]
 fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
