@@ -3,7 +3,7 @@
 ## Problem
 
 Every ring member receives every payload and forwards it to its leaves, so its link bounds the whole cluster. Would a log of descriptors, with payloads
-sent directly between daemons, carry `torvane.toml` at 1,000,000 sends/s? It was not built. Only the first section is measured.
+sent directly between daemons, carry `torvane.toml` at 1,000,000 sends/s? Only the first section is measured. [replicas.md](replicas.md) has the design that was built later.
 
 ## Where a ring member saturates
 
