@@ -69,3 +69,10 @@ Runs of 10 s, with 591d777 less record forwarding, and a replica on each host.
 - **Backpressure from single hosts.** At 240,000/s, the backlog of a few slow hosts stops every intake.
 
 Control datagrams have no priority over bulk data in the socket.
+
+## Found by the independent check
+
+A former replica that was promoted again acknowledged data on the links of its new term, and then discarded those links. They stalled for good, so every payload on them had to be fetched,
+and the median latency stayed at 90 to 220 ms instead of 8 ms. 7530a04 keeps the links.
+
+In 24 runs of 24 to 60 real daemons, the check found no wrong order, gap or silent loss. When 6 or 7 of 10 followers failed together, healthy daemons were suspended for missing payloads, and 2 were removed with notices.

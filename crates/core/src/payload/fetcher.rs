@@ -48,7 +48,7 @@ fn get_fetch_delay(context: &Context) -> Duration {
 /// Lists the replicas to ask in the series with index `series_index`, the likeliest first.
 fn list_candidates(sequencer: &Sequencer, holders: &Holders, own_slot: Slot, series_index: usize) -> Vec<Slot> {
     let mut candidates = Vec::from_iter(holders.slots.iter().copied());
-    // The upstream, whose push is missing, comes last. Different replicas start with different backups.
+    // The upstream, which sends the most copies, comes last. Different replicas start with different backups.
     if let [_, backups @ ..] = &mut candidates[..] {
         backups.rotate_left(usize::from(own_slot) % backups.len().max(1));
     }

@@ -1,7 +1,7 @@
 //! The role of a follower: its failure as a relay, its demotion, and its promotion to the ring.
 
 use ordercast_core::status::{DemotionReason, Event, Role};
-use ordercast_sim::{Fault, Filter, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 use ordercast_wire::request::Service;
 
 use super::setup::{LINK, REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
@@ -89,6 +89,20 @@ fn lagging_follower_is_demoted() {
         cluster.inject_fault(Fault::Links(vec![rule]));
         cluster.run_for(100 * MILLISECOND);
     }
+    let outcome = cluster.finish_run();
+    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
+    assert!(outcome.count_events(|event| *event == demotion) > 0);
+    outcome.assert_only_affected(&[follower]);
+}
+
+#[test]
+fn follower_that_loses_most_large_datagrams_is_demoted() {
+    let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+    let follower = cluster.sender.upstream;
+    let rule = LinkRule::impair_inbound(&[follower], Filter::LargerThan(1200), Impairment::Loss(0.9));
+    cluster.simulation.get_workload_mut().safe_probability = 0.5;
+    cluster.inject_fault(Fault::Links(vec![rule]));
+    cluster.run_for(3 * SECOND);
     let outcome = cluster.finish_run();
     let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
     assert!(outcome.count_events(|event| *event == demotion) > 0);
