@@ -131,6 +131,10 @@ pub(crate) enum StateChange {
     Remove(RemovalReason),
     /// Makes a follower a leaf. A suspension or a removal does that too.
     Demote(DemotionReason),
+    /// Demotes followers on slow hosts, but only while there are more replicas than this.
+    DemoteSlow {
+        min_replica_count: u16,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use ordercast_wire::frame::peek_frame;
 
-use super::follower_selection::can_spare_follower;
+use super::follower_selection::compute_min_replica_count;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
@@ -15,7 +15,7 @@ use crate::feed::{
 };
 use crate::record::StateChange;
 use crate::ring::{Ring, RingConditions, RingConfig};
-use crate::status::{DemotionReason, Event};
+use crate::status::Event;
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
@@ -203,10 +203,11 @@ impl Follower {
             has_lost_data: has_recent_loss(context, channel),
             echoes: self.upstream.iterate_echoes().collect(),
         };
-        self.is_slow = self.is_slow || check_lateness(context, &self.upstream, conditions);
+        let request = check_lateness(context, &self.upstream, conditions, self.is_slow);
+        self.is_slow = request.is_some();
         let sequencer = &self.upstream.machine.sequencer;
-        if let Some(slot) = sequencer.find_slot(self.upstream.incarnation).filter(|_| self.is_slow) {
-            report.requests.due.push((StateChange::Demote(DemotionReason::SlowHost), sequencer.get_attachment(slot)));
+        if let Some((change, slot)) = request.zip(sequencer.find_slot(self.upstream.incarnation)) {
+            report.requests.due.push((change, sequencer.get_attachment(slot)));
         }
         write_control_records(context, &mut self.upstream, channel);
         write_message(channel.sender.get_tail(), &UpMessage::Report(report));
@@ -220,15 +221,25 @@ fn write_control_records(context: &Context, upstream: &mut Upstream, channel: &m
     }
 }
 
-/// Returns whether this follower is too slow for its role, and reports why.
-fn check_lateness(context: &mut Context, upstream: &Upstream, conditions: &RingConditions) -> bool {
-    let excess = conditions.load.and_then(|load| upstream.exchange.intake.lateness.find_excess(context, load.lateness));
-    let Some((score, mean)) = excess.filter(|_| can_spare_follower(context.config, &upstream.machine.sequencer)) else {
-        return false;
-    };
-    context.output.report_event(Event::SlowHost {
-        lateness_us: score.as_micros() as u64,
-        mean_lateness_us: mean.as_micros() as u64,
-    });
-    true
+/// Returns the request for this follower's demotion if it is too slow for its role, and reports why unless `is_reported`.
+fn check_lateness(
+    context: &mut Context,
+    upstream: &Upstream,
+    conditions: &RingConditions,
+    is_reported: bool,
+) -> Option<StateChange> {
+    let sequencer = &upstream.machine.sequencer;
+    let replica_count = sequencer.replicas.all.count_slots();
+    let (score, mean) = upstream.exchange.intake.lateness.find_excess(context, conditions.load?.lateness)?;
+    let min_replica_count = compute_min_replica_count(context.config, sequencer);
+    if replica_count <= min_replica_count.into() {
+        return None;
+    }
+    if !is_reported {
+        context.output.report_event(Event::SlowHost {
+            lateness_us: score.as_micros() as u64,
+            mean_lateness_us: mean.as_micros() as u64,
+        });
+    }
+    Some(StateChange::DemoteSlow { min_replica_count })
 }

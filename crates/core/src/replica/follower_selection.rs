@@ -30,10 +30,10 @@ pub(crate) fn compute_replica_count(config: &Config) -> usize {
     config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
 }
 
-/// Whether a slow follower may leave. If many had to, the load on the others would make those slow too.
-pub(super) fn can_spare_follower(config: &Config, sequencer: &Sequencer) -> bool {
+/// Returns how many replicas remain however many are slow. If more left, the load on the others would make those slow too.
+pub(super) fn compute_min_replica_count(config: &Config, sequencer: &Sequencer) -> u16 {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
-    sequencer.replicas.all.count_slots() as usize > replica_count - replica_count / 6
+    (replica_count - replica_count / 6) as u16
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.

@@ -47,7 +47,8 @@ impl Lateness {
     /// Returns the score and the mean of the other replicas in `total`, if the score is far above that.
     pub fn find_excess(&self, context: &Context, total: Queueing) -> Option<(Duration, Duration)> {
         let own = self.build_report(context);
-        let mean = total.compute_mean_without(own)?;
+        // A total that is below this replica's own term lacks that term, so it is outdated.
+        let mean = total.compute_mean_without(own).filter(|mean| !mean.is_zero())?;
         (own.get_total() > SLOW_FACTOR * mean + get_margin(context)).then_some((self.score, mean))
     }
 }

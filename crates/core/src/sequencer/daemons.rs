@@ -13,7 +13,7 @@ use crate::host_list::HostList;
 use crate::item::ClusterItem;
 use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
-use crate::status::{Event, RemovalReason};
+use crate::status::{DemotionReason, Event, RemovalReason};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Daemon {
@@ -231,7 +231,10 @@ impl Sequencer {
             StateChange::Resume => ViewCause::Resumed,
             StateChange::Remove(RemovalReason::GracefulStop) => ViewCause::DaemonStopped,
             StateChange::Remove(_) => ViewCause::DaemonFailed,
-            StateChange::Demote(reason) => return self.demote_followers(slots, reason),
+            StateChange::Demote(reason) => return self.demote_followers(slots, reason, 0),
+            StateChange::DemoteSlow { min_replica_count } => {
+                return self.demote_followers(slots, DemotionReason::SlowHost, min_replica_count);
+            }
         };
         let is_suspension = matches!(change, StateChange::Suspend(_));
         let slots: DaemonSet =
@@ -255,7 +258,7 @@ impl Sequencer {
                     self.all_daemons.remove(slot);
                     Event::Removal { daemon, reason }
                 }
-                StateChange::Demote(_) => unreachable!("a demotion causes no view"),
+                StateChange::Demote(_) | StateChange::DemoteSlow { .. } => unreachable!("a demotion causes no view"),
             });
         }
         events.into_iter().for_each(|event| self.emit_cluster_item(ClusterItem::Event(event), None));

@@ -244,7 +244,8 @@ impl Sequencer {
             ControlRecord::Admit(identity) => self.admit_daemon(identity),
             ControlRecord::Acknowledge(positions) => self.record_acks(&positions),
             ControlRecord::ChangeState(change, attachments) => {
-                let is_for_active = matches!(change, StateChange::Suspend(_) | StateChange::Demote(_));
+                let is_for_active =
+                    matches!(change, StateChange::Suspend(_) | StateChange::Demote(_) | StateChange::DemoteSlow { .. });
                 let slots = attachments
                     .into_iter()
                     .filter(|&attachment| self.is_current(attachment))

@@ -109,6 +109,21 @@ fn follower_that_loses_most_large_datagrams_is_demoted() {
     outcome.assert_only_affected(&[follower]);
 }
 
+/// They all ask before any of their demotions is ordered.
+#[test]
+fn at_most_a_sixth_of_the_replicas_leave_as_slow_hosts_at_once() {
+    let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
+    let leaves = cluster.leaves.clone();
+    cluster.impair_links(LinkRule::impair_inbound(&leaves, Filter::Kind("TransferDown"), BLOCKED));
+    let late_hosts = Vec::from_iter(cluster.followers.iter().copied().take(3));
+    cluster.impair_links(LinkRule::impair_inbound(&late_hosts, LINK, build_delay(20 * MILLISECOND)));
+    cluster.impair_links(LinkRule::impair_all(Filter::Kind("Token"), build_delay(10 * MILLISECOND)));
+    cluster.run_for(2 * SECOND);
+    let followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
+    assert_eq!(followers.len(), cluster.followers.len() - REPLICA_COUNT / 6, "followers = {followers:?}");
+    cluster.finish_run().assert_only_affected(&late_hosts);
+}
+
 /// A delay on every host makes none of them slow.
 #[test]
 fn follower_is_demoted_only_if_its_host_is_far_later_than_the_others() {
