@@ -27,3 +27,11 @@ With this rule, and the lease in rounds from the same build, three runs gave 100
 - A slow ring member keeps its role by this rule.
 - The backoff ends whether or not the host has recovered, so demotions recur: 11 in 70 s with 75 replicas on 100 hosts.
 - The feeder's rule for [degraded feeds](follower-failures.md#degraded-replicas) overlaps with this one. The two should be one detector.
+
+## False demotions on 400 hosts
+
+With one daemon on each of 400 hosts of 2 cores, 496d874 accepted 90,000 of 150,000 sends/s with 75 replicas, and 119,000 with 150. It carried 100,000/s at 223 / 418 ms. Each run lasted 10 s.
+In the first, two bursts demoted 53 and 62 followers within 0.1 s each, and 105 of 140 demoted followers had logged a mean of zero for the others. Refusals began before the first burst.
+
+Reading gave two causes. A follower subtracted its current score from an older total, and each checked the limit of a sixth before any demotion was ordered.
+d438893 ignores a mean of zero, and the sequencer enforces the limit. Four simulated schedules did not reproduce the simultaneous requests, so the test of the limit also passes without the sequencer's part.

@@ -109,7 +109,6 @@ fn follower_that_loses_most_large_datagrams_is_demoted() {
     outcome.assert_only_affected(&[follower]);
 }
 
-/// They all ask before any of their demotions is ordered.
 #[test]
 fn at_most_a_sixth_of_the_replicas_leave_as_slow_hosts_at_once() {
     let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
