@@ -35,3 +35,6 @@ In the first, two bursts demoted 53 and 62 followers within 0.1 s each, and 105 
 
 Reading gave two causes. A follower subtracted its current score from an older total, and each checked the limit of a sixth before any demotion was ordered.
 d438893 ignores a mean of zero, and the sequencer enforces the limit. Four simulated schedules did not reproduce the simultaneous requests, so the test of the limit also passes without the sequencer's part.
+
+With d438893, the first host of a further run accepted 370 of its 375 sends/s, at a mean latency of 370 to 750 ms, so the rate was still not held.
+That run has no totals: the benchmark's final check did not end within a timeout of 160 s, as in one earlier run on 400 hosts. The cause is unknown.
