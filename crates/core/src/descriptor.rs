@@ -5,9 +5,9 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::daemon_set::Slot;
 use crate::datagram::{Malformed, append_encoded};
 use crate::record::RecordType;
-use crate::sequencer::Slot;
 
 /// A message with more bytes of group names stays in the log.
 pub(crate) const MAX_NAMES_BYTES: usize = 4 << 10;

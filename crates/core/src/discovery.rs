@@ -1,7 +1,7 @@
 //! How a daemon without a generation finds one, or founds one.
 //!
-//! Searching daemons pledge themselves to the first host by name that answers them, and a host with a majority of
-//! pledges founds a generation. This only has to succeed eventually: if two generations are founded, at most one gets
+//! Searching daemons vote for the first host by name that answers them, and a host with a majority of
+//! founding_votes founds a generation. This only has to succeed eventually: if two generations are founded, at most one gets
 //! a quorum, because an incarnation acknowledges items in one generation only. The other ends by a timeout.
 //!
 //! That argument needs one host list. Hosts with an outdated list can be a majority of it, so a founder first probes
@@ -27,10 +27,10 @@ const SURVEY_ROUND_COUNT: u32 = 8;
 pub(crate) struct Discovery {
     /// When each host last answered that it is searching too.
     answered_at: Vec<Option<Time>>,
-    /// The time of each host's last pledge, and its `Applicant::is_list_confirmed`.
-    pledges: Vec<Option<(Time, bool)>>,
-    /// The time of the last pledge of each host in `previous_hosts`, by its index there.
-    previous_pledges: BTreeMap<usize, Time>,
+    /// The time of each host's last founding vote, and its `Applicant::is_list_confirmed`.
+    founding_votes: Vec<Option<(Time, bool)>>,
+    /// The time of the last founding vote of each host in `previous_hosts`, by its index there.
+    previous_founding_votes: BTreeMap<usize, Time>,
     /// When each host last answered as a daemon of a cluster with another list.
     vetoes: BTreeMap<usize, Time>,
     survey_round_count: u32,
@@ -52,9 +52,14 @@ fn find_host(context: &Context, name: &str) -> Option<usize> {
     context.config.hosts.binary_search_by(|host| host.name.as_str().cmp(name)).ok()
 }
 
-pub(crate) fn send_probe(context: &mut Context, applicant: &Applicant, destinations: &[SocketAddr], is_pledge: bool) {
+pub(crate) fn send_probe(
+    context: &mut Context,
+    applicant: &Applicant,
+    destinations: &[SocketAddr],
+    is_founding_vote: bool,
+) {
     let (applicant, settings) = (applicant.clone(), context.config.settings.clone());
-    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_pledge });
+    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_founding_vote });
 }
 
 /// Reports the first field in which `settings` differ from the local ones, and returns whether there is one.
@@ -82,8 +87,8 @@ impl Discovery {
     pub fn new(now: Time, host_count: usize) -> Self {
         Self {
             answered_at: vec![None; host_count],
-            pledges: vec![None; host_count],
-            previous_pledges: BTreeMap::new(),
+            founding_votes: vec![None; host_count],
+            previous_founding_votes: BTreeMap::new(),
             vetoes: BTreeMap::new(),
             survey_round_count: 0,
             redirected_at: None,
@@ -98,14 +103,14 @@ impl Discovery {
         hosts: &HostList,
         source: SocketAddr,
         applicant: &Applicant,
-        is_pledge: bool,
+        is_founding_vote: bool,
     ) {
-        let is_valid_pledge = is_pledge && applicant.hosts_digest == hosts.digest;
-        if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_pledge) {
-            self.pledges[index] = Some((context.now, applicant.is_list_confirmed));
+        let is_valid_vote = is_founding_vote && applicant.hosts_digest == hosts.digest;
+        if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_vote) {
+            self.founding_votes[index] = Some((context.now, applicant.is_list_confirmed));
         }
         let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
-        self.previous_pledges.extend(previous_index.filter(|_| is_valid_pledge).map(|index| (index, context.now)));
+        self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         context.send_control(
             source,
             &Control::Searching { name: context.config.name.clone(), hosts_digest: hosts.digest },
@@ -155,29 +160,30 @@ impl Discovery {
         }
     }
 
-    /// Whether this daemon and its pledges are a majority. After a veto only the daemons with a confirmed list count:
+    /// Whether this daemon and its founding votes are a majority. After a veto only the daemons with a confirmed list count:
     /// a change of that list needs a majority of it, so one of them would have loaded another.
     fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant) -> bool {
-        let pledges = self.pledges.iter().flatten().filter(|(time, _)| is_recent(context, Some(*time)));
-        let confirmations = pledges.map(|&(_, is_confirmed)| is_confirmed).chain([applicant.is_list_confirmed]);
+        let founding_votes = self.founding_votes.iter().flatten().filter(|(time, _)| is_recent(context, Some(*time)));
+        let confirmations = founding_votes.map(|&(_, is_confirmed)| is_confirmed).chain([applicant.is_list_confirmed]);
         hosts.is_majority(confirmations.filter(|&is_confirmed| is_confirmed || self.vetoes.is_empty()).count())
     }
 
     /// Without it, the generation would get no quorum, and would keep its daemons from finding the running one.
     fn has_previous_majority(&self, context: &Context) -> bool {
         let previous_hosts = &context.config.previous_hosts;
-        let has_pledged = |index: &usize| {
+        let has_voted = |index: &usize| {
             previous_hosts[*index].name == context.config.name
-                || is_recent(context, self.previous_pledges.get(index).copied())
+                || is_recent(context, self.previous_founding_votes.get(index).copied())
         };
-        let pledge_count = (0..previous_hosts.len()).filter(has_pledged).count();
-        previous_hosts.is_empty() || pledge_count > previous_hosts.len() / 2
+        let vote_count = (0..previous_hosts.len()).filter(has_voted).count();
+        previous_hosts.is_empty() || vote_count > previous_hosts.len() / 2
     }
 
     /// Probes the hosts that could belong to a running cluster. Returns whether none is left, or none has answered.
     fn survey_hosts(&mut self, context: &mut Context, applicant: &Applicant) -> bool {
-        let is_searching =
-            |index: usize| is_recent(context, self.answered_at[index].max(self.pledges[index].map(|(time, _)| time)));
+        let is_searching = |index: usize| {
+            is_recent(context, self.answered_at[index].max(self.founding_votes[index].map(|(time, _)| time)))
+        };
         let silent_addresses: Vec<_> = (context.config.hosts.iter().enumerate())
             .filter(|(index, host)| !is_searching(*index) && host.name != applicant.name)
             .filter_map(|(_, host)| host.address)

@@ -2,12 +2,12 @@
 
 use crate::context::Context;
 use crate::datagram::append_encoded;
-use crate::delivery::Clients;
 use crate::host_list::HostList;
 use crate::item::QuorumState;
 use crate::participant::Participant;
 use crate::record::RecordType;
 use crate::status::HostListMismatch;
+use crate::submission::Clients;
 use crate::{Config, Host};
 
 /// Why [`Node::set_hosts`](crate::Node::set_hosts) refuses a list: it and a list in use can have disjoint majorities.

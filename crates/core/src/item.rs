@@ -10,10 +10,11 @@ use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadRef;
+use crate::digest::Digest;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
-use crate::sequencer::{DaemonSet, Digest, StopState};
 use crate::status::{Event, ReformationReason};
 
 /// A group's name and its members. It precedes the first join on a daemon.
@@ -55,6 +56,26 @@ pub(crate) struct RingState {
     pub reason: ReformationReason,
     /// Names and addresses, in token order.
     pub members: Vec<(String, SocketAddr)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StopStage {
+    /// A stopping daemon has unordered requests.
+    Draining,
+    /// The last of those requests precedes this item, but some daemon has not acknowledged that.
+    Delivering,
+    /// The stopping daemons may leave.
+    Complete,
+}
+
+/// What the sequencer tells the stopping daemons at each change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StopState {
+    pub stage: StopStage,
+    /// The daemons that are not stopping.
+    pub running_count: usize,
+    /// Whether those are no quorum.
+    pub ends_quorum: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

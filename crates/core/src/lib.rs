@@ -1,22 +1,27 @@
 //! Ordercast's protocol, without sockets, threads or clock reads. [`Node`] is the entry point.
 //!
 //! A message passes through the modules in this order:
-//! `delivery` (origin) → `channel` → `stream` → `payload` (intake) → `feed` → `ring` → `feed` → `sequencer` → `stream`
+//! `submission` → `channel` → `stream` → `payload` (intake) → `feed` → `ring` → `feed` → `sequencer` → `stream`
 //! → `channel` → `delivery`.
 //!
 //! `payload` replaces an agreed message with a `descriptor`, and carries its bytes to the other replicas outside the
 //! log. `feed` connects the followers with the ring. A cluster without followers bypasses both.
 //! `replica` connects the middle stages on a ring member or follower, and `participant` the outer ones on every daemon.
+//! `failure_detector` finds faulty daemons, `placement` assigns the roles, and `reformation` agrees on the next ring.
 //! `docs/architecture.md` defines these terms.
 
 mod admission;
 mod channel;
 mod config;
 mod context;
+mod daemon_set;
 mod datagram;
+mod delay_estimator;
 mod delivery;
 mod descriptor;
+mod digest;
 mod discovery;
+mod failure_detector;
 mod failure_domains;
 mod feed;
 mod host_change;
@@ -29,24 +34,26 @@ mod output;
 mod participant;
 mod payload;
 mod peak_delay;
+mod placement;
 mod record;
 mod reformation;
 mod replica;
 mod ring;
 mod rollback;
-mod round_trip;
 mod routing;
 mod sequencer;
 pub mod status;
 mod stop;
 mod stream;
+mod submission;
 mod time;
 
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
-pub use delivery::{ConnectError, GroupCursor, JoinError};
+pub use delivery::GroupCursor;
 pub use host_change::HostChangeError;
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
 pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES};
+pub use submission::{ConnectError, JoinError};
 pub use time::Time;

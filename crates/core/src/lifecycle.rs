@@ -8,13 +8,13 @@ use crate::Time;
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
-use crate::delivery::Clients;
 use crate::discovery::Discovery;
 use crate::host_change::HostChange;
 use crate::host_list::HostList;
 use crate::participant::Participant;
 use crate::status::Event;
 use crate::stop::Stop;
+use crate::submission::Clients;
 
 pub(crate) enum Phase {
     Searching(Discovery),
@@ -135,7 +135,7 @@ impl Lifecycle {
                 self.is_available = context.now - participant.heard_at < 5 * suspicion_timeout;
             }
             let has_failed = !participant.delivery.has_seen_quorum
-                && context.check_deadline(participant.get_trial_deadline(context));
+                && context.check_deadline(participant.get_quorum_deadline(context));
             // A stopping daemon can submit its requests to another generation only if this one has seen none.
             let can_search = self.stop.is_none() || !participant.delivery.has_seen_quorum;
             if (participant.is_removed || has_failed) && can_search {

@@ -10,14 +10,16 @@ use ordercast_wire::request::Request;
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
-use crate::delivery::{Clients, ConnectError, GroupCursor, JoinError, Traffic};
+use crate::delivery::{GroupCursor, Traffic};
 use crate::discovery::Discovery;
 use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
-use crate::replica::{Replica, Upstream, compute_replica_count};
+use crate::placement::compute_replica_count;
+use crate::replica::{Replica, Upstream};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
+use crate::submission::{Clients, ConnectError, JoinError};
 use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Time};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
@@ -150,7 +152,7 @@ impl Node {
         if let Phase::Participating(participant) = &mut self.lifecycle.phase
             && let Some(upstream) = participant.replica.get_upstream_mut()
         {
-            upstream.machine.sequencer.apply_corruption(corruption);
+            upstream.replicated.sequencer.apply_corruption(corruption);
         }
     }
 
@@ -325,7 +327,7 @@ impl Node {
 
         Counters {
             send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
-            group_table_bytes: member.map_or(0, |member| member.upstream.machine.sequencer.group_table_bytes),
+            group_table_bytes: member.map_or(0, |member| member.upstream.replicated.sequencer.group_table_bytes),
             log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
             retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
             stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
@@ -338,12 +340,12 @@ impl Node {
         self.lifecycle.hosts.digest
     }
 
-    /// Returns the names and addresses of the guests, which only a ring member knows.
-    pub fn list_guests(&self) -> Vec<(String, SocketAddr)> {
+    /// Returns the names and addresses of the non-voters, which only a ring member knows.
+    pub fn list_non_voters(&self) -> Vec<(String, SocketAddr)> {
         let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
-        let daemons = member.into_iter().flat_map(|member| member.upstream.machine.sequencer.iterate_daemons());
-        let guests = daemons.filter(|(_, daemon)| !daemon.is_configured);
-        guests.map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address)).collect()
+        let daemons = member.into_iter().flat_map(|member| member.upstream.replicated.sequencer.iterate_daemons());
+        let non_voters = daemons.filter(|(_, daemon)| !daemon.is_configured);
+        non_voters.map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address)).collect()
     }
 
     /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.

@@ -8,11 +8,12 @@ use crate::admission::Applicant;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
-use crate::delivery::{Clients, Delivery};
+use crate::delivery::Delivery;
 use crate::discovery::send_probe;
 use crate::host_list::HostList;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
+use crate::submission::Clients;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
 const CONTACT_CANDIDATE_COUNT: usize = 3;
@@ -96,7 +97,7 @@ impl Participant {
 
     /// When to give up on a generation in which this incarnation has seen no quorum: the contact may have failed, and a
     /// generation that was founded at the same time as another stops growing before it has one.
-    pub fn get_trial_deadline(&self, context: &Context) -> Time {
+    pub fn get_quorum_deadline(&self, context: &Context) -> Time {
         let suspicion_timeout = context.get_suspicion_timeout();
         let growth_timeout =
             (context.config.settings.removal_timeout / 3).clamp(2 * suspicion_timeout, 10 * suspicion_timeout);
@@ -240,7 +241,7 @@ impl Participant {
         let referral = match self.replica.get_member() {
             Some(member) => member.is_working(context).then_some(Control::Offer {
                 generation: self.generation,
-                position: member.upstream.machine.sequencer.position,
+                position: member.upstream.replicated.sequencer.position,
             }),
             None => self
                 .find_member_address()
@@ -281,7 +282,7 @@ impl Participant {
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
         let is_full = clients.is_send_buffer_full(context.config.tuning.send_buffer_bytes);
-        clients.congestion.record_backlog(context.now, context.get_suspicion_timeout(), delay, is_full);
+        clients.buffer_limit.record_backlog(context.now, context.get_suspicion_timeout(), delay, is_full);
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.
             let batch_interval = Duration::from_micros(uplink.received_pacing_us.into());
@@ -358,11 +359,12 @@ impl Participant {
             return;
         }
         // The item that suspends this daemon can wait behind a gap that its upstream cannot fill.
-        let is_stuck = self
+        let is_stalled = self
             .uplink
             .as_ref()
             .is_some_and(|uplink| uplink.receiver.estimate_gap_age(context) > 5 * suspicion_timeout);
-        if !self.delivery.is_suspended && !is_stuck && !context.check_deadline(self.heard_at + 2 * suspicion_timeout) {
+        if !self.delivery.is_suspended && !is_stalled && !context.check_deadline(self.heard_at + 2 * suspicion_timeout)
+        {
             return;
         }
         if context.check_interval(&mut self.request_at, suspicion_timeout) {

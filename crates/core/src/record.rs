@@ -9,9 +9,10 @@ use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
+use crate::daemon_set::Slot;
 use crate::datagram::{Identity, Malformed, append_encoded};
+use crate::digest::Digest;
 use crate::rollback::Checksums;
-use crate::sequencer::{DigestReport, Slot, StopReport};
 use crate::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
 /// A longer body is split into fragments, so that every record fits one entry.
@@ -145,6 +146,22 @@ pub(crate) struct RingChange {
     pub members: Vec<u64>,
     /// Former members that answered the reformation. Every other former member is suspended.
     pub retired: Vec<u64>,
+}
+
+/// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StopReport {
+    pub incarnation: u64,
+    /// Whether each request that the daemon has accepted has a position.
+    pub is_drained: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DigestReport {
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u64,
+    pub checkpoint_number: u64,
+    pub digest: Digest,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ pub struct Status {
     pub upstream: Option<String>,
     /// Names of the ring members, in token order.
     pub ring: Vec<String>,
-    /// Whether the ring has `ring_size` members, or else every active daemon that is not a guest.
+    /// Whether the ring has `ring_size` members, or else every active daemon in `hosts`.
     pub is_ring_complete: bool,
     /// The ring members and the other replicas.
     pub replica_count: usize,
@@ -186,7 +186,7 @@ pub struct Counters {
 pub enum ReformationReason {
     /// The generation's first ring.
     Founding,
-    /// Daemons were promoted to reach `ring_size`, or to spread the ring over failure domains, or a guest left it.
+    /// Daemons were promoted to reach `ring_size`, or to spread the ring over failure domains, or a non-voter left it.
     Promotion,
     /// The token stopped, and the removed members did not answer.
     TokenTimeout,

@@ -10,11 +10,12 @@ use ordercast_wire::event::NoticeReason;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::Control;
-use crate::delivery::Clients;
+use crate::item::{StopStage, StopState};
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::participant::Participant;
+use crate::record::StopReport;
 use crate::replica::Upstream;
-use crate::sequencer::{StopReport, StopStage, StopState};
+use crate::submission::Clients;
 
 /// In suspicion timeouts: the limit of each wait on which no accepted request of a stopping daemon depends.
 const SHORT_TIMEOUT_COUNT: u32 = 20;

@@ -19,7 +19,7 @@ struct Arguments {
     /// The number of seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, 11 those with a crowd,
+    /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, 11 those with many clients on a daemon,
     /// 22 those with slow links, and 15 those with faults of followers.
     #[arg(long, default_value_t = 1)]
     step: u64,

@@ -126,8 +126,8 @@ impl Cluster {
     fn find_long_cold_start(&self) -> Option<Time> {
         let quorum =
             self.events.iter().find(|reported| matches!(reported.event, Event::QuorumChange { has_quorum: true }))?;
-        let excused_durations = self.parameters.settings.removal_timeout..MAX_COLD_START_DURATION;
-        excused_durations.contains(&(quorum.time - Time(0))).then_some(quorum.time)
+        let exempt_durations = self.parameters.settings.removal_timeout..MAX_COLD_START_DURATION;
+        exempt_durations.contains(&(quorum.time - Time(0))).then_some(quorum.time)
     }
 
     /// Whether failed ring members were being excluded during all of `start..end`. No daemon is admitted meanwhile.

@@ -9,9 +9,9 @@
 //! cargo run --profile simulation -p ordercast-sim --example campaign -- --first 1234 --trace events
 //! ```
 
+mod bulk_clients;
 mod clients;
 mod cluster;
-mod crowd;
 mod divergence;
 mod drain;
 mod event_loop;
@@ -47,7 +47,7 @@ pub use network::{
     Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,
 };
 pub use parameters::{Parameters, get_host_name, parse_host_name};
-pub use random_run::{run_seed, run_seed_with_crowd};
+pub use random_run::{run_seed, run_seed_with_bulk_clients};
 pub use simulation::{Report, Simulation};
 pub use snapshot::Snapshot;
 pub use trace::TraceLevel;

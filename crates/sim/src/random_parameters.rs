@@ -90,7 +90,7 @@ pub(crate) fn draw_tuning(rng: &mut Rng) -> Tuning {
     }
 }
 
-pub(crate) fn draw_workload(rng: &mut Rng, parameters: &Parameters, crowd_size: usize) -> WorkloadParameters {
+pub(crate) fn draw_workload(rng: &mut Rng, parameters: &Parameters, bulk_client_count: usize) -> WorkloadParameters {
     let host_count = parameters.host_count;
     let client_count = rng.usize(host_count..=host_count + 12);
     let operations_per_timeout = draw_log_uniform(rng, 4, 128) as u32;
@@ -109,6 +109,6 @@ pub(crate) fn draw_workload(rng: &mut Rng, parameters: &Parameters, crowd_size: 
         min_payload_bytes: 4,
         max_payload_bytes: if is_heavy { 30_000 } else { draw_element(rng, &[100, 3000]) },
         large_payload_probability: if draw_chance(rng, 0.15) && host_count <= 80 { 0.002 } else { 0.0 },
-        crowd_size,
+        bulk_client_count,
     }
 }

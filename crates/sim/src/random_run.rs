@@ -32,15 +32,15 @@ impl Drop for ReplayHint {
 /// If the run violates a guarantee, or a node panics.
 pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
     let _hint = ReplayHint(seed);
-    run_seed_with_crowd(seed, seed % 16 == 11, trace_level)
+    run_seed_with_bulk_clients(seed, seed % 16 == 11, trace_level)
 }
 
-/// Like [`run_seed`], but the caller decides whether one daemon has a crowd of clients.
-pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) -> Report {
+/// Like [`run_seed`], but the caller decides whether one daemon has many clients.
+pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level: TraceLevel) -> Report {
     let rng = &mut Rng::with_seed(seed);
     let mut parameters = Parameters { seed: rng.u64(..), trace_level, ..draw_parameters(rng) };
     parameters.tuning.replica_count = draw_replica_count(&mut Rng::with_seed(!seed), parameters.host_count);
-    let crowd_size = if has_crowd { rng.usize(33..=80) } else { 0 };
+    let bulk_client_count = if has_bulk_clients { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);
     }
@@ -51,9 +51,9 @@ pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) 
         return run_replica_faults(rng, parameters);
     }
     if draw_chance(rng, 0.4) {
-        return run_reformations(rng, parameters, crowd_size);
+        return run_reformations(rng, parameters, bulk_client_count);
     }
-    let workload = draw_workload(rng, &parameters, crowd_size);
+    let workload = draw_workload(rng, &parameters, bulk_client_count);
     let mut schedule = FaultSchedule::new(&parameters, rng.fork());
     let mut simulation = Simulation::new(parameters);
     schedule.inject_noise(&mut simulation.cluster);
@@ -82,7 +82,7 @@ pub fn run_seed_with_crowd(seed: u64, has_crowd: bool, trace_level: TraceLevel) 
 }
 
 /// Runs a small ring with spare daemons, under small and frequent messages, so that some entry is always uncommitted.
-fn run_reformations(rng: &mut Rng, mut parameters: Parameters, crowd_size: usize) -> Report {
+fn run_reformations(rng: &mut Rng, mut parameters: Parameters, bulk_client_count: usize) -> Report {
     let (ring_size, commit_copies) = draw_element(rng, &[(3, 2), (3, 2), (3, 3), (4, 2), (5, 2), (5, 3), (7, 3)]);
     let suspicion_timeout = parameters.settings.suspicion_timeout;
     parameters.host_count = ring_size + rng.usize(..=4);
@@ -96,7 +96,7 @@ fn run_reformations(rng: &mut Rng, mut parameters: Parameters, crowd_size: usize
         max_burst_length: 1,
         max_payload_bytes: 700,
         large_payload_probability: 0.0,
-        ..draw_workload(rng, &parameters, crowd_size)
+        ..draw_workload(rng, &parameters, bulk_client_count)
     };
     let mut simulation = start_loaded_cluster(parameters, workload);
     run_reformation_faults(rng, &mut simulation);

@@ -48,7 +48,7 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
     simulation.run_for(suspicion_timeout * draw_element(rng, &[4, 12, 12]));
     simulation.start_workload(workload);
     simulation.run_for(suspicion_timeout);
-    let excused_hosts = run_schedule(rng, &mut simulation);
+    let exempt_hosts = run_schedule(rng, &mut simulation);
     let cluster = &simulation.cluster;
     let can_lose_payloads = cluster.faults.iter().any(|record| cluster.can_lose_payloads(record));
     let report = simulation.finish_run();
@@ -57,7 +57,7 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
             !matches!(connection.end, End::Notice(_))
                 || connection.is_slow_reader
                 || can_lose_payloads
-                || excused_hosts.contains(&parse_host_name(&connection.daemon_name)),
+                || exempt_hosts.contains(&parse_host_name(&connection.daemon_name)),
             "{connection} ended with {:?}, although fewer than commit_copies = {commit_copies} replicas failed at once",
             connection.end,
         );
@@ -69,7 +69,7 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
 fn run_schedule(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<HostIndex> {
     let Settings { suspicion_timeout, removal_timeout, commit_copies, .. } = simulation.cluster.parameters.settings;
     let max_replica_count = if draw_chance(rng, 0.25) { commit_copies + 1 } else { commit_copies - 1 };
-    let (mut excused_hosts, mut paused_leaves) = (BTreeSet::new(), BTreeSet::new());
+    let (mut exempt_hosts, mut paused_leaves) = (BTreeSet::new(), BTreeSet::new());
     for _ in 0..rng.usize(1..=4) {
         let mut heal_times = BTreeSet::<(Time, FaultId)>::new();
         // A suspended leaf needs its payloads for much longer than an active one.
@@ -89,7 +89,7 @@ fn run_schedule(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<HostInde
         let is_stop = draw_chance(rng, 0.2);
         let count = if is_stop { commit_copies + 1 } else { max_replica_count }.min(max_host_count);
         let mut hosts = draw_followers(rng, &simulation.cluster, count, triggering_hosts);
-        excused_hosts.extend(&hosts);
+        exempt_hosts.extend(&hosts);
         while !hosts.is_empty() {
             let targets = hosts.split_off(if rng.bool() { 0 } else { rng.usize(..hosts.len()) });
             let max_duration = draw_element(rng, &[suspicion_timeout, 8 * suspicion_timeout, 2 * removal_timeout]);
@@ -105,7 +105,7 @@ fn run_schedule(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<HostInde
         simulation.wait_until_formed();
         simulation.run_for(draw_duration(rng, 5 * suspicion_timeout, 10 * suspicion_timeout));
     }
-    excused_hosts
+    exempt_hosts
 }
 
 /// Draws up to `count` followers, often consecutive ones in the order of admission, as a holder group has.

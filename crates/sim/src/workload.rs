@@ -7,7 +7,7 @@ use ordercast_core::{ConnectError, Time};
 use ordercast_wire::limits::{DAEMON_GROUP, MAX_PAYLOAD_BYTES};
 use ordercast_wire::request::Service;
 
-use crate::crowd::Crowd;
+use crate::bulk_clients::BulkClients;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_uniform, draw_subset};
 use crate::{Cluster, ConnectionIndex, HostIndex};
 
@@ -36,7 +36,7 @@ pub struct WorkloadParameters {
     /// Probability that a payload has 32 KiB to 1 MiB instead.
     pub large_payload_probability: f64,
     /// Further clients, all on one daemon, which act at once about every second `suspicion_timeout`.
-    pub crowd_size: usize,
+    pub bulk_client_count: usize,
 }
 
 impl WorkloadParameters {
@@ -55,7 +55,7 @@ impl WorkloadParameters {
             min_payload_bytes: 50,
             max_payload_bytes: 2000,
             large_payload_probability: 0.0,
-            crowd_size: 0,
+            bulk_client_count: 0,
         }
     }
 }
@@ -66,7 +66,7 @@ pub(crate) struct Workload {
     groups: Vec<String>,
     /// By client, its latest connection.
     connections: Vec<Option<ConnectionIndex>>,
-    crowd: Option<Crowd>,
+    bulk_clients: Option<BulkClients>,
     rng: Rng,
 }
 
@@ -77,8 +77,8 @@ impl Workload {
             next_operation_time: cluster.now,
             groups: (0..parameters.group_count).map(|index| format!("g{index}")).collect(),
             connections: vec![None; parameters.client_count],
-            crowd: (parameters.crowd_size > 0)
-                .then(|| Crowd::new(parameters.crowd_size, cluster.hosts.len(), cluster.rng.fork())),
+            bulk_clients: (parameters.bulk_client_count > 0)
+                .then(|| BulkClients::new(parameters.bulk_client_count, cluster.hosts.len(), cluster.rng.fork())),
             rng: cluster.rng.fork(),
             parameters,
         };
@@ -100,9 +100,9 @@ impl Workload {
         let WorkloadParameters { mean_interval, join_or_leave_probability, disconnect_probability, .. } =
             self.parameters;
         self.next_operation_time = cluster.now + draw_duration(&mut self.rng, Duration::ZERO, 2 * mean_interval);
-        if let Some(crowd) = &mut self.crowd {
+        if let Some(bulk_clients) = &mut self.bulk_clients {
             let probability = mean_interval.div_duration_f64(2 * cluster.parameters.settings.suspicion_timeout);
-            crowd.run_operation(cluster, &self.groups[0], probability);
+            bulk_clients.run_operation(cluster, &self.groups[0], probability);
         }
         let client = self.rng.usize(..self.connections.len());
         let host = client % cluster.hosts.len();

@@ -46,15 +46,15 @@ fn status_without_a_quorum_names_the_hosts_that_answer() {
 }
 
 #[test]
-fn hosts_names_guests_refused_reloads_and_the_host_that_blocks_a_change() {
+fn hosts_names_non_voters_refused_reloads_and_the_host_that_blocks_a_change() {
     let mut cluster = TestCluster::start(5, &["ring_size=3"]);
-    let mut guest_config = cluster.read_config(0);
-    guest_config.name = Some("guest".to_owned());
-    guest_config.address = Some(guest_config.hosts[0].address.replace("127.0.0.1", "127.0.77.1"));
-    guest_config.socket_path = Some(cluster.directory.path().join("guest.sock"));
-    let _guest = Process::start_daemon(&cluster.write_config(&guest_config));
-    // A leaf learns the guest's address from a ring member.
-    (0..5).for_each(|index| _ = wait_for_row(&cluster, index, &["hosts"], "guest", json!({"state": "active"})));
+    let mut non_voter_config = cluster.read_config(0);
+    non_voter_config.name = Some("non-voter".to_owned());
+    non_voter_config.address = Some(non_voter_config.hosts[0].address.replace("127.0.0.1", "127.0.77.1"));
+    non_voter_config.socket_path = Some(cluster.directory.path().join("non-voter.sock"));
+    let _non_voter = Process::start_daemon(&cluster.write_config(&non_voter_config));
+    // A leaf learns the non-voter's address from a ring member.
+    (0..5).for_each(|index| _ = wait_for_row(&cluster, index, &["hosts"], "non-voter", json!({"state": "active"})));
 
     cluster.edit_config(0, |config| config.hosts.truncate(4));
     fs::write(cluster.get_config_path(1), "ring_sise = 3").unwrap();

@@ -72,7 +72,7 @@ fn daemon_that_missed_two_changes_adopts_the_clusters_list_from_one_early_reload
     for host_count in [4, 3] {
         for index in 1..5 {
             cluster.edit_config(index, |config| config.hosts.truncate(host_count));
-            // A retired host keeps running as a guest.
+            // A retired host keeps running as a non-voter.
             cluster.send_signal(index, Signal::SIGHUP).unwrap();
         }
         (1..5).for_each(|index| _ = cluster.run_command(index, &["wait"], b""));

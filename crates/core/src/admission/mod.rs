@@ -114,7 +114,7 @@ impl Admission {
             _ if report_mismatch(context, source, settings) => Verdict::Refuse(RefusalReason::OtherSettings),
             Phase::Participating(participant) => match participant.replica.get_member() {
                 Some(member) if member.is_working(context) => {
-                    let sequencer = &member.upstream.machine.sequencer;
+                    let sequencer = &member.upstream.replicated.sequencer;
                     self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
                 }
                 _ => Verdict::Wait,
@@ -160,12 +160,12 @@ impl Lifecycle {
     pub fn handle_handshake(&mut self, context: &mut Context, source: SocketAddr, message: Control) -> Option<Control> {
         let admission = &mut self.admission;
         match message {
-            Control::Probe { applicant, settings, is_pledge } => {
+            Control::Probe { applicant, settings, is_founding_vote } => {
                 let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
                 match (verdict, &mut self.phase) {
                     (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
                     (_, Phase::Searching(discovery)) => {
-                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_pledge)
+                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote)
                     }
                     (_, Phase::Participating(participant)) => participant.send_referral(context, source),
                 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Malformed, MissingRange};
-use crate::round_trip::{RequestMargin, RoundTrip};
+use crate::delay_estimator::{DelayEstimator, RequestMargin};
 
 /// No sender has more bytes in flight.
 const MAX_AHEAD_BYTES: u64 = 2 << 20;
@@ -77,7 +77,7 @@ impl Receiver {
         &self.queue.get_bytes()[..(self.received_offset - self.consumed_offset) as usize]
     }
 
-    /// Estimates how long the first gap has been requested in vain.
+    /// Estimates how long the first gap has been requested without an answer.
     pub fn estimate_gap_age(&self, context: &Context) -> Duration {
         context.get_max_retry_interval() * self.retry_count
     }
@@ -170,7 +170,7 @@ impl Receiver {
     }
 
     /// Returns the gaps to request now, and restarts the timers.
-    pub(super) fn take_missing_ranges(&mut self, context: &Context, round_trip: &RoundTrip) -> Vec<MissingRange> {
+    pub(super) fn take_missing_ranges(&mut self, context: &Context, round_trip: &DelayEstimator) -> Vec<MissingRange> {
         let now = context.now;
         if now < self.get_deadline() {
             return Vec::new();

@@ -9,7 +9,7 @@ use super::receiver::Receiver;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, MissingRange};
-use crate::round_trip::RoundTrip;
+use crate::delay_estimator::DelayEstimator;
 
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
@@ -43,7 +43,7 @@ pub(crate) struct Sender {
     is_queueing: bool,
     /// Whether new data must wait, because the channels that share the link have too much in flight.
     pub is_link_full: bool,
-    pub round_trip: RoundTrip,
+    pub round_trip: DelayEstimator,
     /// The offsets and send time of the batch whose acknowledgement gives the next round-trip sample.
     timed_batch: Option<(Range<u64>, Time)>,
     /// How much longer than the estimated round trip the peer may currently hold an acknowledgement.
@@ -77,7 +77,7 @@ impl Sender {
             congested_at: None,
             is_queueing: false,
             is_link_full: false,
-            round_trip: RoundTrip::default(),
+            round_trip: DelayEstimator::default(),
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
             timeout_at: Time::NEVER,

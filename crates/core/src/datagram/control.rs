@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
+use crate::record::StopReport;
 use crate::reformation::ReformationMessage;
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
-use crate::sequencer::StopReport;
 
 /// What a daemon states about itself when it asks for admission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,11 +31,11 @@ pub(crate) struct Identity {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Control {
-    /// Asks for a generation. A pledge also allows the receiver to count the sender when it founds one.
+    /// Asks for a generation. A founding vote also allows the receiver to count the sender when it founds one.
     Probe {
         applicant: Applicant,
         settings: Settings,
-        is_pledge: bool,
+        is_founding_vote: bool,
     },
     /// Answers a probe: the sender has no generation either.
     Searching {

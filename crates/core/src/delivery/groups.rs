@@ -7,11 +7,11 @@ use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
 use super::MAX_PREFETCH_COUNT;
-use super::clients::Clients;
 use crate::datagram::Malformed;
 use crate::member_list::{MemberList, locate_members};
 use crate::routing::{GroupName, NameStack, Route, parse_direct_name, prefetch_buckets};
 use crate::status::GroupStatus;
+use crate::submission::Clients;
 use crate::{ClientKey, Output};
 
 /// A message frame's sender follows its position.

@@ -1,11 +1,6 @@
-//! Every daemon's end of its stream: it turns items into client events, and requests into records.
+//! Every daemon's end of its stream: it turns items into client events.
 
-mod clients;
-mod congestion;
-mod fair_share;
-mod group_windows;
 mod groups;
-mod origin;
 mod safe_payloads;
 mod traffic;
 
@@ -20,17 +15,17 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::Malformed;
 use crate::host_list::HostList;
+use crate::item::StopState;
 use crate::item::{
     CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
     SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::{DenseGroups, StopState};
+use crate::sequencer::DenseGroups;
 use crate::status::Event;
+use crate::submission::Clients;
 use crate::{CopyBacklog, Time};
-pub(crate) use clients::Clients;
-pub use clients::{ConnectError, JoinError};
 pub use groups::GroupCursor;
 use groups::Groups;
 use safe_payloads::SafePayloads;
@@ -61,7 +56,7 @@ pub(crate) struct Delivery {
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
-    dense_groups: DenseGroups,
+    pub dense_groups: DenseGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
     /// Since when every poll has left complete items.

@@ -12,11 +12,12 @@ use super::{
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed};
 use crate::peak_delay::PeakDelay;
 use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
-use crate::sequencer::{Feed, Sequencer, Slot};
+use crate::sequencer::{Feed, Sequencer};
 use crate::status::{DemotionReason, SuspensionReason};
 
 /// In silence limits: how long a follower may leave its feed unanswered, and how far it may lag.

@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::{ChannelHeader, Malformed};
 use crate::record::{Attachment, ControlRecord};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions, RingConfig};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 use follower_feed::FollowerFeed;
 
 /// A follower submits no further client records while its feeder has yet to take this many bytes of them.

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
+use crate::delay_estimator::DelayEstimator;
 use crate::failure_domains::count_by_domain;
-use crate::round_trip::RoundTrip;
-use crate::sequencer::{DaemonSet, Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// The least time for which a backup may lag behind the first one that has answered.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
@@ -31,7 +32,7 @@ pub(super) struct Backups {
     /// By slot.
     columns: Vec<u8>,
     /// From sending a batch until its first acknowledgement.
-    pub ack_delay: RoundTrip,
+    pub ack_delay: DelayEstimator,
     /// The replicas in the failure domains whose loss leaves a majority of the daemons.
     minority_replicas: DaemonSet,
 }

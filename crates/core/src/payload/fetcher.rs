@@ -9,8 +9,9 @@ use hashbrown::HashMap;
 use super::links::{LinkMessage, Links, get_max_transfer_time};
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::descriptor::{Holders, PayloadId, PayloadRef};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// Further fetches wait while the requested payloads add up to this, or are this many.
 const MAX_REQUESTED_BYTES: usize = 2 << 20;

@@ -16,11 +16,12 @@ use super::store::PayloadStore;
 use super::window::IntakeWindow;
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
+use crate::delay_estimator::DelayEstimator;
 use crate::descriptor::{Holders, write_descriptors};
-use crate::replica::Lateness;
+use crate::failure_detector::Lateness;
 use crate::ring::Load;
-use crate::round_trip::RoundTrip;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 use crate::stream::Streams;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -97,7 +98,7 @@ pub(crate) struct Intake {
     pub released: ByteQueue,
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
-    ordering_delay: RoundTrip,
+    ordering_delay: DelayEstimator,
     /// When it last has.
     ordered_at: Time,
     window: IntakeWindow,
@@ -209,7 +210,7 @@ impl Intake {
             if origin.is_none_or(|origin| origin.next_origin_seq > origin_seq) {
                 // After a stall, the mean would delay the pushes beyond their commit for many batches.
                 if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
-                    self.ordering_delay = RoundTrip::default();
+                    self.ordering_delay = DelayEstimator::default();
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
                 self.ordered_at = context.now;

@@ -14,9 +14,10 @@ use smallvec::SmallVec;
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::descriptor::PayloadId;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.
 const MAX_QUEUED_BYTES: usize = 8 << 20;

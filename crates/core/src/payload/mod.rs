@@ -16,11 +16,12 @@ use std::net::SocketAddr;
 
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{ChannelHeader, Malformed};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
 use crate::ring::Load;
-use crate::sequencer::{DaemonSet, Sequencer, Slot};
+use crate::sequencer::Sequencer;
 use crate::stream::{ItemStore, PayloadSource, Streams};
 use fetcher::Fetcher;
 pub(crate) use intake::Intake;

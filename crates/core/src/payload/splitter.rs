@@ -6,11 +6,12 @@ use bytes::Bytes;
 use ordercast_wire::frame::split_frame;
 
 use super::links::Recipients;
+use crate::daemon_set::Slot;
 use crate::datagram::Malformed;
 use crate::descriptor::{Descriptor, MAX_NAMES_BYTES, PayloadId};
 use crate::record::{RecordType, read_checksums, split_origin_record};
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// An agreed message that can leave the log.
 pub(super) struct Message {

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 
 use crate::Time;
+use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadId;
-use crate::sequencer::{DaemonSet, Sequencer};
+use crate::sequencer::Sequencer;
 
 /// The tables keep this capacity when they are nearly empty.
 const RETAINED_ENTRY_COUNT: usize = 4096;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::probe::{self, LossProbe};
 use super::proposal::{
-    can_majority_reach_cut, choose_proposal, excuse_late_successors, is_majority, is_recovery_quorum, omit_sole_holders,
+    can_majority_reach_cut, choose_proposal, exempt_late_successors, is_majority, is_recovery_quorum, omit_sole_holders,
 };
 use super::{Ballot, Broadcast, Promise, ReformationMessage, get_min_member_count};
 use crate::Time;
@@ -255,7 +255,7 @@ impl Coordinator {
             {
                 let mut promises = promises.clone();
                 if !get_catch_up_time(context, ring).is_zero() {
-                    excuse_late_successors(&mut promises, &self.known_hops);
+                    exempt_late_successors(&mut promises, &self.known_hops);
                 }
                 let suspect_indexes = self.list_suspects(context, ring, &promises);
                 if suspect_indexes.len() > 1 {
@@ -276,9 +276,12 @@ impl Coordinator {
             {
                 let mut promises = promises.clone();
                 // An outage that has ended does not show which end of the link had failed. One that recurs counts.
-                if ring.excused_at.is_none_or(|time| context.now - time >= context.config.settings.removal_timeout) {
+                if ring
+                    .grace_period_started_at
+                    .is_none_or(|time| context.now - time >= context.config.settings.removal_timeout)
+                {
                     self.known_hops[usize::from(self.ballot.1)] = ring.known_hop;
-                    excuse_late_successors(&mut promises, &self.known_hops);
+                    exempt_late_successors(&mut promises, &self.known_hops);
                 }
                 promises.iter_mut().flatten().for_each(|promise| promise.was_successor_silent = false);
                 // A few lost replies can be one burst, and do not explain such an outage.

@@ -20,7 +20,7 @@ pub(super) fn is_recovery_quorum(has_replied: &[bool], commit_copies: usize) -> 
 }
 
 /// Withdraws each report of a silent successor that has since received the token. `known_hops` are the members' latest.
-pub(super) fn excuse_late_successors(promises: &mut [Option<Promise>], known_hops: &[u64]) {
+pub(super) fn exempt_late_successors(promises: &mut [Option<Promise>], known_hops: &[u64]) {
     for (promise, &successor_hop) in promises.iter_mut().zip(known_hops.iter().cycle().skip(1)) {
         if let Some(promise) = promise {
             promise.is_successor_silent &= successor_hop <= promise.known_hop;
@@ -40,9 +40,9 @@ pub(super) fn omit_sole_holders(promises: &[Option<Promise>], commit_copies: usi
         )
     };
     // The sole holder's own repair can be failing too, at a later entry.
-    let stuck_arus: BTreeSet<_> =
+    let stalled_arus: BTreeSet<_> =
         promises.iter().flatten().filter(|promise| promise.is_repair_failing).map(|promise| promise.aru).collect();
-    let max_aru = stuck_arus.into_iter().find(|&aru| is_quorum(aru))?;
+    let max_aru = stalled_arus.into_iter().find(|&aru| is_quorum(aru))?;
     let omits_any = promises.iter().flatten().any(|promise| promise.aru > max_aru);
     omits_any.then(|| select_promises(max_aru).map(Option::<&Promise>::cloned).collect())
 }

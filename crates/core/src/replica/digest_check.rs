@@ -62,7 +62,7 @@ impl Upstream {
     /// Returns whether this replica has diverged, and must end its incarnation now. It then tells its leaves to do so too.
     #[inline]
     pub fn poll_divergence(&mut self, context: &mut Context) -> bool {
-        let Some(divergence) = self.machine.sequencer.find_divergence(self.incarnation) else { return false };
+        let Some(divergence) = self.replicated.sequencer.find_divergence(self.incarnation) else { return false };
         let diverged_at = *self.digest_check.diverged_at.get_or_insert(context.now);
         let deadline = diverged_at + REPORT_TIMEOUT_COUNT * get_checkpoint_interval(context);
         if divergence == Divergence::Unreported && !context.check_deadline(deadline) {

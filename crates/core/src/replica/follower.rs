@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use ordercast_wire::frame::peek_frame;
 
-use super::follower_selection::compute_min_replica_count;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
@@ -13,6 +12,7 @@ use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::feed::{
     DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, has_recent_loss, send_paced_data,
 };
+use crate::placement::compute_min_replica_count;
 use crate::record::StateChange;
 use crate::ring::{Ring, RingConditions, RingConfig};
 use crate::status::Event;
@@ -76,7 +76,7 @@ impl Follower {
 
     /// Whether the applied log has made this daemon a leaf again, or has removed it.
     pub fn has_ended(&self) -> bool {
-        let sequencer = &self.upstream.machine.sequencer;
+        let sequencer = &self.upstream.replicated.sequencer;
         let is_replica =
             sequencer.find_slot(self.upstream.incarnation).is_some_and(|slot| sequencer.replicas.all.contains(slot));
         sequencer.attachment_count >= self.first_number && !is_replica
@@ -118,14 +118,14 @@ impl Follower {
             self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
         }
         self.upstream.exchange.send_messages(context);
-        self.ring.trim_log(self.upstream.machine.applied_seq, true);
+        self.ring.trim_log(self.upstream.replicated.applied_seq, true);
         Ok(None)
     }
 
     fn receive_messages(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
         let Source { channel, taken_bytes, has_status, .. } = &mut self.source;
         while let Some(frame) = peek_frame(channel.receiver.get_readable()) {
-            if self.ring.log.aru >= self.upstream.machine.applied_seq + MAX_UNAPPLIED_ENTRY_COUNT {
+            if self.ring.log.aru >= self.upstream.replicated.applied_seq + MAX_UNAPPLIED_ENTRY_COUNT {
                 context.wake_now();
                 break;
             }
@@ -154,7 +154,7 @@ impl Follower {
 
     /// Whether the applied log assigns this feed. The origins repeat their records only after a change of that.
     fn is_source_current(&self) -> bool {
-        let sequencer = &self.upstream.machine.sequencer;
+        let sequencer = &self.upstream.replicated.sequencer;
         let feed = sequencer.find_slot(self.upstream.incarnation).and_then(|slot| sequencer.get_daemon(slot).feed);
         feed.is_some_and(|feed| feed.number == self.source.channel.number)
     }
@@ -197,7 +197,7 @@ impl Follower {
             return;
         }
         let mut report = FeedReport {
-            applied_seq: self.upstream.machine.applied_seq,
+            applied_seq: self.upstream.replicated.applied_seq,
             requests: self.upstream.assess_daemons(context, conditions),
             load: self.upstream.measure_load(context, conditions),
             has_lost_data: has_recent_loss(context, channel),
@@ -205,7 +205,7 @@ impl Follower {
         };
         let request = check_lateness(context, &self.upstream, conditions, self.is_slow);
         self.is_slow = request.is_some();
-        let sequencer = &self.upstream.machine.sequencer;
+        let sequencer = &self.upstream.replicated.sequencer;
         if let Some((change, slot)) = request.zip(sequencer.find_slot(self.upstream.incarnation)) {
             report.requests.due.push((change, sequencer.get_attachment(slot)));
         }
@@ -228,7 +228,7 @@ fn check_lateness(
     conditions: &RingConditions,
     is_reported: bool,
 ) -> Option<StateChange> {
-    let sequencer = &upstream.machine.sequencer;
+    let sequencer = &upstream.replicated.sequencer;
     let replica_count = sequencer.replicas.all.count_slots();
     let (score, mean) = upstream.exchange.intake.lateness.find_excess(context, conditions.load?.lateness)?;
     let min_replica_count = compute_min_replica_count(context.config, sequencer);

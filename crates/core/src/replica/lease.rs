@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
-use super::{Machine, Upstream};
+use super::{ReplicatedState, Upstream};
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::ring::{LeaseState, Ring};
-use crate::sequencer::{DaemonSet, GuestMembers, Sequencer, Slot};
+use crate::sequencer::{NonVotingMembers, Sequencer};
 use crate::status::Event;
 
 /// The lease must outlast a reformation, and three rotations of the token.
@@ -35,15 +36,15 @@ fn compute_lease_duration(context: &Context, host_count: usize) -> Duration {
 }
 
 /// What a generation that has every configured host takes off its wait. Another ring can then only run on
-/// guests and one retired host, and such a ring takes as much off its lease.
+/// non-voters and one retired host, and such a ring takes as much off its lease.
 fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
     get_lease_duration(context, sequencer) - 4 * context.get_suspicion_timeout()
 }
 
 /// Whether the ring could commit entries, or reform, without a host of another generation's list. That list has none
-/// of the guests, and can lack one host of this ring's list: a larger change needs `previous_hosts`.
+/// of the non-voters, and can lack one host of this ring's list: a larger change needs `previous_hosts`.
 fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
-    let GuestMembers { count, max_run_length } = sequencer.guest_members;
+    let NonVotingMembers { count, max_run_length } = sequencer.non_voting_members;
     let retired_count = usize::from(sequencer.hosts.len() > 1);
     max_run_length + retired_count >= context.config.settings.commit_copies
         || count + retired_count > sequencer.ring.members.len() / 2
@@ -176,11 +177,11 @@ impl QuorumLease {
     ) -> bool {
         let is_leader = ring.index == Some(0);
         if is_leader {
-            *state = self.renew_lease(context, &mut upstream.machine, ring.config.epoch, state);
+            *state = self.renew_lease(context, &mut upstream.replicated, ring.config.epoch, state);
         }
         upstream.set_lease_round(state.round);
         add_echoes(upstream, state);
-        let Machine { sequencer, new_voters, .. } = &mut upstream.machine;
+        let ReplicatedState { sequencer, new_voters, .. } = &mut upstream.replicated;
         let (real_now, real_visited_at) = (context.get_lease_time(), self.real_visited_at.take());
         self.real_visited_at = Some(real_now);
         // The leader has written `state` since this member's previous visit, so its times count from then at the earliest.
@@ -212,12 +213,12 @@ impl QuorumLease {
     fn renew_lease(
         &mut self,
         context: &mut Context,
-        machine: &mut Machine,
+        replicated: &mut ReplicatedState,
         epoch: u32,
         state: &LeaseState,
     ) -> LeaseState {
         context.omitted += state.omitted_time.min(get_max_lease_duration(context));
-        let Machine { sequencer, new_voters, .. } = machine;
+        let ReplicatedState { sequencer, new_voters, .. } = replicated;
         let (real_now, duration) = (context.get_lease_time(), get_lease_duration(context, sequencer));
         let rounds = self.rounds.get_or_insert_with(|| Rounds::new(real_now, epoch));
         // A quorum of one list need not be a quorum of the next.
@@ -264,7 +265,7 @@ impl QuorumLease {
 }
 
 fn add_echoes(upstream: &Upstream, state: &mut LeaseState) {
-    let sequencer = &upstream.machine.sequencer;
+    let sequencer = &upstream.replicated.sequencer;
     state.position = state.position.min(sequencer.position);
     for (attachment, round) in upstream.iterate_echoes() {
         if state.round.wrapping_sub(round) <= 1

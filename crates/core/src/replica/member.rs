@@ -2,14 +2,12 @@
 
 use std::net::SocketAddr;
 
-use super::batcher::Batcher;
-use super::leaf_share::LeafShare;
 use super::lease::QuorumLease;
-use super::link_check::LinkCheck;
-use super::planner::Planner;
 use super::upstream::Upstream;
 use crate::context::Context;
 use crate::datagram::{Control, Identity, RingMessage};
+use crate::failure_detector::{LinkCheck, StateChangeBatcher};
+use crate::placement::{LeafShare, Planner};
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
@@ -29,7 +27,7 @@ pub(crate) struct Member {
     pub(super) circulation: Circulation,
     pub(super) reformation: Reformation,
     forwarding: Forwarding,
-    batcher: Batcher,
+    batcher: StateChangeBatcher,
     leaf_share: LeafShare,
     link_check: LinkCheck,
     lease: QuorumLease,
@@ -46,7 +44,7 @@ impl Member {
             circulation: Circulation::new(context.now, &ring, index, None),
             reformation: Reformation::new(context, index),
             forwarding: Forwarding::default(),
-            batcher: Batcher::default(),
+            batcher: StateChangeBatcher::default(),
             leaf_share: LeafShare::default(),
             link_check: LinkCheck::default(),
             lease: QuorumLease::default(),
@@ -66,7 +64,7 @@ impl Member {
         self.planner.begin_epoch();
         self.link_check = LinkCheck::default();
         self.lease.begin_epoch();
-        self.upstream.machine.sequencer.end_export();
+        self.upstream.replicated.sequencer.end_export();
     }
 
     /// Whether the token has moved recently enough for this member to offer its services.
@@ -112,22 +110,22 @@ impl Member {
 
     /// Returns whether the incarnation is admitted, or is about to be.
     pub fn handle_join(&mut self, identity: Identity) -> bool {
-        if !self.upstream.machine.sequencer.can_admit(&identity) {
-            return self.upstream.machine.sequencer.find_slot(identity.incarnation).is_some();
+        if !self.upstream.replicated.sequencer.can_admit(&identity) {
+            return self.upstream.replicated.sequencer.find_slot(identity.incarnation).is_some();
         }
-        self.upstream.monitor.request_admission(identity);
+        self.upstream.leaf_detector.request_admission(identity);
         true
     }
 
     /// Restarts the backoff before a promotion of `incarnation`.
     pub fn delay_promotion(&mut self, now: Time, incarnation: u64) {
-        if let Some(slot) = self.upstream.machine.sequencer.find_slot(incarnation) {
+        if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
             self.planner.demotions.record_demotion(now, slot);
         }
     }
 
     pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {
-        let sequencer = &self.upstream.machine.sequencer;
+        let sequencer = &self.upstream.replicated.sequencer;
         match sequencer.find_slot(incarnation) {
             Some(slot) => {
                 let conditions = self.circulation.get_conditions(context);
@@ -137,7 +135,7 @@ impl Member {
                     .filter(|_| !sequencer.are_members_upstreams());
                 let upstream = other_slot
                     .map_or(self.upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
-                self.upstream.monitor.request_reattachment(context, sequencer, &conditions, slot, upstream)
+                self.upstream.leaf_detector.request_reattachment(context, sequencer, &conditions, slot, upstream)
             }
             // A member that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {
@@ -179,7 +177,7 @@ impl Member {
             }
         }
         let pinned_seq = self.planner.get_pinned_seq().or(self.pinned_seq);
-        let has_followers = !self.upstream.machine.sequencer.replicas.followers.is_empty();
+        let has_followers = !self.upstream.replicated.sequencer.replicas.followers.is_empty();
         self.ring.trim_log(self.get_stable_seq().min(pinned_seq.unwrap_or(u64::MAX)), has_followers);
         if !self.reformation.is_token_stopped() && self.circulation.is_possibly_idle() && self.has_work() {
             self.circulation.request_token(context, &self.ring);
@@ -206,7 +204,7 @@ impl Member {
 
     /// No member needs the entries up to this one from this log.
     fn get_stable_seq(&self) -> u64 {
-        self.circulation.summary.map_or(0, |summary| summary.min_progress.0).min(self.upstream.machine.applied_seq)
+        self.circulation.summary.map_or(0, |summary| summary.min_progress.0).min(self.upstream.replicated.applied_seq)
     }
 
     /// The entries that are kept only for learners do not count.
@@ -226,7 +224,7 @@ impl Member {
 
     /// Without followers the records contain the payloads, whose further copies would fill the members' links.
     fn forward_records(&mut self, context: &mut Context) {
-        if !self.upstream.machine.sequencer.replicas.followers.is_empty() && !self.reformation.is_token_stopped() {
+        if !self.upstream.replicated.sequencer.replicas.followers.is_empty() && !self.reformation.is_token_stopped() {
             self.forwarding.poll_records(context, &self.ring, &self.circulation, |context, budget_bytes, output| {
                 self.upstream.take_records(context, budget_bytes, false, |record| output.extend_from_slice(record))
             });
@@ -256,7 +254,7 @@ impl Member {
         };
         let conditions = self.circulation.get_conditions(context);
         let records = self.take_control_records(context, &conditions);
-        let sequencer = &self.upstream.machine.sequencer;
+        let sequencer = &self.upstream.replicated.sequencer;
         for record in records {
             add_record(&record.encode());
         }
@@ -283,8 +281,11 @@ impl Member {
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
-        let progress_seq =
-            if self.upstream.has_unapplied_entries() { self.upstream.machine.applied_seq } else { self.ring.log.aru };
+        let progress_seq = if self.upstream.has_unapplied_entries() {
+            self.upstream.replicated.applied_seq
+        } else {
+            self.ring.log.aru
+        };
         let learners = self.update_learners();
         let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
         self.ring.send_entries(context, &learners, entry_seqs);
@@ -300,7 +301,7 @@ impl Member {
             self.planner.demotions.limit_optional_demotions(context, &mut change_requests);
             records.extend(self.batcher.build_records(
                 context,
-                &self.upstream.machine.sequencer,
+                &self.upstream.replicated.sequencer,
                 conditions,
                 change_requests,
             ));
@@ -317,7 +318,7 @@ impl Member {
         self.pinned_seq = *pinned_seq;
         learners
             .iter()
-            .filter_map(|&slot| Some(self.upstream.machine.sequencer.find_daemon(slot)?.identity.address))
+            .filter_map(|&slot| Some(self.upstream.replicated.sequencer.find_daemon(slot)?.identity.address))
             .collect()
     }
 
@@ -329,7 +330,7 @@ impl Member {
                 Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
                     context.send_control(address, &Control::Removed { incarnation });
                 }
-                Change::RingChanged => self.batcher = Batcher::default(),
+                Change::RingChanged => self.batcher = StateChangeBatcher::default(),
                 _ => {}
             }
         }

@@ -1,22 +1,11 @@
 //! A daemon's part in the replication: as a learner, a follower, a member, or a former one that still serves the log and
 //! its payloads.
 
-mod assessment;
-mod batcher;
-mod demotions;
 mod digest_check;
 mod follower;
-mod follower_selection;
-mod garbage;
-mod health;
-mod lateness;
-mod leaf_share;
+mod incremental_drop;
 mod lease;
-mod link_check;
 mod member;
-mod monitor;
-mod planner;
-mod stalls;
 mod transfer;
 mod upstream;
 
@@ -36,17 +25,16 @@ use crate::sequencer::Sequencer;
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
 use follower::Follower;
-pub(crate) use follower_selection::compute_replica_count;
-use garbage::Garbage;
-pub(crate) use lateness::Lateness;
+use incremental_drop::IncrementalDrop;
 use lease::NewVoters;
 pub(crate) use lease::get_max_lease_duration;
 pub(crate) use member::Member;
-use transfer::{Learner, get_first_transfer_number};
+use transfer::Learner;
+pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number};
 pub(crate) use upstream::Upstream;
 
 /// The result of applying the log: what a snapshot contains.
-pub(crate) struct Machine {
+pub(crate) struct ReplicatedState {
     pub sequencer: Sequencer,
     pub store: ItemStore,
     pub applied_seq: u64,
@@ -55,7 +43,7 @@ pub(crate) struct Machine {
     new_voters: NewVoters,
 }
 
-impl Machine {
+impl ReplicatedState {
     fn new(sequencer: Sequencer, applied_seq: u64, entry_offset: usize, new_voters: NewVoters) -> Self {
         Self { sequencer, store: ItemStore::default(), applied_seq, entry_offset, new_voters }
     }
@@ -136,7 +124,7 @@ pub(crate) struct Replica {
     min_feed_number: u64,
     /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
     former_exchange: Option<(PayloadExchange, Time)>,
-    garbage: Garbage,
+    incremental_drop: IncrementalDrop,
 }
 
 impl Replica {
@@ -148,7 +136,7 @@ impl Replica {
             announcement: None,
             min_feed_number: 0,
             former_exchange: None,
-            garbage: Garbage::default(),
+            incremental_drop: IncrementalDrop::default(),
         }
     }
 
@@ -171,21 +159,21 @@ impl Replica {
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);
         ring.install_config(context, config, self.incarnation);
         self.min_transfer_number = get_first_transfer_number(2);
-        let machine = Machine::new(sequencer, counter, 0, NewVoters::default());
-        let upstream = self.create_upstream(context, machine);
+        let replicated = ReplicatedState::new(sequencer, counter, 0, NewVoters::default());
+        let upstream = self.create_upstream(context, replicated);
         self.stage = Stage::Member(Box::new(Member::new(context, ring, upstream)));
     }
 
-    fn create_upstream(&mut self, context: &mut Context, machine: Machine) -> Upstream {
-        let mut exchange = PayloadExchange::new(machine.sequencer.generation);
+    fn create_upstream(&mut self, context: &mut Context, replicated: ReplicatedState) -> Upstream {
+        let mut exchange = PayloadExchange::new(replicated.sequencer.generation);
         if let Some((former, expires_at)) = self.former_exchange.take() {
             exchange.inherit_state(former, expires_at);
         }
-        Upstream::new(context, self.incarnation, machine, exchange)
+        Upstream::new(context, self.incarnation, replicated, exchange)
     }
 
     fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
-        self.garbage.add_state(Some(upstream.machine.sequencer), upstream.machine.store);
+        self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
         if upstream.exchange.has_links() {
             self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
         }
@@ -309,8 +297,8 @@ impl Replica {
             }
             stage @ Stage::Follower(_) => stage,
             Stage::Learner(mut learner) if is_member => match learner.take_replica() {
-                Some((ring, machine)) => {
-                    let upstream = self.create_upstream(context, machine);
+                Some((ring, replicated)) => {
+                    let upstream = self.create_upstream(context, replicated);
                     Stage::Member(Box::new(Member::new(context, ring, upstream)))
                 }
                 // Another transfer has replaced the one that was ready. The ring will exclude this daemon as silent.
@@ -341,7 +329,7 @@ impl Replica {
                 Stage::None
             }
             Stage::Learner(learner) => {
-                learner.discard_state(&mut self.garbage);
+                learner.discard_state(&mut self.incremental_drop);
                 Stage::None
             }
             stage => stage,
@@ -399,9 +387,9 @@ impl Replica {
         let number = header.number.get();
         if number >= self.min_feed_number
             && let Stage::Learner(learner) = &mut self.stage
-            && let Some((ring, machine)) = learner.take_replica()
+            && let Some((ring, replicated)) = learner.take_replica()
         {
-            let upstream = self.create_upstream(context, machine);
+            let upstream = self.create_upstream(context, replicated);
             self.stage = Stage::Follower(Box::new(Follower::new(ring, upstream, source, number)));
         }
         let Stage::Follower(follower) = &mut self.stage else {
@@ -490,8 +478,8 @@ impl Replica {
             && let Some((exchange, _)) =
                 self.former_exchange.take_if(|(_, expires_at)| context.check_deadline(*expires_at))
         {
-            self.garbage.add_payloads(exchange);
+            self.incremental_drop.add_payloads(exchange);
         }
-        self.garbage.free_values(context);
+        self.incremental_drop.free_values(context);
     }
 }

@@ -13,17 +13,18 @@ use bytes::Bytes;
 use ordercast_wire::frame::{peek_frame, split_frame, write_frame};
 use serde::{Deserialize, Serialize};
 
-use super::Machine;
-use super::garbage::Garbage;
+use super::ReplicatedState;
+use super::incremental_drop::IncrementalDrop;
 use super::lease::NewVoters;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed, append_encoded};
+use crate::delay_estimator::DelayEstimator;
 use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
-use crate::round_trip::RoundTrip;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 use crate::stream::{Archive, ItemStore};
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
@@ -38,7 +39,7 @@ enum Part {
     Start {
         config: RingConfig,
         applied_seq: u64,
-        round_trip: RoundTrip,
+        round_trip: DelayEstimator,
     },
     /// Part of the encoded sequencer.
     StateChunk(Bytes),
@@ -59,14 +60,14 @@ enum Part {
 }
 
 /// Transfers are numbered by the leader's epoch, then by a counter.
-pub(super) fn get_first_transfer_number(epoch: u32) -> u64 {
+pub(crate) fn get_first_transfer_number(epoch: u32) -> u64 {
     u64::from(epoch) << 32
 }
 
-/// The small part of a [`Machine`]. A transfer reads the items from the live store, and gets the groups through
+/// The small part of a [`ReplicatedState`]. A transfer reads the items from the live store, and gets the groups through
 /// [`Transfer::add_groups`].
 #[derive(Clone)]
-pub(super) struct Snapshot {
+pub(crate) struct Snapshot {
     parts: VecDeque<Part>,
     applied_seq: u64,
     position: u64,
@@ -74,8 +75,8 @@ pub(super) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn new(context: &Context, ring: &Ring, machine: &Machine, group_count: usize) -> Self {
-        let Machine { sequencer, store, applied_seq, entry_offset, new_voters } = machine;
+    pub fn new(context: &Context, ring: &Ring, replicated: &ReplicatedState, group_count: usize) -> Self {
+        let ReplicatedState { sequencer, store, applied_seq, entry_offset, new_voters } = replicated;
         let mut state = Vec::new();
         append_encoded(&mut state, sequencer);
         let state = Bytes::from(state);
@@ -103,7 +104,7 @@ struct Checkpoint {
 }
 
 /// The leader's end.
-pub(super) struct Transfer {
+pub(crate) struct Transfer {
     pub learner: Peer,
     pub slot: Slot,
     pub channel: Channel,
@@ -241,7 +242,7 @@ pub(super) struct Learner {
     /// Present while its groups arrive.
     sequencer: Option<Sequencer>,
     /// Present after the groups.
-    machine: Option<Machine>,
+    replicated: Option<ReplicatedState>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
 }
@@ -254,7 +255,7 @@ impl Learner {
             snapshot_seq: 0,
             state: Vec::new(),
             sequencer: None,
-            machine: None,
+            replicated: None,
             older_items: Some(Archive::default()),
         }
     }
@@ -282,12 +283,13 @@ impl Learner {
     fn follow_log(&mut self, context: &mut Context) {
         let Some(ring) = &mut self.ring else { return };
         ring.poll_repair(context, context.get_max_retry_interval());
-        if let Some(machine) = self.machine.as_mut().filter(|machine| machine.applied_seq < ring.get_deliverable_seq())
+        if let Some(replicated) =
+            self.replicated.as_mut().filter(|replicated| replicated.applied_seq < ring.get_deliverable_seq())
         {
-            machine.apply_entries(context, ring, MAX_STEP_BYTES, |_, _, _| {});
-            machine.sequencer.effects.changes.clear();
-            machine.store.archive.freed_payloads.clear();
-            ring.trim_log(machine.applied_seq, !machine.sequencer.replicas.followers.is_empty());
+            replicated.apply_entries(context, ring, MAX_STEP_BYTES, |_, _, _| {});
+            replicated.sequencer.effects.changes.clear();
+            replicated.store.archive.freed_payloads.clear();
+            ring.trim_log(replicated.applied_seq, !replicated.sequencer.replicas.followers.is_empty());
             if !self.channel.receiver.get_readable().is_empty() {
                 context.wake_now();
             }
@@ -295,21 +297,21 @@ impl Learner {
     }
 
     /// Returns the state of a member, if the whole snapshot has arrived.
-    pub fn take_replica(&mut self) -> Option<(Ring, Machine)> {
-        self.older_items.is_none().then(|| self.ring.take().zip(self.machine.take()))?
+    pub fn take_replica(&mut self) -> Option<(Ring, ReplicatedState)> {
+        self.older_items.is_none().then(|| self.ring.take().zip(self.replicated.take()))?
     }
 
-    pub fn discard_state(self, garbage: &mut Garbage) {
-        garbage.add_state(self.sequencer, ItemStore::from_archive(self.older_items.unwrap_or_default()));
-        if let Some(machine) = self.machine {
-            garbage.add_state(Some(machine.sequencer), machine.store);
+    pub fn discard_state(self, incremental_drop: &mut IncrementalDrop) {
+        incremental_drop.add_state(self.sequencer, ItemStore::from_archive(self.older_items.unwrap_or_default()));
+        if let Some(replicated) = self.replicated {
+            incremental_drop.add_state(Some(replicated.sequencer), replicated.store);
         }
     }
 
     /// Returns whether the part is done, or else must be loaded again later.
     fn load_part(&mut self, context: &mut Context, part: Part) -> Result<bool, Malformed> {
         match part {
-            Part::Start { .. } if self.ring.is_some() || self.machine.is_some() => return Err(Malformed),
+            Part::Start { .. } if self.ring.is_some() || self.replicated.is_some() => return Err(Malformed),
             Part::Start { config, applied_seq, round_trip } => {
                 self.snapshot_seq = applied_seq;
                 self.ring = Some(Ring::create_learner(context.now, config, applied_seq, round_trip));
@@ -323,16 +325,16 @@ impl Learner {
             Part::GroupsEnd { entry_offset, new_voter_times } => {
                 let sequencer = self.sequencer.take().ok_or(Malformed)?;
                 let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
-                self.machine = Some(Machine::new(sequencer, self.snapshot_seq, entry_offset, new_voters));
+                self.replicated = Some(ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters));
             }
             Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
             Part::ItemsEnd => {
-                let store = &mut self.machine.as_mut().ok_or(Malformed)?.store;
+                let store = &mut self.replicated.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);
             }
             Part::Checkpoint(seq) => {
                 self.ring.as_mut().ok_or(Malformed)?.handle_progress(context.now, 0, seq);
-                return Ok(self.machine.as_ref().ok_or(Malformed)?.applied_seq >= seq);
+                return Ok(self.replicated.as_ref().ok_or(Malformed)?.applied_seq >= seq);
             }
         }
         Ok(true)

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use ordercast_wire::frame::peek_frame;
 
-use super::Machine;
+use super::ReplicatedState;
 use super::digest_check::DigestCheck;
-use super::monitor::Monitor;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Malformed};
+use crate::failure_detector::LeafFailureDetector;
 use crate::feed::{FeedStatus, Feeds};
 use crate::payload::PayloadExchange;
-use crate::record::{Attachment, ControlRecord};
+use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
-use crate::sequencer::{Change, StopReport};
+use crate::sequencer::Change;
 use crate::stream::{DaemonStream, Streams};
 
 /// The records and items that one poll handles, so that the token waits little.
@@ -26,12 +26,12 @@ const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
 const MAX_RECENT_ITEM_BYTES: usize = 96 << 20;
 
 pub(crate) struct Upstream {
-    pub machine: Machine,
-    pub(super) incarnation: u64,
-    pub(super) streams: Streams,
-    pub(super) monitor: Monitor,
+    pub replicated: ReplicatedState,
+    pub incarnation: u64,
+    pub streams: Streams,
+    pub leaf_detector: LeafFailureDetector,
     pub(super) digest_check: DigestCheck,
-    pub(super) feeds: Feeds,
+    pub feeds: Feeds,
     pub(super) exchange: PayloadExchange,
     /// The last two lease rounds that this replica has learned, the latest first.
     lease_rounds: [u64; 2],
@@ -44,23 +44,28 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    /// `machine` may already list this daemon as a replica.
-    pub(super) fn new(context: &mut Context, incarnation: u64, machine: Machine, exchange: PayloadExchange) -> Self {
+    /// `replicated` may already list this daemon as a replica.
+    pub(super) fn new(
+        context: &mut Context,
+        incarnation: u64,
+        replicated: ReplicatedState,
+        exchange: PayloadExchange,
+    ) -> Self {
         let mut upstream = Self {
             exchange,
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
             lease_rounds: [0; 2],
             stream_round: 1,
-            machine,
+            replicated,
             incarnation,
             streams: Streams::default(),
-            monitor: Monitor::new(context.now),
+            leaf_detector: LeafFailureDetector::new(context.now),
             has_ack_of_unsent_data: false,
             deliverable_times: VecDeque::new(),
         };
         let attachments =
-            Vec::from_iter(upstream.machine.sequencer.iterate_daemons().map(|(slot, _)| Change::Attached(slot)));
+            Vec::from_iter(upstream.replicated.sequencer.iterate_daemons().map(|(slot, _)| Change::Attached(slot)));
         attachments.iter().chain([&Change::ReplicasChanged]).for_each(|change| upstream.apply_change(context, change));
         upstream
     }
@@ -71,7 +76,7 @@ impl Upstream {
         header: &ChannelHeader,
         body: &[u8],
     ) -> Result<(), Malformed> {
-        let sequencer = &self.machine.sequencer;
+        let sequencer = &self.replicated.sequencer;
         match sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot)) {
             Some(stream) if stream.channel.is_addressed_by(header) && !stream.hides_quorum_loss(sequencer) => {
                 self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
@@ -104,30 +109,32 @@ impl Upstream {
 
     /// The size of the items that some daemon has not acknowledged, and of the payloads without an item.
     pub fn get_retained_bytes(&self) -> usize {
-        self.machine.store.archive.byte_count + self.machine.store.recent_bytes + self.exchange.store.unordered_bytes
+        self.replicated.store.archive.byte_count
+            + self.replicated.store.recent_bytes
+            + self.exchange.store.unordered_bytes
     }
 
     pub fn handle_stop_report(&mut self, report: StopReport) {
-        if self.machine.sequencer.is_new_stop_report(report) {
-            self.monitor.queue_stop_report(report);
+        if self.replicated.sequencer.is_new_stop_report(report) {
+            self.leaf_detector.queue_stop_report(report);
         }
     }
 
     /// See [`DaemonStream::hides_quorum_loss`].
     pub fn hides_quorum_loss_locally(&self) -> bool {
-        let sequencer = &self.machine.sequencer;
+        let sequencer = &self.replicated.sequencer;
         !sequencer.has_quorum
             && self.streams.as_slice().iter().any(|stream| stream.is_local && stream.hides_quorum_loss(sequencer))
     }
 
     /// The upstream's end of this daemon's own stream.
     pub fn get_local_channel(&mut self) -> Option<&mut Channel> {
-        let stream = self.streams.find_stream(self.machine.sequencer.find_slot(self.incarnation)?)?;
+        let stream = self.streams.find_stream(self.replicated.sequencer.find_slot(self.incarnation)?)?;
         stream.is_local.then_some(&mut stream.channel)
     }
 
     /// Iterates over the channels to this replica's leaves and followers.
-    pub(super) fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
+    pub fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
         let leaves = self.streams.as_slice().iter().filter(|stream| !stream.is_local);
         leaves.map(|stream| &stream.channel).chain(self.feeds.iterate_channels())
     }
@@ -136,25 +143,25 @@ impl Upstream {
     pub(super) fn apply_entries(&mut self, context: &mut Context, ring: &Ring) -> Vec<Change> {
         let now = context.now;
         self.feeds.receive_messages(context);
-        self.exchange.receive_messages(context, Some(&self.machine.sequencer));
-        self.machine.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, item| {
+        self.exchange.receive_messages(context, Some(&self.replicated.sequencer));
+        self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, item| {
             let payload = match item.get_payload_ref() {
                 Some(payload) => self.exchange.handle_item(context, sequencer, item, payload, &self.streams.served),
                 None => Some(&[][..]),
             };
             self.streams.fan_out_item(now, item, payload);
         });
-        let (applied_seq, deliverable_seq) = (self.machine.applied_seq, ring.get_deliverable_seq());
+        let (applied_seq, deliverable_seq) = (self.replicated.applied_seq, ring.get_deliverable_seq());
         self.deliverable_times.drain(..self.deliverable_times.partition_point(|&(seq, _)| seq <= applied_seq));
         if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
             self.deliverable_times.push_back((deliverable_seq, now));
         }
-        let changes = std::mem::take(&mut self.machine.sequencer.effects.changes);
+        let changes = std::mem::take(&mut self.replicated.sequencer.effects.changes);
         changes.iter().for_each(|change| self.apply_change(context, change));
         if changes.iter().any(|change| matches!(change, Change::ReplicasChanged)) {
-            self.monitor.repeat_acks(now, &self.machine.sequencer, &mut self.streams);
+            self.leaf_detector.repeat_acks(now, &self.replicated.sequencer, &mut self.streams);
         }
-        let Machine { sequencer, store, .. } = &mut self.machine;
+        let ReplicatedState { sequencer, store, .. } = &mut self.replicated;
         self.digest_check.update_records(context, sequencer, self.incarnation, ring.index == Some(0));
         store.archive.freed_payloads.drain(..).for_each(|id| self.exchange.free_payload(id));
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
@@ -163,7 +170,7 @@ impl Upstream {
     }
 
     fn apply_change(&mut self, context: &mut Context, change: &Change) {
-        let sequencer = &self.machine.sequencer;
+        let sequencer = &self.replicated.sequencer;
         match *change {
             Change::Attached(slot)
                 if sequencer.find_daemon(slot).is_some_and(|daemon| daemon.upstream == self.incarnation) =>
@@ -193,21 +200,27 @@ impl Upstream {
         visit_count: u64,
     ) {
         let status = FeedStatus { conditions: *conditions, visit_count, lease_round: self.lease_rounds[0] };
-        self.feeds.send_messages(context, ring, self.machine.applied_seq, &status);
+        self.feeds.send_messages(context, ring, self.replicated.applied_seq, &status);
         self.streams.send_batches(context, self.get_apply_lag(context.now));
-        self.monitor.poll_timers(context, &mut self.machine, &mut self.streams, conditions, ring.index == Some(0));
+        self.leaf_detector.poll_timers(
+            context,
+            &mut self.replicated,
+            &mut self.streams,
+            conditions,
+            ring.index == Some(0),
+        );
     }
 
     /// Whether client records pass through the intake. Otherwise they go from the streams to the log as they are.
     fn uses_intake(&self) -> bool {
-        !self.machine.sequencer.replicas.followers.is_empty() || !self.exchange.intake.is_empty()
+        !self.replicated.sequencer.replicas.followers.is_empty() || !self.exchange.intake.is_empty()
     }
 
     pub(super) fn poll_intake(&mut self, context: &mut Context, conditions: &RingConditions) {
-        self.streams.dense_pacer.update_share(context, &self.machine.sequencer, conditions);
+        self.streams.dense_pacer.update_share(context, &self.replicated.sequencer, conditions);
         if self.uses_intake() {
             let load = conditions.load.unwrap_or_default();
-            self.exchange.poll_intake(context, &self.machine.sequencer, &mut self.streams, load);
+            self.exchange.poll_intake(context, &self.replicated.sequencer, &mut self.streams, load);
         }
     }
 
@@ -235,7 +248,7 @@ impl Upstream {
         if !self.uses_intake() {
             return self.streams.take_records(
                 context,
-                &self.machine.sequencer,
+                &self.replicated.sequencer,
                 budget_bytes,
                 is_bulk_paused,
                 add_record,
@@ -280,31 +293,32 @@ impl Upstream {
 
     /// Whether a control record cannot wait for the next periodic one.
     pub(super) fn has_control_records(&self) -> bool {
-        let sequencer = &self.machine.sequencer;
-        self.monitor.has_records()
-            || self.monitor.has_urgent_acks(sequencer, &self.streams)
+        let sequencer = &self.replicated.sequencer;
+        self.leaf_detector.has_records()
+            || self.leaf_detector.has_urgent_acks(sequencer, &self.streams)
             || self.feeds.has_control_records(sequencer)
     }
 
     pub(super) fn take_control_records(&mut self, now: Time) -> Vec<ControlRecord> {
-        let mut records = self.monitor.take_records(now, &self.machine.sequencer, &mut self.streams);
+        let mut records = self.leaf_detector.take_records(now, &self.replicated.sequencer, &mut self.streams);
         records.extend(self.feeds.take_control_records());
         records.extend(self.digest_check.take_records());
         records
     }
 
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
-        let mut requests = self.monitor.assess_daemons(context, &self.machine.sequencer, &mut self.streams, conditions);
-        let burst_delay = self.monitor.get_burst_delay(context);
-        requests.merge(self.feeds.assess_followers(context, &self.machine.sequencer, conditions, burst_delay));
+        let mut requests =
+            self.leaf_detector.assess_daemons(context, &self.replicated.sequencer, &mut self.streams, conditions);
+        let burst_delay = self.leaf_detector.get_burst_delay(context);
+        requests.merge(self.feeds.assess_followers(context, &self.replicated.sequencer, conditions, burst_delay));
         requests
     }
 
     pub(super) fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
-        let mut load = self.monitor.measure_load(context, &self.machine.sequencer, &self.streams);
-        load.is_backlog_full |= self.machine.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+        let mut load = self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams);
+        load.is_backlog_full |= self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
         load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
-        load.has_intake = !self.machine.sequencer.replicas.followers.is_empty();
+        load.has_intake = !self.replicated.sequencer.replicas.followers.is_empty();
         load.lateness = self.exchange.intake.lateness.build_report(context);
         load.merge(self.feeds.measure_load(context, conditions))
     }

@@ -33,7 +33,7 @@ impl Acknowledgements {
     /// Returns `None` for a ring in which only consecutive token holders commit.
     ///
     /// The acknowledging members must be a majority. Every quorum of promises then includes one of them, so a reformation
-    /// needs no more members than without this rule. Likewise, guests that are a minority cannot commit alone.
+    /// needs no more members than without this rule. Likewise, non-voters that are a minority cannot commit alone.
     pub fn create_for_ring(settings: &Settings, member_count: usize, own_index: usize) -> Option<Self> {
         let copy_count = settings.commit_copies.min(member_count);
         let is_small = member_count <= MAX_MEMBER_COUNT && settings.ring_size != Settings::FLAT_RING;

@@ -11,7 +11,7 @@ use super::{Load, Ring, RingConditions, Summary, Token, get_fragment_bytes};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
-use crate::round_trip::RoundTrip;
+use crate::delay_estimator::DelayEstimator;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
@@ -59,7 +59,7 @@ pub(crate) struct Circulation {
     /// Smoothed rotation time divided by the number of members, so that it carries over to a ring of another size.
     hop_time: Duration,
     /// From passing a token to its acknowledgement. Unlike [`Ring::round_trip`], it includes retransmissions.
-    pass_time: RoundTrip,
+    pass_time: DelayEstimator,
     /// One bit for each of the last 8 tokens that this member passed in this epoch, set if the token or a repair
     /// needed [`MIN_LOSSY_ATTEMPT_COUNT`] attempts.
     retry_history: u8,
@@ -100,7 +100,7 @@ impl Circulation {
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
                 .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
-            pass_time: RoundTrip::default(),
+            pass_time: DelayEstimator::default(),
             retry_history: 0,
             backoff_count: 0,
             request_at: None,

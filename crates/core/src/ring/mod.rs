@@ -22,7 +22,7 @@ use zerocopy::IntoBytes;
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
-use crate::round_trip::RoundTrip;
+use crate::delay_estimator::DelayEstimator;
 use crate::status::ReformationReason;
 use acknowledgements::Acknowledgements;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
@@ -61,9 +61,9 @@ pub(crate) struct Ring {
     /// When the token was last known to move, or the epoch began.
     pub progress_at: Time,
     /// When a reformation after a token timeout last kept every member.
-    pub excused_at: Option<Time>,
+    pub grace_period_started_at: Option<Time>,
     /// Measured on the hop to the successor.
-    pub round_trip: RoundTrip,
+    pub round_trip: DelayEstimator,
     /// Lengthens this epoch's reformation timeouts. A path longer than the token's longest retry interval gives no sample.
     pub retry_margin: Duration,
     pub repair: Repair,
@@ -89,8 +89,8 @@ impl Ring {
             acknowledgements: None,
             known_hop: 0,
             progress_at: now,
-            excused_at: None,
-            round_trip: RoundTrip::default(),
+            grace_period_started_at: None,
+            round_trip: DelayEstimator::default(),
             retry_margin: Duration::ZERO,
             repair: Repair::default(),
             queueing_delay: Duration::ZERO,
@@ -102,7 +102,7 @@ impl Ring {
     }
 
     /// Like [`Ring::new`], but the log takes the entries of the epoch. `round_trip` is the leader's estimate.
-    pub fn create_learner(now: Time, config: RingConfig, applied_seq: u64, round_trip: RoundTrip) -> Self {
+    pub fn create_learner(now: Time, config: RingConfig, applied_seq: u64, round_trip: DelayEstimator) -> Self {
         Self { is_learner: true, round_trip, ..Self::new(now, config, applied_seq) }
     }
 
@@ -120,7 +120,7 @@ impl Ring {
         (self.known_hop, self.progress_at, self.retry_margin) = (0, now, Duration::ZERO);
         (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
         if config.reason == ReformationReason::TokenTimeout && config.members == self.config.members {
-            self.excused_at = Some(now);
+            self.grace_period_started_at = Some(now);
         }
         self.previous_members = std::mem::replace(&mut self.config, config).members;
         let is_promoted = |&index: &usize| !self.previous_members.contains(&self.config.members[index]);

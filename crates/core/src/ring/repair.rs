@@ -9,7 +9,7 @@ use super::{FragmentSet, Peer, Ring};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
-use crate::round_trip::{RequestMargin, RoundTrip};
+use crate::delay_estimator::{DelayEstimator, RequestMargin};
 
 /// Entries after `aru` that are examined for gaps.
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
@@ -27,7 +27,7 @@ const FAILING_REQUEST_COUNT: u32 = 10;
 pub(crate) struct Repair {
     /// The time from learning of an entry until its sender's first transmission arrives. With accelerated passing the
     /// token overtakes entries, and an earlier request would ask for what is still unsent.
-    pub(super) arrival_delay: RoundTrip,
+    pub(super) arrival_delay: DelayEstimator,
     pub(super) request_margin: RequestMargin,
     /// The member to ask first for an entry whose sender is unknown, instead of the predecessor.
     pub preferred_index: Option<usize>,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
 use super::{ChangeRequests, LossReport};
-use crate::sequencer::{DaemonSet, Slot};
+use crate::daemon_set::{DaemonSet, Slot};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Token {
@@ -72,7 +72,7 @@ pub(crate) struct LeaseState {
     pub all_hosts_remaining_time: Duration,
     /// The host list of that quorum.
     pub hosts_digest: u64,
-    /// Whether the lease ends early, because the ring could run on guests alone.
+    /// Whether the lease ends early, because the ring could run on non-voters alone.
     pub is_reduced: bool,
     /// Whether the quorum depends on new voters.
     pub is_waiting: bool,
@@ -137,7 +137,7 @@ pub(crate) struct Load {
     /// A member without leaves that delays both the token and its feeds.
     pub slow_member_index: Option<u16>,
     pub queueing: Queueing,
-    /// See [`Lateness`](crate::replica::Lateness).
+    /// See [`Lateness`](crate::failure_detector::Lateness).
     pub lateness: Queueing,
 }
 

@@ -7,7 +7,8 @@ use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYT
 use serde::{Deserialize, Serialize};
 
 use super::groups::Connection;
-use super::{Change, DaemonSet, FULL_LEAF_SHARE, Feed, Sequencer, Slot};
+use super::{Change, FULL_LEAF_SHARE, Feed, Sequencer};
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::item::ClusterItem;

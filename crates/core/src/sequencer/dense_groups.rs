@@ -3,7 +3,8 @@
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Sequencer, Slot};
+use super::Sequencer;
+use crate::daemon_set::Slot;
 use crate::item::ClusterItem;
 use crate::routing::GroupName;
 

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use super::{DaemonSet, Sequencer, Slot};
+use super::Sequencer;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
 use crate::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, decode_descriptors};
 use crate::item::{Item, ORDERED_ITEM};

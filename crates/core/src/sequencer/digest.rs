@@ -1,33 +1,10 @@
-//! A running hash of the sequencer's output and state. It detects accidental differences, not deliberate ones.
-
-use serde::{Deserialize, Serialize};
+//! What the sequencer's [`Digest`] covers: its output and its state.
 
 use super::Sequencer;
+use crate::digest::Digest;
 use crate::item::Item;
 
-/// Odd, so that each step is a bijection of the state.
-const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-
-/// Equal on two replicas that have applied the same records alike. Once it differs, it stays different.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Digest(#[serde(with = "postcard::fixint::le")] u64);
-
 impl Digest {
-    #[inline]
-    pub fn add_word(&mut self, word: u64) {
-        self.0 = (self.0 ^ word).wrapping_mul(MULTIPLIER).rotate_left(29);
-    }
-
-    fn add_words(&mut self, words: impl IntoIterator<Item = u64>) {
-        words.into_iter().for_each(|word| self.add_word(word));
-    }
-
-    /// Adds the last 8 of `bytes`, or nothing if there are fewer.
-    #[inline]
-    pub fn add_suffix(&mut self, bytes: &[u8]) {
-        self.add_word(bytes.last_chunk().map_or(0, |suffix| u64::from_le_bytes(*suffix)));
-    }
-
     /// Each item has a hash of its own, so that only one multiplication depends on the previous item.
     #[inline]
     pub fn add_item(&mut self, item: &Item) {
@@ -66,9 +43,9 @@ mod tests {
     use ordercast_wire::event::MESSAGE_FRAME;
 
     use super::*;
+    use crate::daemon_set::{DaemonSet, Slot};
     use crate::descriptor::{Holders, PayloadId, PayloadRef};
     use crate::item::{CLUSTER_ITEM, ORDERED_ITEM, SAFE_RELEASE_ITEM};
-    use crate::sequencer::{DaemonSet, Slot};
 
     fn build_item(item_type: u8, position: u64, fields: &[u64], body: &'static [u8], slot: Slot) -> Item {
         Item::new(item_type, position, fields, Bytes::from_static(body), DaemonSet::from_slot(slot))

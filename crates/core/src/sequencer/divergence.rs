@@ -8,20 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{DaemonSet, Digest, Sequencer};
-use crate::record::StateChange;
+use super::Sequencer;
+use crate::daemon_set::DaemonSet;
+use crate::digest::Digest;
+use crate::record::{DigestReport, StateChange};
 use crate::status::RemovalReason;
 
 /// A report for an older checkpoint is ignored. A replica that lags so far is demoted.
 const MAX_CHECKPOINT_COUNT: usize = 64;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct DigestReport {
-    #[serde(with = "postcard::fixint::le")]
-    incarnation: u64,
-    checkpoint_number: u64,
-    digest: Digest,
-}
 
 /// The maps have incarnations as keys, and checkpoint numbers as values.
 #[derive(Default, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use ordercast_wire::limits::{MAX_CLIENT_NAME_BYTES, MAX_DAEMON_NAME_BYTES, MAX_G
 use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 
-use super::{DaemonSet, Sequencer, Slot};
+use super::Sequencer;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
 use crate::item::{Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM};
 use crate::member_list::{MemberList, locate_members};

@@ -4,7 +4,6 @@
 //! iterates over a hash map where the order matters.
 
 mod corruption;
-mod daemon_set;
 mod daemons;
 mod dense_groups;
 mod descriptors;
@@ -29,31 +28,30 @@ use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::{peek_frame, split_frame};
 use serde::{Deserialize, Serialize};
 
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{Malformed, append_encoded};
 use crate::descriptor::decode_descriptors;
+use crate::digest::Digest;
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
 use crate::status::ReformationReason;
 pub use corruption::Corruption;
-pub(crate) use daemon_set::{DaemonSet, Slot};
 pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
-pub(crate) use digest::Digest;
 use divergence::Checkpoints;
-pub(crate) use divergence::{DigestReport, Divergence};
+pub(crate) use divergence::Divergence;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 use groups::Group;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
-pub(crate) use quorum::GuestMembers;
+pub(crate) use quorum::NonVotingMembers;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
 use safe::SafeMessages;
 use stops::Stops;
-pub(crate) use stops::{StopReport, StopStage, StopState};
 pub(crate) use topology::FULL_LEAF_SHARE;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -97,7 +95,7 @@ pub(crate) struct Sequencer {
     pub has_quorum: bool,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
-    pub guest_members: GuestMembers,
+    pub non_voting_members: NonVotingMembers,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -149,7 +147,7 @@ impl Sequencer {
             host_list_users: Vec::new(),
             has_quorum: false,
             voter_count: 0,
-            guest_members: GuestMembers::default(),
+            non_voting_members: NonVotingMembers::default(),
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Daemon, DaemonSet, Sequencer, Slot};
+use super::{Daemon, Sequencer};
 use crate::Host;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::host_list::HostList;
 use crate::item::{ClusterItem, HostListUsers, QuorumState};
 
@@ -13,7 +14,7 @@ const MAX_REPORTED_NAME_COUNT: usize = 5;
 
 /// The ring members that `hosts` does not list.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct GuestMembers {
+pub(crate) struct NonVotingMembers {
     pub count: usize,
     /// The most that are consecutive in token order.
     pub max_run_length: usize,
@@ -63,7 +64,7 @@ impl Sequencer {
     }
 
     pub(super) fn record_new_voter(&mut self, slot: Slot) {
-        // A guest can count for `previous_hosts`.
+        // A non-voter can count for `previous_hosts`.
         if self.is_voter(slot) || self.previous_hosts.is_some() {
             self.effects.new_voters.push(slot);
         }
@@ -136,13 +137,13 @@ impl Sequencer {
         self.hosts = hosts;
     }
 
-    fn count_guest_members(&self) -> GuestMembers {
-        let is_guest =
+    fn count_non_voting_members(&self) -> NonVotingMembers {
+        let is_non_voter =
             |&incarnation: &u64| self.find_slot(incarnation).is_some_and(|slot| !self.get_daemon(slot).is_configured);
-        let flags: Vec<_> = self.ring_members.iter().map(is_guest).collect();
+        let flags: Vec<_> = self.ring_members.iter().map(is_non_voter).collect();
         // A run can continue from the last member to the first.
-        let max_run_length = flags.repeat(2).split(|&is_guest| !is_guest).map(<[_]>::len).max().unwrap_or(0);
-        GuestMembers { count: flags.iter().filter(|&&is_guest| is_guest).count(), max_run_length }
+        let max_run_length = flags.repeat(2).split(|&is_non_voter| !is_non_voter).map(<[_]>::len).max().unwrap_or(0);
+        NonVotingMembers { count: flags.iter().filter(|&&is_non_voter| is_non_voter).count(), max_run_length }
     }
 
     pub(super) fn update_quorum(&mut self) {
@@ -153,7 +154,7 @@ impl Sequencer {
             self.adopt_hosts(hosts);
         }
         self.host_list_users = self.list_host_list_users();
-        self.guest_members = self.count_guest_members();
+        self.non_voting_members = self.count_non_voting_members();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
         }

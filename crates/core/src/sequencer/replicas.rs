@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Daemon, DaemonSet, Sequencer, Slot};
+use super::{Change, Daemon, Sequencer};
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::Holders;
 use crate::failure_domains::interleave_domains;
 use crate::item::ClusterItem;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{DaemonSet, Sequencer, Slot};
+use super::Sequencer;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::SAFE_PAYLOAD_ITEM;
 use crate::record::RecordType;

@@ -3,36 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DaemonSet, Sequencer, Slot};
-use crate::item::ClusterItem;
-
-/// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StopReport {
-    pub incarnation: u64,
-    /// Whether each request that the daemon has accepted has a position.
-    pub is_drained: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum StopStage {
-    /// A stopping daemon has unordered requests.
-    Draining,
-    /// The last of those requests precedes this item, but some daemon has not acknowledged that.
-    Delivering,
-    /// The stopping daemons may leave.
-    Complete,
-}
-
-/// What the sequencer tells the stopping daemons at each change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StopState {
-    pub stage: StopStage,
-    /// The daemons that are not stopping.
-    pub running_count: usize,
-    /// Whether those are no quorum.
-    pub ends_quorum: bool,
-}
+use super::Sequencer;
+use crate::daemon_set::{DaemonSet, Slot};
+use crate::item::{ClusterItem, StopStage, StopState};
+use crate::record::StopReport;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stops {

@@ -5,7 +5,8 @@ use std::net::IpAddr;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
-use super::{Change, Daemon, DaemonSet, Sequencer, Slot};
+use super::{Change, Daemon, Sequencer};
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::item::{ClusterItem, RingState};
 use crate::record::{RingChange, StateChange};
 use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
@@ -25,7 +26,7 @@ struct Upstream {
 }
 
 impl Upstream {
-    fn has_room(&self) -> bool {
+    fn has_capacity(&self) -> bool {
         self.leaves.len() < self.max_leaf_count
     }
 
@@ -53,7 +54,7 @@ fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
 fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> {
     (0..upstreams.len())
         .filter(|&index| upstreams[index].failure_domain == daemon.identity.failure_domain)
-        .filter(|&index| upstreams[index].has_room())
+        .filter(|&index| upstreams[index].has_capacity())
         .min_by_key(|&index| upstreams[index].get_next_load())
 }
 
@@ -95,14 +96,14 @@ impl Sequencer {
         let mut upstreams = Vec::from_iter(upstreams);
         let indexes: hashbrown::HashMap<_, _> =
             upstreams.iter().map(|upstream| upstream.incarnation).zip(0..).collect();
-        let mut orphans = Vec::new();
+        let mut unassigned_leaves = Vec::new();
         for (slot, daemon) in self.iterate_daemons().filter(|(slot, _)| !self.replicas.all.contains(*slot)) {
             indexes
                 .get(&daemon.upstream)
-                .map_or(&mut orphans, |&index: &usize| &mut upstreams[index].leaves)
+                .map_or(&mut unassigned_leaves, |&index: &usize| &mut upstreams[index].leaves)
                 .push(slot);
         }
-        (upstreams, orphans)
+        (upstreams, unassigned_leaves)
     }
 
     /// Returns the only upstream on the host of the daemon in `slot`. Their stream uses no link, whatever its share.
@@ -264,7 +265,8 @@ impl Sequencer {
             }
         }
         for slot in distant_leaves {
-            let upstream = upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_room(), upstream.get_next_load()));
+            let upstream =
+                upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_capacity(), upstream.get_next_load()));
             self.attach_leaf(slot, upstream.expect("a ring has a member"));
         }
         moved.extend(unassigned);

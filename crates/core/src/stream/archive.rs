@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use crate::daemon_set::Slot;
 use crate::descriptor::PayloadId;
 use crate::item::Item;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;

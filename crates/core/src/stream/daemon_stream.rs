@@ -7,10 +7,11 @@ use super::{ItemStore, PayloadSource};
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::Kind;
 use crate::peak_delay::PeakDelay;
 use crate::record::Attachment;
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 /// Stored items that one catch-up step examines.
 const MAX_SCANNED_ITEM_COUNT: usize = 4096;
@@ -77,7 +78,7 @@ pub(crate) struct DaemonStream {
     peak_delay: PeakDelay,
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
-    /// Whether, at the last token visit, its records had long been requested in vain.
+    /// Whether, at the last token visit, its records had long been requested without an answer.
     pub are_records_lost: bool,
 }
 

@@ -12,10 +12,11 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
-use crate::sequencer::{DaemonSet, JoinRun, Sequencer, Slot};
+use crate::sequencer::{JoinRun, Sequencer};
 pub(crate) use archive::Archive;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
@@ -44,10 +45,10 @@ const CONGESTION_LIFETIME: Duration = Duration::from_secs(30);
 const PATH_BYTES_PER_ROUND_TRIP_US: u64 = 256;
 /// What each estimated delivery counts against the ring's window. A join is tiny, but every member of its group gets one.
 const DELIVERY_COST_BYTES: usize = 16;
-/// Deliveries and fragments count this many times less against a daemon's turn than against the window. Turns follow the
+/// Deliveries and fragments count this many times less against a daemon's quantum than against the window. Quanta follow the
 /// bytes that have arrived, which understate both, and the daemon's later requests wait behind them.
-const BULK_TURN_DIVISOR: usize = 8;
-/// That lengthens all turns of a visit together by at most its budget divided by this. Daemons that keep sending large
+const BULK_QUANTUM_DIVISOR: usize = 8;
+/// That lengthens all quanta of a visit together by at most its budget divided by this. Daemons that keep sending large
 /// messages would otherwise take most of each visit. See `journal/flow-control.md`.
 const EXEMPT_BUDGET_DIVISOR: usize = 4;
 
@@ -71,7 +72,7 @@ pub(crate) struct Streams {
     /// The time up to which the batches sent so far have used their `stream_batch_spacing`.
     batch_clock: Time,
     pub dense_pacer: DensePacer,
-    /// The streams that lost a turn at a record of a dense group, each at most once. They get it before the round-robin
+    /// The streams that lost a quantum at a record of a dense group, each at most once. They get it before the round-robin
     /// continues, which could otherwise reach the same few streams first at every visit.
     deferred_indexes: VecDeque<usize>,
     adaptive_spacing: Duration,
@@ -235,7 +236,7 @@ impl Streams {
     }
 
     /// Returns the index of the stream to take records from.
-    fn select_next_turn(&mut self, admits_dense_records: bool) -> usize {
+    fn select_next_stream(&mut self, admits_dense_records: bool) -> usize {
         if admits_dense_records && let Some(index) = self.deferred_indexes.pop_front() {
             return index;
         }
@@ -244,7 +245,7 @@ impl Streams {
     }
 
     /// Passes submitted records to `add_record` until their cost reaches `budget_bytes`, taking from each daemon in turn.
-    /// With `is_bulk_paused`, a daemon's turn ends before its first fragment or record of a dense group.
+    /// With `is_bulk_paused`, a daemon's quantum ends before its first fragment or record of a dense group.
     pub fn take_records(
         &mut self,
         context: &mut Context,
@@ -257,15 +258,15 @@ impl Streams {
         let backlog_bytes = self.get_record_bytes().max(1);
         let mut exempt_budget_bytes = budget_bytes / EXEMPT_BUDGET_DIVISOR;
         while cost_bytes < budget_bytes && empty_count < self.streams.len() {
-            let index = self.select_next_turn(!is_bulk_paused && self.dense_pacer.can_admit(context));
+            let index = self.select_next_stream(!is_bulk_paused && self.dense_pacer.can_admit(context));
             let DaemonStream { channel, attachment, .. } = &mut self.streams[index];
             let next_origin_seq = sequencer.get_daemon(attachment.slot).next_origin_seq;
-            // Turns in proportion to the backlogs drain all of them in the same time, as one FIFO would.
+            // Quanta in proportion to the backlogs drain all of them in the same time, as one FIFO would.
             let share_bytes = budget_bytes * channel.receiver.get_readable().len() / backlog_bytes;
-            let mut turn_bytes = share_bytes.clamp(1, MAX_RECORD_BYTES);
+            let mut quantum_bytes = share_bytes.clamp(1, MAX_RECORD_BYTES);
             let mut offset = 0;
             while let Some(record) = peek_frame(&channel.receiver.get_readable()[offset..])
-                .filter(|_| turn_bytes > 0 && cost_bytes < budget_bytes)
+                .filter(|_| quantum_bytes > 0 && cost_bytes < budget_bytes)
             {
                 let fan_out = sequencer.estimate_fan_out(record, &mut join_run).unwrap_or_default();
                 if fan_out.dense_count > 0 {
@@ -288,14 +289,14 @@ impl Streams {
                 let delivery_bytes = DELIVERY_COST_BYTES * fan_out.delivery_count;
                 let (plain_bytes, bulk_bytes) = match () {
                     _ if fan_out.is_fragment => (0, record.len()),
-                    // A longer turn could use the pacer's whole burst, and leave none for the next daemon.
+                    // A longer quantum could use the pacer's whole burst, and leave none for the next daemon.
                     _ if fan_out.dense_count > 0 => (record.len() + delivery_bytes, 0),
                     _ => (record.len(), delivery_bytes),
                 };
                 cost_bytes += plain_bytes + bulk_bytes;
-                let exempt_bytes = (bulk_bytes - bulk_bytes / BULK_TURN_DIVISOR).min(exempt_budget_bytes);
+                let exempt_bytes = (bulk_bytes - bulk_bytes / BULK_QUANTUM_DIVISOR).min(exempt_budget_bytes);
                 exempt_budget_bytes -= exempt_bytes;
-                turn_bytes = turn_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
+                quantum_bytes = quantum_bytes.saturating_sub(plain_bytes + bulk_bytes - exempt_bytes);
                 if !is_checksum_valid(record) {
                     channel.watermark.invalidate_incarnation();
                 } else if record.len() <= MAX_RECORD_BYTES

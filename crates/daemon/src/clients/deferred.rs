@@ -23,7 +23,7 @@ const MAX_MESSAGE_FRAME_BYTES: usize = MAX_REQUEST_FRAME_BYTES + (4 << 10);
 /// Bytes of larger frames that one iteration copies at once, and bytes of deferred frames that it copies.
 const COPY_BUDGET_BYTES: usize = 1 << 20;
 /// The bytes after which one connection's copy ends.
-const COPY_TURN_BYTES: usize = 128 << 10;
+const COPY_SLICE_BYTES: usize = 128 << 10;
 /// Above this total of shared frames, the backlog is [`CopyBacklog::High`]. One message never reaches it.
 const HIGH_SHARED_BYTES: usize = 2 << 20;
 /// Above this total, it is [`CopyBacklog::Full`].
@@ -212,7 +212,7 @@ impl Clients {
             && let Some(key) = self.schedule.take_copy(&mut self.connections)
         {
             let connection = &mut self.connections[key];
-            // A full socket gets its next turn from the flush that empties its backlog.
+            // A full socket gets its next time slice from the flush that empties its backlog.
             if matches!(&connection.output, Output::Socket(output) if output.awaits_socket_space) {
                 continue;
             }
@@ -237,11 +237,11 @@ impl Clients {
             .take_if(|&mut resume_bytes| total_bytes <= resume_bytes || !self.schedule.has_copies());
     }
 
-    /// Copies one turn's frames to a connection, and returns their size. It is 0 if the queues must not grow.
+    /// Copies one time slice's frames to a connection, and returns their size. It is 0 if the queues must not grow.
     fn copy_frames(&mut self, key: ClientKey) -> Result<usize, QueueError> {
         let (connection, limits) = (&mut self.connections[key], &self.options.limits);
         let (mut copied_bytes, mut is_fragment) = (0, false);
-        while !is_fragment && connection.deferred.byte_count > 0 && copied_bytes < COPY_TURN_BYTES {
+        while !is_fragment && connection.deferred.byte_count > 0 && copied_bytes < COPY_SLICE_BYTES {
             let Connection { deferred, output, receive_limit_bytes, .. } = connection;
             let frame_bytes = deferred.get_first_frame_bytes();
             let is_at_limit = self.charged_bytes + frame_bytes > limits.get_max_queue_bytes();

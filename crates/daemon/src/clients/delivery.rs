@@ -81,7 +81,7 @@ impl Clients {
         }
         self.schedule.add_flush(key, connection);
         if std::mem::take(&mut connection.is_throttled) {
-            self.schedule.add_turn(key, connection);
+            self.schedule.mark_runnable(key, connection);
         }
     }
 
@@ -145,7 +145,7 @@ impl Clients {
                 }
             }
             Output::Socket(_) => self.flush_socket(key),
-            Output::Closed(_) => self.schedule.add_turn(key, connection),
+            Output::Closed(_) => self.schedule.mark_runnable(key, connection),
         }
     }
 
@@ -169,7 +169,7 @@ impl Clients {
             self.schedule.add_copy(key, connection);
         } else if result.is_err() || (is_written && connection.phase == Phase::Ended) {
             connection.handle_hangup();
-            self.schedule.add_turn(key, connection);
+            self.schedule.mark_runnable(key, connection);
         }
         connection.update_charge(&mut self.charged_bytes);
     }
@@ -183,7 +183,7 @@ impl Clients {
             (_, Output::Queue(_)) => self.report_violation(key, &error.into()),
             _ => {
                 connection.handle_hangup();
-                self.schedule.add_turn(key, connection);
+                self.schedule.mark_runnable(key, connection);
             }
         }
     }
@@ -195,7 +195,7 @@ impl Clients {
         connection.close_output();
         connection.disconnect_cause.get_or_insert(cause);
         connection.update_charge(&mut self.charged_bytes);
-        self.schedule.add_turn(key, connection);
+        self.schedule.mark_runnable(key, connection);
     }
 
     pub(super) fn evict_slow_reader(&mut self, key: ClientKey, exceeded_limit: &str) {
@@ -255,7 +255,7 @@ impl Clients {
             } else {
                 self.connections[key].close_output();
                 self.connections[key].update_charge(&mut self.charged_bytes);
-                self.schedule.add_turn(key, &mut self.connections[key]);
+                self.schedule.mark_runnable(key, &mut self.connections[key]);
             }
         }
     }

@@ -99,7 +99,7 @@ impl Clients {
         let key = self.connections.insert(Connection::new(stream, self.now, deadline));
         let connection = &mut self.connections[key];
         self.schedule.set_timer(key, connection, deadline);
-        self.schedule.add_turn(key, connection);
+        self.schedule.mark_runnable(key, connection);
         if let Err(error) = self.epoll.add(&connection.stream, EpollEvent::new(SOCKET_INTEREST, key as u64)) {
             self.reject_connection(key, io::Error::from(error).into());
         } else if self.connections.len() + self.remnants.get_count() > max_count {
@@ -112,7 +112,7 @@ impl Clients {
         }
     }
 
-    /// Gives a connection in `Phase::Handshake` one turn, and returns its cost.
+    /// Gives a connection in `Phase::Handshake` one time slice, and returns its cost.
     pub(super) fn continue_handshake(&mut self, key: ClientKey, node: &mut Node) -> usize {
         if self.connections[key].output.is_closed() {
             self.connections[key].phase = Phase::Ended;
@@ -183,7 +183,7 @@ impl Clients {
         connection.phase = Phase::Session;
         self.sessions.insert(connection.name.clone(), key);
         self.schedule.set_timer(key, connection, Time::NEVER);
-        self.schedule.add_turn(key, connection);
+        self.schedule.mark_runnable(key, connection);
         Ok(())
     }
 
@@ -202,7 +202,7 @@ impl Clients {
             // A client that closes and reconnects can be ahead of the epoll event for its close.
             if previous.is_hangup_pending() {
                 previous.handle_hangup();
-                self.schedule.add_turn(previous_key, previous);
+                self.schedule.mark_runnable(previous_key, previous);
             }
             if previous.disconnect_cause.is_some() {
                 return Ok(None);

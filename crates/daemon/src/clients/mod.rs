@@ -51,8 +51,8 @@ pub use status::{ClientCounters, ClientStatus};
 const INPUT_BUDGET_BYTES: usize = 256 << 10;
 /// What a handshake counts against that budget.
 const SETUP_COST_BYTES: usize = 32 << 10;
-/// What any other turn of a connection counts at least.
-const TURN_COST_BYTES: usize = 1 << 10;
+/// What any other time slice of a connection counts at least.
+const SLICE_COST_BYTES: usize = 1 << 10;
 /// Most connections that one `poll_input` frees. It accepts no more, so the removals keep up.
 const MAX_REMOVAL_COUNT: usize = handshake::MAX_ACCEPT_COUNT;
 const MAX_EPOLL_EVENT_COUNT: usize = 256;
@@ -140,11 +140,11 @@ impl Clients {
         }
         let mut cost_bytes = 0;
         while cost_bytes < INPUT_BUDGET_BYTES {
-            // Updated before each turn, so that a client that is woken finds the value that caused its wake-up.
+            // Updated before each time slice, so that a client that is woken finds the value that caused its wake-up.
             let share_bytes = self.get_fair_share(node);
             self.status_page.set_fair_share(share_bytes);
-            let Some(key) = self.schedule.take_turn(&mut self.connections, share_bytes.is_some()) else { break };
-            cost_bytes += TURN_COST_BYTES + self.serve_connection(key, node);
+            let Some(key) = self.schedule.pop_runnable(&mut self.connections, share_bytes.is_some()) else { break };
+            cost_bytes += SLICE_COST_BYTES + self.serve_connection(key, node);
         }
         self.free_closed_connections();
     }
@@ -193,10 +193,10 @@ impl Clients {
         } else if let Input::Queue(requests) = &connection.input {
             requests.queue.prefetch();
         }
-        self.schedule.add_turn(key, connection);
+        self.schedule.mark_runnable(key, connection);
     }
 
-    /// Gives a connection one turn, and returns its cost.
+    /// Gives a connection one time slice, and returns its cost.
     fn serve_connection(&mut self, key: ClientKey, node: &mut Node) -> usize {
         let cost_bytes = match self.connections[key].phase {
             Phase::Handshake => self.continue_handshake(key, node),
@@ -228,7 +228,7 @@ impl Clients {
         }
     }
 
-    /// Unmapping a queue takes much longer than a turn, so turns do not wait for all those of a mass disconnect.
+    /// Unmapping a queue takes much longer than a time slice, so time slices do not wait for all those of a mass disconnect.
     fn free_closed_connections(&mut self) {
         self.remnants.release_memory(self.now, &mut self.charged_bytes);
         for _ in 0..MAX_REMOVAL_COUNT {

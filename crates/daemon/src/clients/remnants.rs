@@ -17,7 +17,7 @@ use ordercast_shm::ClosedEventQueue;
 /// The time between two checks of a remnant doubles from the first value to the second.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Most checks of one iteration. Unmapping a queue takes much longer than a turn.
+/// Most checks of one iteration. Unmapping a queue takes much longer than a time slice.
 const MAX_CHECK_COUNT: usize = super::MAX_REMOVAL_COUNT;
 
 enum Remnant {

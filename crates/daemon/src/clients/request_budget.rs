@@ -8,7 +8,7 @@ use ordercast_wire::session::MAX_REQUEST_FRAME_BYTES;
 use super::Clients;
 use super::input::{Input, InputError};
 
-/// Most bytes that one turn reads from a socket.
+/// Most bytes that one time slice reads from a socket.
 pub const READ_BYTES: usize = 64 << 10;
 /// A connection can always read a frame of this size.
 pub const SMALL_FRAME_BYTES: usize = ByteQueue::RETAINED_BYTES;
@@ -37,7 +37,7 @@ impl Clients {
         self.request_budget.total.buffer_bytes < self.options.limits.request_budget_bytes
     }
 
-    /// Returns how many bytes a session may read from its socket now. If that is 0, it gets a turn when it changes.
+    /// Returns how many bytes a session may read from its socket now. If that is 0, it gets a time slice when it changes.
     #[inline]
     pub(super) fn get_read_allowance(&mut self, key: ClientKey, ignores_limits: bool) -> usize {
         let has_space = self.has_request_space();
@@ -61,7 +61,7 @@ impl Clients {
         0
     }
 
-    /// Updates a connection's charge after its turn. `has_submitted` tells whether that turn took a frame.
+    /// Updates a connection's charge after its time slice. `has_submitted` tells whether that time slice took a frame.
     #[inline]
     pub(super) fn update_request_charge(&mut self, key: ClientKey, has_submitted: bool) {
         let has_space = self.has_request_space();
@@ -80,7 +80,7 @@ impl Clients {
         self.replace_request_charge(key, charge, has_submitted || !has_large_frame);
     }
 
-    /// Also gives turns to the connections that can read again.
+    /// Also gives time slices to the connections that can read again.
     #[inline]
     pub(super) fn replace_request_charge(&mut self, key: ClientKey, charge: RequestCharge, ends_exemption: bool) {
         let previous = std::mem::replace(&mut self.connections[key].request_charge, charge);

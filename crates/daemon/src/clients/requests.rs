@@ -10,16 +10,16 @@ use super::connection::Connection;
 use super::input::{Input, InputError};
 use super::output::Output;
 
-/// The cost after which a connection's turn ends.
-const MAX_TURN_BYTES: usize = 64 << 10;
-/// What a flush frame counts against a turn.
+/// The cost after which a connection's time slice ends.
+const MAX_SLICE_BYTES: usize = 64 << 10;
+/// What a flush frame counts against a time slice.
 const FLUSH_COST_BYTES: usize = 128;
 
-/// Why a turn ended.
+/// Why a time slice ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum TurnEnd {
+enum SliceEnd {
     InputEmpty,
-    TurnUsed,
+    SliceUsed,
     DaemonFull,
     WindowFull,
 }
@@ -41,7 +41,7 @@ impl Clients {
         node.get_fair_share(self.request_budget.total.closed_bytes)
     }
 
-    /// Gives a session one turn, and returns its cost. With `ignores_limits`, submits all of a closed input.
+    /// Gives a session one time slice, and returns its cost. With `ignores_limits`, submits all of a closed input.
     pub(super) fn serve_session(&mut self, key: ClientKey, node: &mut Node, ignores_limits: bool) -> usize {
         let mut cost_bytes = 0;
         let is_drained = loop {
@@ -82,22 +82,22 @@ impl Clients {
         if read_bytes > 0 && connection.read_socket(read_bytes)? && !connection.is_input_closed {
             connection.handle_hangup();
         }
-        let turn_end = loop {
+        let slice_end = loop {
             let share_bytes = self.get_fair_share(node);
             let connection = &mut self.connections[key];
             if !connection.input.poll_frame()? {
-                break TurnEnd::InputEmpty;
+                break SliceEnd::InputEmpty;
             } else if ignores_limits {
             } else if let Some(share_bytes) = share_bytes
                 && connection.credit.get_unconfirmed_bytes() as usize
                     + get_frame_cost_bytes(connection.input.peek_frame_size()?)
                     > share_bytes
             {
-                break TurnEnd::DaemonFull;
+                break SliceEnd::DaemonFull;
             } else if connection.credit.get_unconfirmed_bytes() >= window_bytes as u64 {
-                break TurnEnd::WindowFull;
-            } else if *cost_bytes >= MAX_TURN_BYTES {
-                break TurnEnd::TurnUsed;
+                break SliceEnd::WindowFull;
+            } else if *cost_bytes >= MAX_SLICE_BYTES {
+                break SliceEnd::SliceUsed;
             }
             *cost_bytes += self.submit_request(key, node)?;
         };
@@ -106,15 +106,15 @@ impl Clients {
         if let Input::Queue(requests) = &mut connection.input {
             requests.queue.release_frames();
         }
-        connection.is_throttled = turn_end == TurnEnd::WindowFull;
-        if turn_end == TurnEnd::DaemonFull {
-            self.schedule.add_blocked_turn(key, connection);
+        connection.is_throttled = slice_end == SliceEnd::WindowFull;
+        if slice_end == SliceEnd::DaemonFull {
+            self.schedule.mark_blocked(key, connection);
         }
-        if turn_end == TurnEnd::TurnUsed || can_read {
-            self.schedule.add_turn(key, connection);
+        if slice_end == SliceEnd::SliceUsed || can_read {
+            self.schedule.mark_runnable(key, connection);
         }
         let is_drained =
-            turn_end == TurnEnd::InputEmpty && connection.is_input_closed && !connection.is_socket_readable;
+            slice_end == SliceEnd::InputEmpty && connection.is_input_closed && !connection.is_socket_readable;
         self.report_buffer_state(key, self.get_fair_share(node));
         Ok(is_drained)
     }
@@ -141,7 +141,7 @@ impl Clients {
             _ => return,
         }
         if is_daemon_full {
-            self.schedule.add_blocked_turn(key, connection);
+            self.schedule.mark_blocked(key, connection);
         }
     }
 

@@ -1,7 +1,7 @@
-//! Which connections need a turn, a flush, a copy of deferred frames, a timer or their removal.
+//! Which connections need a time slice, a flush, a copy of deferred frames, a timer or their removal.
 //!
 //! A flag in the connection keeps it in each queue at most once. An entry that outlives its connection causes at
-//! most one unnecessary turn or flush.
+//! most one unnecessary time slice or flush.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -12,9 +12,9 @@ use super::connection::Connection;
 
 #[derive(Default)]
 pub struct Schedule {
-    turns: VecDeque<ClientKey>,
-    /// Connections whose next turn waits for space in the node's send buffer.
-    blocked_turns: VecDeque<ClientKey>,
+    run_queue: VecDeque<ClientKey>,
+    /// Connections whose next time slice waits for space in the node's send buffer.
+    blocked_queue: VecDeque<ClientKey>,
     /// Connections whose next read waits for space in the request budget.
     read_waits: VecDeque<ClientKey>,
     flushes: VecDeque<ClientKey>,
@@ -43,12 +43,12 @@ fn pop_key(
 }
 
 impl Schedule {
-    pub fn add_turn(&mut self, key: ClientKey, connection: &mut Connection) {
-        push_key(&mut self.turns, key, &mut connection.is_turn_queued);
+    pub fn mark_runnable(&mut self, key: ClientKey, connection: &mut Connection) {
+        push_key(&mut self.run_queue, key, &mut connection.is_in_run_queue);
     }
 
-    pub fn add_blocked_turn(&mut self, key: ClientKey, connection: &mut Connection) {
-        push_key(&mut self.blocked_turns, key, &mut connection.is_blocked_turn_queued);
+    pub fn mark_blocked(&mut self, key: ClientKey, connection: &mut Connection) {
+        push_key(&mut self.blocked_queue, key, &mut connection.is_in_blocked_queue);
     }
 
     pub fn add_read_wait(&mut self, key: ClientKey, connection: &mut Connection) {
@@ -59,10 +59,10 @@ impl Schedule {
         !self.read_waits.is_empty()
     }
 
-    /// Gives a turn to the connection that has waited longest for a read.
+    /// Gives a time slice to the connection that has waited longest for a read.
     pub fn end_read_wait(&mut self, connections: &mut Slab<Connection>) -> Option<ClientKey> {
         let key = pop_key(&mut self.read_waits, connections, |connection| &mut connection.is_read_wait_queued)?;
-        self.add_turn(key, &mut connections[key]);
+        self.mark_runnable(key, &mut connections[key]);
         Some(key)
     }
 
@@ -99,7 +99,7 @@ impl Schedule {
         !self.copies.is_empty()
     }
 
-    /// Replaces the time at which the connection gets a turn without any other cause.
+    /// Replaces the time at which the connection gets a time slice without any other cause.
     pub fn set_timer(&mut self, key: ClientKey, connection: &mut Connection, time: Time) {
         self.timers.remove(&(std::mem::replace(&mut connection.timer, time), key));
         if time != Time::NEVER {
@@ -108,14 +108,14 @@ impl Schedule {
     }
 
     /// Blocked connections come first, so that each gets its share of a send buffer that is usually full.
-    pub fn take_turn(&mut self, connections: &mut Slab<Connection>, is_daemon_full: bool) -> Option<ClientKey> {
+    pub fn pop_runnable(&mut self, connections: &mut Slab<Connection>, is_daemon_full: bool) -> Option<ClientKey> {
         if !is_daemon_full
             && let Some(key) =
-                pop_key(&mut self.blocked_turns, connections, |connection| &mut connection.is_blocked_turn_queued)
+                pop_key(&mut self.blocked_queue, connections, |connection| &mut connection.is_in_blocked_queue)
         {
             return Some(key);
         }
-        pop_key(&mut self.turns, connections, |connection| &mut connection.is_turn_queued)
+        pop_key(&mut self.run_queue, connections, |connection| &mut connection.is_in_run_queue)
     }
 
     #[inline]
@@ -131,20 +131,20 @@ impl Schedule {
         pop_key(&mut self.removals, connections, |connection| &mut connection.is_removal_queued)
     }
 
-    /// Gives a turn to each connection whose timer has expired, and returns the next expiry.
+    /// Gives a time slice to each connection whose timer has expired, and returns the next expiry.
     pub fn expire_timers(&mut self, connections: &mut Slab<Connection>, now: Time) -> Time {
         while let Some(&(time, key)) = self.timers.first() {
             if time > now {
                 return time;
             }
             self.set_timer(key, &mut connections[key], Time::NEVER);
-            self.add_turn(key, &mut connections[key]);
+            self.mark_runnable(key, &mut connections[key]);
         }
         Time::NEVER
     }
 
     pub fn has_work(&self, is_daemon_full: bool) -> bool {
-        [&self.turns, &self.flushes, &self.copies, &self.removals].iter().any(|queue| !queue.is_empty())
-            || (!is_daemon_full && !self.blocked_turns.is_empty())
+        [&self.run_queue, &self.flushes, &self.copies, &self.removals].iter().any(|queue| !queue.is_empty())
+            || (!is_daemon_full && !self.blocked_queue.is_empty())
     }
 }

@@ -20,7 +20,7 @@ pub const DEFAULT_PORT: u16 = 4813;
 pub struct ConfigFile {
     /// This daemon's name. Without it, the daemon finds itself in `hosts` by host name or by local address.
     pub name: Option<String>,
-    /// The address of a guest, which is a daemon that `hosts` does not list.
+    /// The address of a non-voter, which is a daemon that `hosts` does not list.
     pub address: Option<String>,
     /// The failure domain of this daemon, unless its entry in `hosts` has one.
     pub failure_domain: Option<String>,

@@ -68,19 +68,23 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
     }
     let entries = resolve_entries("hosts", &file.hosts, file.port)?;
     let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port)?;
-    let parse_guest_address = |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
-    let guest_endpoint = file.address.as_deref().map(parse_guest_address).transpose()?;
+    let parse_non_voter_address =
+        |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
+    let non_voter_endpoint = file.address.as_deref().map(parse_non_voter_address).transpose()?;
     let identity = match running_address.zip(own_name) {
         Some((address, name)) => build_identity(file, name, address, None)?,
-        None => find_identity(file, &entries, &previous_entries, guest_endpoint.as_ref())?,
+        None => find_identity(file, &entries, &previous_entries, non_voter_endpoint.as_ref())?,
     };
     let mut warnings = Vec::new();
     let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
     // Of several endpoints with one name, the first applies.
     let listed_endpoints = entries.into_iter().chain(previous_entries).map(|entry| (entry.name.into(), entry.endpoint));
-    let mut endpoints: Vec<_> =
-        guest_endpoint.map(|endpoint| (identity.name.clone(), endpoint)).into_iter().chain(listed_endpoints).collect();
+    let mut endpoints: Vec<_> = non_voter_endpoint
+        .map(|endpoint| (identity.name.clone(), endpoint))
+        .into_iter()
+        .chain(listed_endpoints)
+        .collect();
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
     Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings })
@@ -151,7 +155,7 @@ fn find_identity(
     file: &ConfigFile,
     entries: &[Entry],
     previous_entries: &[Entry],
-    guest_endpoint: Option<&Endpoint>,
+    non_voter_endpoint: Option<&Endpoint>,
 ) -> anyhow::Result<Identity> {
     // Every daemon must select the same IP version: IPv4, unless some host has no such address.
     let mut candidate_lists = entries.iter().filter_map(|entry| entry.candidates.as_ref().ok());
@@ -165,8 +169,8 @@ fn find_identity(
         }
     }
     let own_name = file.name.as_deref().map(str::trim);
-    let identity = if let Some((endpoint, text)) = guest_endpoint.zip(file.address.as_ref()) {
-        let resolve_guest = || {
+    let identity = if let Some((endpoint, text)) = non_voter_endpoint.zip(file.address.as_ref()) {
+        let resolve_non_voter = || {
             let (name, address) = (own_name.unwrap_or(text.trim()), select_own(&endpoint.resolve_candidates()?)?);
             let has_conflict = |&&(entry, other_address): &&(&Entry, SocketAddr)| match entry.name == name {
                 true => other_address != address,
@@ -179,9 +183,9 @@ fn find_identity(
                 None => build_identity(file, name, address, None),
             }
         };
-        resolve_guest().with_context(|| format!("address = {text:?}"))?
+        resolve_non_voter().with_context(|| format!("address = {text:?}"))?
     } else {
-        // A host that is being retired starts as a guest.
+        // A host that is being retired starts as a non-voter.
         let retired = previous_entries.iter().zip(&file.previous_hosts);
         let retired = retired.filter(|(entry, _)| entries.iter().all(|other| other.name != entry.name));
         let (all_entries, written_entries): (Vec<_>, Vec<_>) = entries.iter().zip(&file.hosts).chain(retired).unzip();
@@ -215,7 +219,7 @@ fn find_own_index(
 ) -> anyhow::Result<usize> {
     if let Some(name) = own_name {
         return (entries.iter().position(|entry| entry.name == name)).ok_or_else(|| {
-            anyhow!("name = {name:?}: hosts has no entry with this name; a guest also needs `address`")
+            anyhow!("name = {name:?}: hosts has no entry with this name; a non-voter also needs `address`")
         });
     }
     let host_name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
@@ -246,7 +250,7 @@ fn find_own_index(
             let first_error = addresses.iter().find_map(|address| address.as_ref().err());
             let cause = first_error.map_or(String::new(), |error| format!("; {error:#}"));
             Err(reject(format!(
-                "no entry has an address of this machine ({host_name:?}); add one, or set `address` to run as a guest{cause}"
+                "no entry has an address of this machine ({host_name:?}); add one, or set `address` to run as a non-voter{cause}"
             )))
         }
     }

@@ -57,7 +57,7 @@ pub struct Config {
     /// The values as written, with the overrides of [`ConfigSource`].
     pub file: ConfigFile,
     pub node: ordercast_core::Config,
-    /// The address of each host as written, and that of this daemon if it is a guest, sorted by daemon name.
+    /// The address of each host as written, and that of this daemon if it is a non-voter, sorted by daemon name.
     pub(crate) endpoints: Vec<(String, Endpoint)>,
     /// The host names that do not resolve, or resolve to an unusable or duplicate address.
     pub warnings: Vec<String>,

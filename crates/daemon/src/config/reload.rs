@@ -10,7 +10,7 @@ const RELOADED_KEYS: [&str; 6] = ["access", "address", "hosts", "key_file", "log
 
 impl ConfigSource {
     /// Returns the current configuration of the daemon that started with `initial`, and the keys whose new values
-    /// need a restart. The daemon keeps its name, and is a guest if `hosts` no longer lists it.
+    /// need a restart. The daemon keeps its name, and is a non-voter if `hosts` no longer lists it.
     pub(crate) fn reload_config(&self, initial: &Config) -> anyhow::Result<(Config, Vec<String>)> {
         let mut restart_keys = Vec::new();
         let config = self.load_adjusted_config(Some(initial.node.address), |file| {

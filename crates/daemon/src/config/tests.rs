@@ -96,7 +96,7 @@ fn daemon_finds_itself_by_local_address_or_by_host_name() {
 }
 
 #[test]
-fn guest_has_its_own_address_and_is_not_in_hosts() {
+fn non_voter_has_its_own_address_and_is_not_in_hosts() {
     let text = "key_file = 'cluster.key'\naddress = '127.0.0.1:2'\nhosts = ['127.0.0.1:1']";
     let config = Fixture::new().load_text(text).unwrap();
     assert_eq!((&*config.node.name, config.node.address.port(), config.node.hosts.len()), ("127.0.0.1:2", 2, 1));

@@ -15,7 +15,7 @@ use crate::clock::{draw_unique_value, read_clock};
 use crate::survey::{Request, Response, Round, Surveys};
 
 const MAX_SLOW_READER_COUNT: usize = 10;
-const GUEST_SOURCE_COUNT: usize = 3;
+const NON_VOTER_SOURCE_COUNT: usize = 3;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -59,16 +59,16 @@ impl EventLoop {
     fn begin_round(&self, now: Time) -> Option<Round> {
         let (_, topic) = self.surveys.queries.front()?;
         let (status, config) = (self.node.get_status(), &self.config.node);
-        let guest_sources = status.ring.into_iter().take(GUEST_SOURCE_COUNT).collect();
+        let non_voter_sources = status.ring.into_iter().take(NON_VOTER_SOURCE_COUNT).collect();
         let retry_interval = config.settings.suspicion_timeout.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
-        let mut round = Round::new(now, draw_unique_value(), topic.clone(), guest_sources, retry_interval);
+        let mut round = Round::new(now, draw_unique_value(), topic.clone(), non_voter_sources, retry_interval);
         round.add_daemon(status.name, Some(self.network.get_address()));
         config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
         status.daemons.into_iter().for_each(|daemon| round.add_daemon(daemon.name, None));
         Some(round)
     }
 
-    fn build_response(&mut self, now: Time, Request { id, addressee, topic, needs_guests }: Request) -> Response {
+    fn build_response(&mut self, now: Time, Request { id, addressee, topic, needs_non_voters }: Request) -> Response {
         let report = match topic {
             Topic::Summary => Report::Summary(Box::new(self.build_summary())),
             Topic::SlowReaders => {
@@ -88,8 +88,8 @@ impl EventLoop {
                 Report::MemberCounts(groups.iter().map(|group| self.node.count_local_members(group)).collect())
             }
         };
-        let guests = if needs_guests { self.node.list_guests() } else { Vec::new() };
-        Response { id, addressee, name: self.config.node.name.clone(), guests, report }
+        let non_voters = if needs_non_voters { self.node.list_non_voters() } else { Vec::new() };
+        Response { id, addressee, name: self.config.node.name.clone(), non_voters, report }
     }
 
     fn build_summary(&mut self) -> DaemonSummary {

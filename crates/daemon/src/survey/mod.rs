@@ -27,7 +27,7 @@ pub struct Request {
     /// The name that the requester has for the destination.
     pub addressee: String,
     pub topic: Topic,
-    pub needs_guests: bool,
+    pub needs_non_voters: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct Response {
     pub id: u64,
     pub addressee: String,
     pub name: String,
-    pub guests: Vec<(String, SocketAddr)>,
+    pub non_voters: Vec<(String, SocketAddr)>,
     pub report: Report,
 }
 

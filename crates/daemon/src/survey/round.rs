@@ -30,8 +30,8 @@ pub struct Round {
     pub started_at: Time,
     topic: Topic,
     entries: BTreeMap<String, SurveyEntry>,
-    /// The ring members that are asked for the addresses of the guests.
-    guest_sources: Vec<String>,
+    /// The ring members that are asked for the addresses of the non-voters.
+    non_voter_sources: Vec<String>,
     /// By `due_at`.
     attempts: VecDeque<Attempt>,
     retry_interval: Duration,
@@ -39,9 +39,9 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(now: Time, id: u64, topic: Topic, guest_sources: Vec<String>, retry_interval: Duration) -> Self {
+    pub fn new(now: Time, id: u64, topic: Topic, non_voter_sources: Vec<String>, retry_interval: Duration) -> Self {
         let (entries, attempts) = Default::default();
-        Self { id, started_at: now, topic, entries, guest_sources, attempts, retry_interval, batch_at: now }
+        Self { id, started_at: now, topic, entries, non_voter_sources, attempts, retry_interval, batch_at: now }
     }
 
     /// Has no effect on a daemon that already has an address.
@@ -62,7 +62,7 @@ impl Round {
     }
 
     pub fn handle_response(&mut self, source: SocketAddr, response: Response) {
-        let Response { addressee, name, guests, report, .. } = response;
+        let Response { addressee, name, non_voters, report, .. } = response;
         let Some(entry) = self.entries.get_mut(&addressee).filter(|entry| entry.address == Some(source)) else {
             return;
         };
@@ -71,7 +71,7 @@ impl Round {
             return;
         }
         entry.result = Ok(report);
-        guests.into_iter().for_each(|(name, address)| self.add_daemon(name, Some(address)));
+        non_voters.into_iter().for_each(|(name, address)| self.add_daemon(name, Some(address)));
     }
 
     /// Returns the requests that are due, each with its destination.
@@ -85,8 +85,8 @@ impl Round {
             }
             let Attempt { name, count, .. } = self.attempts.pop_front().expect("the queue has a first attempt");
             if let Some(address) = address.filter(|_| count < MAX_ATTEMPT_COUNT) {
-                let (topic, needs_guests) = (self.topic.clone(), self.guest_sources.contains(&name));
-                requests.push((address, Request { id: self.id, addressee: name.clone(), topic, needs_guests }));
+                let (topic, needs_non_voters) = (self.topic.clone(), self.non_voter_sources.contains(&name));
+                requests.push((address, Request { id: self.id, addressee: name.clone(), topic, needs_non_voters }));
                 self.attempts.push_back(Attempt { due_at: now + self.retry_interval, name, count: count + 1 });
             }
         }
@@ -139,7 +139,7 @@ mod tests {
                 // A quarter of the daemons never answers, and another quarter answers each of the first three attempts.
                 if *request_count == address.port() % 4 {
                     let (name, report) = (addressee.clone(), Report::BeginTraffic);
-                    round.handle_response(address, Response { id, addressee, name, guests: Vec::new(), report });
+                    round.handle_response(address, Response { id, addressee, name, non_voters: Vec::new(), report });
                 }
             }
         }

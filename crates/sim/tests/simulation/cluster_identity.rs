@@ -145,7 +145,7 @@ fn start_hosts_with_overlapping_list(ring_size: usize, seed: u64) -> Simulation 
 }
 
 #[test]
-fn retired_hosts_with_an_overlapping_list_join_as_guests() {
+fn retired_hosts_with_an_overlapping_list_join_as_non_voters() {
     for seed in 0..100 {
         let mut simulation = start_hosts_with_overlapping_list(9, seed);
         wait_for_cluster(&mut simulation, &[0, 1, 2, 3, 4, 5, 6], 2 * SECOND);

@@ -467,7 +467,7 @@ fn measure_wait_in_backlog(submit_requests: impl Fn(&mut Cluster, ConnectionInde
 }
 
 #[test]
-fn large_message_keeps_its_turn_in_a_backlog() {
+fn large_message_is_not_starved_in_a_backlog() {
     let wait = measure_wait_in_backlog(|cluster, connection| {
         assert!(cluster.send_message(connection, Service::Agreed, &["empty"], 1 << 20));
     });
@@ -475,7 +475,7 @@ fn large_message_keeps_its_turn_in_a_backlog() {
 }
 
 #[test]
-fn membership_changes_keep_their_turn_in_a_backlog() {
+fn membership_changes_are_not_starved_in_a_backlog() {
     let wait = measure_wait_in_backlog(|cluster, connection| {
         for _ in 0..125 {
             cluster.join_group(connection, "large");

@@ -190,7 +190,7 @@ fn retired_hosts_count_for_a_cold_start_during_their_retirement() {
 }
 
 #[test]
-fn generation_orders_nothing_if_the_previous_hosts_leave_right_after_their_pledges() {
+fn generation_orders_nothing_if_the_previous_hosts_leave_right_after_their_founding_votes() {
     let mut simulation = Simulation::new(build_parameters(9));
     let (previous_hosts, hosts) = (list_hosts(6..9), list_hosts(0..9));
     for &host in &hosts {

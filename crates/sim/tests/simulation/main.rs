@@ -12,7 +12,7 @@ mod full_links;
 mod graceful_stop;
 mod group_table_limit;
 mod host_changes;
-mod intake_turns;
+mod intake_fairness;
 mod large_ring;
 mod log_safety;
 mod mass_changes;

@@ -1,4 +1,4 @@
-//! Only failures take the ring below `commit_copies` members, and guests are not promoted.
+//! Only failures take the ring below `commit_copies` members, and non-voters are not promoted.
 
 use std::collections::BTreeMap;
 
@@ -46,23 +46,23 @@ fn get_min_ring_size(outcome: &Outcome, initial_count: usize) -> usize {
 }
 
 #[test]
-fn crash_of_all_guests_causes_no_reformation() {
-    for (configured_host_count, guest_count) in [(1, 2), (3, 3), (3, 12), (5, 4)] {
-        let host_count = configured_host_count + guest_count;
+fn crash_of_all_non_voters_causes_no_reformation() {
+    for (configured_host_count, non_voter_count) in [(1, 2), (3, 3), (3, 12), (5, 4)] {
+        let host_count = configured_host_count + non_voter_count;
         let mut loaded =
             LoadedCluster::start_default(Parameters { configured_host_count, ..build_parameters(host_count) });
-        let guests = Vec::from_iter(configured_host_count..host_count);
-        loaded.simulation.cluster.inject_fault(Fault::Crash(guests.clone()));
+        let non_voters = Vec::from_iter(configured_host_count..host_count);
+        loaded.simulation.cluster.inject_fault(Fault::Crash(non_voters.clone()));
         loaded.simulation.run_for(12 * SECOND);
         let outcome = loaded.finish_without_healing();
-        outcome.assert_only_affected(&guests);
+        outcome.assert_only_affected(&non_voters);
         outcome.assert_max_reformations(0);
-        outcome.assert_max_wait(&guests, 300 * MILLISECOND);
+        outcome.assert_max_wait(&non_voters, 300 * MILLISECOND);
     }
 }
 
 #[test]
-fn members_that_become_guests_leave_the_ring() {
+fn members_that_become_non_voters_leave_the_ring() {
     for ring_size in [1, 3, 9] {
         let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, ring_size));
         for first_host in 1..=4 {

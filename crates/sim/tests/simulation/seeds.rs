@@ -1,6 +1,6 @@
 //! Random runs with fixed seeds.
 
-use ordercast_sim::{TraceLevel, run_seed, run_seed_with_crowd};
+use ordercast_sim::{TraceLevel, run_seed, run_seed_with_bulk_clients};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -38,8 +38,8 @@ fn slow_seeds_that_once_failed_pass() {
 
 #[test]
 #[ignore = "a flat ring of 327 takes about a minute to simulate"]
-fn slow_seed_forms_a_lossy_flat_ring_under_a_crowd() {
-    run_seed_with_crowd(8_000_674, true, TraceLevel::Off);
+fn slow_seed_forms_a_lossy_flat_ring_under_bulk_clients() {
+    run_seed_with_bulk_clients(8_000_674, true, TraceLevel::Off);
 }
 
 #[test]

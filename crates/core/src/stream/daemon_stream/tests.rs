@@ -1,10 +1,10 @@
 use super::*;
+use crate::daemon_set::DaemonSet;
 use crate::datagram::Identity;
 use crate::descriptor::{Holders, PayloadId, PayloadRef};
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::record::ControlRecord;
-use crate::sequencer::DaemonSet;
 
 struct FreedPayloads;
 

@@ -1,8 +1,8 @@
 use bytes::Bytes;
 
 use super::*;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::host_list::HostList;
-use crate::sequencer::{DaemonSet, Slot};
 
 const BODY_BYTES: usize = 4000;
 const ITEM_BYTES: usize = size_of::<Item>() + BODY_BYTES;

@@ -7,19 +7,20 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, RingConditions};
-use crate::sequencer::{Sequencer, Slot};
+use crate::sequencer::Sequencer;
 
 #[derive(Default)]
-pub(super) struct Batcher {
+pub(crate) struct StateChangeBatcher {
     /// When a change of each daemon was last written. Its upstream repeats the request until it has applied the result.
     recorded_at: HashMap<Slot, Time>,
     /// For each [`ChangeKind`], since when a change has been due without being written.
     held_since: [Option<Time>; ChangeKind::ALL.len()],
 }
 
-impl Batcher {
+impl StateChangeBatcher {
     /// Returns the records for the `requests` of one rotation.
     pub fn build_records(
         &mut self,

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use super::Upstream;
-use super::leaf_share::LeafShare;
 use crate::Time;
 use crate::context::Context;
+use crate::placement::LeafShare;
+use crate::replica::Upstream;
 use crate::ring::Circulation;
 use crate::sequencer::Sequencer;
 use crate::stream::{DaemonStream, Streams};
@@ -21,7 +21,7 @@ const REORDERING_TIMEOUT_COUNT: u32 = 10;
 const SLOW_TIMEOUT_COUNT: u32 = 15;
 
 #[derive(Default)]
-pub(super) struct LinkCheck {
+pub(crate) struct LinkCheck {
     /// The time for which both the streams and the token have been delayed, less the time for which they have not.
     degraded_time: Duration,
     /// Likewise for the feeds and the token.
@@ -39,7 +39,7 @@ impl LinkCheck {
         leaf_share: &LeafShare,
     ) -> bool {
         let (sequencer, streams, suspicion_timeout) =
-            (&upstream.machine.sequencer, &upstream.streams, context.get_suspicion_timeout());
+            (&upstream.replicated.sequencer, &upstream.streams, context.get_suspicion_timeout());
         let elapsed = (context.now - std::mem::replace(&mut self.visited_at, context.now)).min(suspicion_timeout / 2);
         let report_time = REPORT_TIMEOUT_COUNT * suspicion_timeout;
         // The successor can cause the first, and the leaves the second. This member is the likeliest cause of both.

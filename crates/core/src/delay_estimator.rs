@@ -12,21 +12,21 @@ const MIN_MARGIN_STEP: Duration = Duration::from_micros(50);
 const MIN_REORDER_DELAY: Duration = Duration::from_micros(150);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct RoundTrip {
+pub(crate) struct DelayEstimator {
     mean_ns: u64,
     deviation_ns: u64,
     /// `u64::MAX` before the first sample.
     min_ns: u64,
 }
 
-impl Default for RoundTrip {
+impl Default for DelayEstimator {
     fn default() -> Self {
         let mean_ns = INITIAL_ROUND_TRIP.as_nanos() as u64;
         Self { mean_ns, deviation_ns: mean_ns, min_ns: u64::MAX }
     }
 }
 
-impl RoundTrip {
+impl DelayEstimator {
     pub fn record_sample(&mut self, sample: Duration) {
         let mut sample_ns = sample.as_nanos() as u64;
         if self.min_ns == u64::MAX {

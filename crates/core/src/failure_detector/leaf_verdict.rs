@@ -14,7 +14,7 @@ const PAYLOAD_LIMIT_COUNT: u32 = 5;
 /// In suspicion timeouts: how long the failure that caused an attachment can explain a degraded link.
 const SUSPECT_TIMEOUT_COUNT: u32 = 10;
 
-pub(super) enum Assessment {
+pub(super) enum LeafVerdict {
     Unchanged,
     Imminent(ChangeKind),
     Due(StateChange),
@@ -33,8 +33,8 @@ pub(super) fn get_heartbeat_delay(context: &Context) -> Duration {
 /// How long a leaf has sent nothing, beyond what is normal.
 fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
     // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
-    let excused_time = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
-    stream.get_silence(context.now).saturating_sub(excused_time)
+    let grace_period = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
+    stream.get_silence(context.now).saturating_sub(grace_period)
 }
 
 /// How long a leaf has not reacted to data. It counts as silent then too, even if it sends.
@@ -56,22 +56,22 @@ pub(super) fn are_records_lost(context: &Context, conditions: &RingConditions, s
 }
 
 /// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
-/// `excused_time` is how long this upstream's own bursts may delay its data. A leaf that has failed is silent anyway.
+/// `grace_period` is how long this upstream's own bursts may delay its data. A leaf that has failed is silent anyway.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
     conditions: &RingConditions,
     stream: &DaemonStream,
     lossy_stream_count: usize,
-    excused_time: Duration,
-) -> Assessment {
+    grace_period: Duration,
+) -> LeafVerdict {
     let (now, sender) = (context.now, &stream.channel.sender);
-    let lag = stream.get_lag(now).saturating_sub(excused_time);
+    let lag = stream.get_lag(now).saturating_sub(grace_period);
     let silence =
-        measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(excused_time));
+        measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(grace_period));
     let daemon = sequencer.get_daemon(stream.attachment.slot);
     let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect);
-    let is_stuck = lag.min(now - stream.progress_at) > 3 * silence_limit
+    let is_stalled = lag.min(now - stream.progress_at) > 3 * silence_limit
         && sender.acked_offset < sender.sent_offset
         && sender.consumed_offset == sender.acked_offset;
     let load = conditions.load;
@@ -87,16 +87,16 @@ pub(super) fn assess_active_leaf(
     let degraded_lag = if is_suspect { stream.get_lag(now) } else { lag };
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
-        _ if is_stuck || stream.are_records_lost => SuspensionReason::LargeDatagramsLost,
+        _ if is_stalled || stream.are_records_lost => SuspensionReason::LargeDatagramsLost,
         _ if is_link_degraded && degraded_lag > 4 * silence_limit => SuspensionReason::Lagging,
         // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
         _ if lag > 8 * context.get_suspicion_timeout() + 2 * silence_limit && !are_most_lagging => {
             SuspensionReason::Lagging
         }
-        _ if silence > silence_limit * 2 / 3 => return Assessment::Imminent(ChangeKind::Suspend),
-        _ => return Assessment::Unchanged,
+        _ if silence > silence_limit * 2 / 3 => return LeafVerdict::Imminent(ChangeKind::Suspend),
+        _ => return LeafVerdict::Unchanged,
     };
-    Assessment::Due(StateChange::Suspend(reason))
+    LeafVerdict::Due(StateChange::Suspend(reason))
 }
 
 /// `stall_time` is the time since the daemon's last progress, or since its suspension.
@@ -106,7 +106,7 @@ pub(super) fn assess_suspended_daemon(
     conditions: &RingConditions,
     stream: &mut DaemonStream,
     stall_time: Duration,
-) -> Assessment {
+) -> LeafVerdict {
     let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
     let max_lag = get_normal_lag(context, stream) + (conditions.silence_limit - suspicion_timeout) / 2;
     // A new upstream must notice lost records well before `are_records_lost` holds, or it would resume the daemon.
@@ -116,15 +116,15 @@ pub(super) fn assess_suspended_daemon(
     if is_answering && stream.is_current(now, max_lag) {
         let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(stream.attachment.slot).failure_count.min(5));
         let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff;
-        return if is_due { Assessment::Due(StateChange::Resume) } else { Assessment::Imminent(ChangeKind::Resume) };
+        return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };
     }
     stream.healthy_since = None;
     let removal_timeout = context.config.settings.removal_timeout;
     match () {
-        _ if stream.is_local && stream.get_payload_wait(now).is_zero() => Assessment::Unchanged,
-        _ if stall_time > removal_timeout => Assessment::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
-        _ if stall_time + suspicion_timeout / 2 > removal_timeout => Assessment::Imminent(ChangeKind::Remove),
-        _ if is_answering && stall_time < suspicion_timeout => Assessment::Imminent(ChangeKind::Resume),
-        _ => Assessment::Unchanged,
+        _ if stream.is_local && stream.get_payload_wait(now).is_zero() => LeafVerdict::Unchanged,
+        _ if stall_time > removal_timeout => LeafVerdict::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
+        _ if stall_time + suspicion_timeout / 2 > removal_timeout => LeafVerdict::Imminent(ChangeKind::Remove),
+        _ if is_answering && stall_time < suspicion_timeout => LeafVerdict::Imminent(ChangeKind::Resume),
+        _ => LeafVerdict::Unchanged,
     }
 }

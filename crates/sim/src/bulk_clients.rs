@@ -21,14 +21,14 @@ enum Action {
     SendBurst,
 }
 
-pub(crate) struct Crowd {
+pub(crate) struct BulkClients {
     host: HostIndex,
     /// By client, its latest connection.
     connections: Vec<Option<ConnectionIndex>>,
     rng: Rng,
 }
 
-impl Crowd {
+impl BulkClients {
     pub fn new(client_count: usize, host_count: usize, mut rng: Rng) -> Self {
         Self { host: rng.usize(..host_count), connections: vec![None; client_count], rng }
     }
@@ -63,7 +63,7 @@ impl Crowd {
     fn connect_clients(&mut self, cluster: &mut Cluster) -> Vec<ConnectionIndex> {
         for (client, connection) in self.connections.iter_mut().enumerate() {
             if !connection.is_some_and(|index| cluster.is_open(index)) {
-                *connection = match cluster.connect_client(self.host, &format!("crowd{client}")) {
+                *connection = match cluster.connect_client(self.host, &format!("bulk{client}")) {
                     Err(ConnectError::NameNotReleased) => None,
                     result => Some(result.expect("a serving daemon accepts a free name")),
                 };

@@ -9,15 +9,15 @@ use crate::record::MAX_BODY_BYTES;
 const CONGESTED_BUFFER_DIVISOR: usize = 32;
 
 #[derive(Default)]
-pub(crate) struct Congestion {
+pub(crate) struct SendBufferLimit {
     is_congested: bool,
     /// When the oldest request was last young, or the backlog last exceeded the lower limit.
-    trial_started_at: Time,
+    lower_limit_started_at: Time,
     /// The sorted costs of the unordered requests above [`MAX_BODY_BYTES`]. The send buffer bounds their number.
     large_costs: Vec<usize>,
 }
 
-impl Congestion {
+impl SendBufferLimit {
     pub fn get_limit(&self, send_buffer_bytes: usize) -> usize {
         if !self.is_congested {
             return send_buffer_bytes;
@@ -51,10 +51,10 @@ impl Congestion {
         // Longer than a reformation takes.
         let max_normal_delay = 3 * suspicion_timeout;
         if delay <= max_normal_delay || is_full {
-            self.trial_started_at = now;
+            self.lower_limit_started_at = now;
         }
         // A backlog that stays below the lower limit is no overload. It is what a fault has left, and needs room for bursts.
-        let is_draining = now - self.trial_started_at > max_normal_delay && delay <= 10 * suspicion_timeout;
+        let is_draining = now - self.lower_limit_started_at > max_normal_delay && delay <= 10 * suspicion_timeout;
         self.is_congested = delay > max_normal_delay && !is_draining;
     }
 }
@@ -65,11 +65,11 @@ mod tests {
 
     /// Returns the limit of a 3,200-byte buffer after each `(now_ms, delay_ms, is_full)`.
     fn list_limits<const N: usize>(samples: [(u64, u64, bool); N]) -> [usize; N] {
-        let (mut congestion, suspicion_timeout) = (Congestion::default(), Duration::from_millis(100));
+        let (mut buffer_limit, suspicion_timeout) = (SendBufferLimit::default(), Duration::from_millis(100));
         samples.map(|(now_ms, delay_ms, is_full)| {
             let now = Time(0) + Duration::from_millis(now_ms);
-            congestion.record_backlog(now, suspicion_timeout, Duration::from_millis(delay_ms), is_full);
-            congestion.get_limit(3200)
+            buffer_limit.record_backlog(now, suspicion_timeout, Duration::from_millis(delay_ms), is_full);
+            buffer_limit.get_limit(3200)
         })
     }
 
@@ -81,12 +81,12 @@ mod tests {
 
     #[test]
     fn lower_limit_exempts_only_the_largest_request() {
-        let mut congestion = Congestion { is_congested: true, ..Congestion::default() };
-        [50_000, 200, 90_000, 90_000].into_iter().for_each(|cost_bytes| congestion.add_request(cost_bytes));
-        assert_eq!(congestion.get_limit(64_000), 64_000);
+        let mut buffer_limit = SendBufferLimit { is_congested: true, ..SendBufferLimit::default() };
+        [50_000, 200, 90_000, 90_000].into_iter().for_each(|cost_bytes| buffer_limit.add_request(cost_bytes));
+        assert_eq!(buffer_limit.get_limit(64_000), 64_000);
         let limits = [90_000, 90_000, 50_000].map(|cost_bytes| {
-            congestion.remove_request(cost_bytes);
-            congestion.get_limit(320_000)
+            buffer_limit.remove_request(cost_bytes);
+            buffer_limit.get_limit(320_000)
         });
         assert_eq!(limits, [100_000, 60_000, 10_000]);
     }

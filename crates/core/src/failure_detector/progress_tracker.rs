@@ -6,7 +6,8 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::context::Context;
-use crate::sequencer::{Sequencer, Slot};
+use crate::daemon_set::Slot;
+use crate::sequencer::Sequencer;
 
 /// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
 const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
@@ -35,9 +36,9 @@ struct Progress {
 }
 
 #[derive(Default)]
-pub(super) struct Stalls(HashMap<Slot, Progress>);
+pub(super) struct ProgressTracker(HashMap<Slot, Progress>);
 
-impl Stalls {
+impl ProgressTracker {
     pub fn clear_progress(&mut self) {
         self.0.clear();
     }

@@ -7,9 +7,10 @@ use hashbrown::{HashMap, HashSet};
 
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::record::StateChange;
 use crate::ring::ChangeRequests;
-use crate::sequencer::{Daemon, Sequencer, Slot};
+use crate::sequencer::{Daemon, Sequencer};
 use crate::status::DemotionReason;
 
 /// After this long without a failure, a backoff starts again from the shortest.
@@ -42,7 +43,7 @@ impl Backoff {
 }
 
 #[derive(Default)]
-pub(super) struct Demotions {
+pub(crate) struct Demotions {
     /// The times that each daemon was suspended, demoted or replaced, or failed as a learner.
     daemons: HashMap<Slot, Backoff>,
     /// The hosts whose follower was demoted as slow.

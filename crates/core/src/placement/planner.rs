@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use super::demotions::Demotions;
 use super::follower_selection::{compute_replica_count, select_followers};
-use super::health::Health;
-use super::transfer::{Snapshot, Transfer, get_first_transfer_number};
-use super::{Machine, Upstream};
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::{ChannelHeader, Malformed};
+use crate::failure_detector::Health;
 use crate::failure_domains::{count_by_domain, interleave_domains};
 use crate::record::ControlRecord;
 use crate::reformation::{Plan, get_min_member_count, restore_members};
+use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number};
 use crate::ring::{Circulation, Peer, Ring};
-use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer, Slot};
+use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer};
 use crate::status::ReformationReason;
 
 /// Further transfers wait while the snapshots in progress add up to this.
@@ -34,7 +34,7 @@ const MAX_SLOW_SHARE: u8 = FULL_LEAF_SHARE / 2;
 const SLOW_TIMEOUT_COUNT: u32 = 20;
 
 #[derive(Default)]
-pub(super) struct Planner {
+pub(crate) struct Planner {
     transfers: Vec<Transfer>,
     /// Whether the learners become followers instead of members.
     is_adding_followers: bool,
@@ -110,9 +110,9 @@ impl Planner {
         upstream: &mut Upstream,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
-        let machine = &mut upstream.machine;
-        self.poll_transfers(context, ring, machine);
-        let sequencer = &machine.sequencer;
+        let replicated = &mut upstream.replicated;
+        self.poll_transfers(context, ring, replicated);
+        let sequencer = &replicated.sequencer;
         let interval = context.get_suspicion_timeout() / 10;
         // The summary shows that every member of this epoch has caught up and passed the token.
         if circulation.summary.is_none()
@@ -124,7 +124,7 @@ impl Planner {
         if context.check_interval(&mut self.sample_at, circulation.get_token_timeout(context)) {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
-        // A guest on the ring is a member that `hosts` has ceased to list.
+        // A non-voter on the ring is a member that `hosts` has ceased to list.
         let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
         let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
             find_daemon(peer)
@@ -180,9 +180,9 @@ impl Planner {
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
-            self.begin_transfers(context, ring, machine, learners);
+            self.begin_transfers(context, ring, replicated, learners);
         }
-        let sequencer = &machine.sequencer;
+        let sequencer = &replicated.sequencer;
         let max_lag = circulation.get_token_timeout(context) / 2;
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
         let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
@@ -218,28 +218,28 @@ impl Planner {
 
     /// The transfers end once this member has applied the record.
     fn request_followers(&mut self, context: &Context, upstream: &mut Upstream, circulation: &Circulation) {
-        let sequencer = &upstream.machine.sequencer;
+        let sequencer = &upstream.replicated.sequencer;
         let ready = self.take_ready_learners(context, circulation.get_token_timeout(context) / 2, false);
         let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
         let attachments = Vec::from_iter(slots.map(|slot| sequencer.get_attachment(slot)));
         if !attachments.is_empty() {
-            upstream.monitor.queue_request(ControlRecord::AddFollowers(attachments));
+            upstream.leaf_detector.queue_request(ControlRecord::AddFollowers(attachments));
         }
     }
 
-    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, machine: &mut Machine) {
-        if machine.sequencer.is_exporting() {
-            let chunks = machine.sequencer.continue_export();
+    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, replicated: &mut ReplicatedState) {
+        if replicated.sequencer.is_exporting() {
+            let chunks = replicated.sequencer.continue_export();
             self.snapshot_bytes += chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
             self.transfers
                 .iter_mut()
-                .for_each(|transfer| transfer.add_groups(&chunks, !machine.sequencer.is_exporting()));
+                .for_each(|transfer| transfer.add_groups(&chunks, !replicated.sequencer.is_exporting()));
             context.wake_now();
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
         for transfer in &mut self.transfers {
             let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, &machine.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
+            transfer.poll_output(context, ring, &replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
         }
     }
@@ -291,18 +291,24 @@ impl Planner {
         });
     }
 
-    fn begin_transfers(&mut self, context: &mut Context, ring: &Ring, machine: &mut Machine, learners: Vec<Peer>) {
+    fn begin_transfers(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        replicated: &mut ReplicatedState,
+        learners: Vec<Peer>,
+    ) {
         if learners.is_empty() || self.transfers.len() * self.snapshot_bytes >= MAX_CONCURRENT_SNAPSHOT_BYTES {
             return;
         }
-        let group_count = machine.sequencer.begin_export();
-        let snapshot = Snapshot::new(context, ring, machine, group_count);
+        let group_count = replicated.sequencer.begin_export();
+        let snapshot = Snapshot::new(context, ring, replicated, group_count);
         self.snapshot_bytes = snapshot.byte_count;
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;
-            let Some(slot) = machine.sequencer.find_slot(learner.incarnation) else { continue };
-            let has_failed = machine.sequencer.get_daemon(slot).failure_count > 0;
+            let Some(slot) = replicated.sequencer.find_slot(learner.incarnation) else { continue };
+            let has_failed = replicated.sequencer.get_daemon(slot).failure_count > 0;
             self.transfers.push(Transfer::new(context.now, learner, slot, number, snapshot.clone(), has_failed));
             if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
                 >= MAX_CONCURRENT_SNAPSHOT_BYTES
@@ -330,7 +336,7 @@ impl Planner {
                 let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
                 daemon.is_confirmed && !daemon.is_stopping && !daemon.identity.is_leaf_only && !is_member
             })
-            // The failure of guests must not affect the hosts.
+            // The failure of non-voters must not affect the hosts.
             .filter(|(_, daemon)| daemon.is_configured)
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)

@@ -5,7 +5,8 @@ use hashbrown::{HashMap, HashSet};
 use super::demotions::Demotions;
 use crate::Config;
 use crate::context::Context;
-use crate::sequencer::{Sequencer, Slot};
+use crate::daemon_set::Slot;
+use crate::sequencer::Sequencer;
 
 /// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
 const MIN_HOST_COUNT: usize = 20;
@@ -31,7 +32,7 @@ pub(crate) fn compute_replica_count(config: &Config) -> usize {
 }
 
 /// Returns how many replicas remain however many are slow. If more left, the load on the others would make those slow too.
-pub(super) fn compute_min_replica_count(config: &Config, sequencer: &Sequencer) -> u16 {
+pub(crate) fn compute_min_replica_count(config: &Config, sequencer: &Sequencer) -> u16 {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
     (replica_count - replica_count / 6) as u16
 }

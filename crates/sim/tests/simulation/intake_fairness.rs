@@ -49,7 +49,7 @@ fn measure_dense_stall(has_plain_senders: bool) -> Duration {
 }
 
 #[test]
-fn one_turn_does_not_use_the_whole_allowance_for_dense_groups() {
+fn one_quantum_does_not_use_the_whole_allowance_for_dense_groups() {
     let stall = measure_dense_stall(false);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
 }

@@ -9,12 +9,12 @@ use ordercast_wire::request::Request;
 use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
-use super::congestion::Congestion;
 use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
-use super::{Delivery, Traffic};
+use super::send_buffer_limit::SendBufferLimit;
 use crate::context::Context;
+use crate::delivery::{Delivery, Traffic};
 use crate::record::{RecordType, encode_disconnects};
 use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
 use crate::{ClientKey, Config, Output, Time};
@@ -54,7 +54,7 @@ struct RequestHeader {
 }
 
 /// Exists until the connection's disconnect has a position.
-pub(super) struct Connection {
+pub(crate) struct Connection {
     /// `None` after the disconnect.
     pub client: Option<ClientKey>,
     pub receives_own_messages: bool,
@@ -96,7 +96,7 @@ fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
 
 pub(crate) struct Clients {
     pub origin: Origin,
-    pub congestion: Congestion,
+    pub buffer_limit: SendBufferLimit,
     /// See [`Node::set_time`](crate::Node::set_time). Only reports depend on it.
     pub caller_time: Time,
     pub traffic: Option<Box<Traffic>>,
@@ -127,7 +127,7 @@ impl Clients {
     pub fn new(first_id: u64, first_origin_seq: u64) -> Self {
         Self {
             origin: Origin::new(first_origin_seq),
-            congestion: Congestion::default(),
+            buffer_limit: SendBufferLimit::default(),
             caller_time: Time(0),
             traffic: None,
             connections: HashMap::new(),
@@ -154,22 +154,22 @@ impl Clients {
     }
 
     pub fn is_send_buffer_full(&self, send_buffer_bytes: usize) -> bool {
-        self.pending_bytes > self.congestion.get_limit(send_buffer_bytes)
+        self.pending_bytes > self.buffer_limit.get_limit(send_buffer_bytes)
     }
 
     #[inline]
     pub fn get_fair_share(&self, send_buffer_bytes: usize, waiting_bytes: usize) -> Option<usize> {
         let demand = Demand { pending_bytes: self.pending_bytes, waiting_bytes, sender_count: self.sender_count };
-        compute_fair_share(&self.congestion, send_buffer_bytes, demand)
+        compute_fair_share(&self.buffer_limit, send_buffer_bytes, demand)
     }
 
     /// Decides without a lookup, because most items concern other daemons' connections.
     #[inline]
-    pub(super) fn is_local(&self, connection_id: u64) -> bool {
+    pub fn is_local(&self, connection_id: u64) -> bool {
         connection_id.wrapping_sub(self.first_id) < self.id_count
     }
 
-    pub(super) fn find_connection(&self, connection_id: u64) -> Option<&Connection> {
+    pub fn find_connection(&self, connection_id: u64) -> Option<&Connection> {
         self.connections.get(&connection_id)
     }
 
@@ -267,7 +267,7 @@ impl Clients {
         }
         connection.has_submitted = true;
         self.pending_bytes += request.get_cost_bytes();
-        self.congestion.add_request(request.get_cost_bytes());
+        self.buffer_limit.add_request(request.get_cost_bytes());
         self.pending_request_count += 1;
         Ok(())
     }
@@ -347,12 +347,12 @@ impl Clients {
     }
 
     /// Notes that the connection's oldest unordered request has a position.
-    pub(super) fn confirm_request(&mut self, output: &mut dyn Output, connection_id: u64) {
+    pub fn confirm_request(&mut self, output: &mut dyn Output, connection_id: u64) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
         let Some((origin_seq, request)) = connection.submitted.pop_front() else { return };
         self.origin.release_records(origin_seq);
         self.pending_bytes -= request.cost_bytes as usize;
-        self.congestion.remove_request(request.cost_bytes as usize);
+        self.buffer_limit.remove_request(request.cost_bytes as usize);
         if request.record_type == RecordType::Disconnect {
             self.remove_connection(connection_id);
             self.submitted_disconnect_count -= 1;
@@ -379,7 +379,7 @@ impl Clients {
 
     /// Reports that the sequencer has refused a join. [`Self::confirm_request`] follows.
     #[cold]
-    pub(super) fn refuse_join(&mut self, context: &mut Context, connection_id: u64, group: &str) {
+    pub fn refuse_join(&mut self, context: &mut Context, connection_id: u64, group: &str) {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return };
         connection.membership_count = connection.membership_count.saturating_sub(1);
         context.counters.group_table_refusal_count += 1;
@@ -390,7 +390,7 @@ impl Clients {
         }
     }
 
-    pub(super) fn release_due_charges(&mut self, context: &mut Context) {
+    pub fn release_due_charges(&mut self, context: &mut Context) {
         self.group_windows.take_due_charges(context).into_iter().for_each(|charge| self.release_charge(charge));
     }
 

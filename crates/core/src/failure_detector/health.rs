@@ -20,7 +20,7 @@ struct ProgressTarget {
 
 /// Belongs to one epoch.
 #[derive(Default)]
-pub(super) struct Health {
+pub(crate) struct Health {
     target: Option<ProgressTarget>,
     /// Loss reports before this hop can predate the fallback from multicast.
     loss_valid_hop: u64,

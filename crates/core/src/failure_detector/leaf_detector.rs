@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
-use super::Machine;
-use super::assessment::{
-    Assessment, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
+use super::leaf_verdict::{
+    LeafVerdict, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
     is_payload_overdue,
 };
-use super::stalls::Stalls;
+use super::progress_tracker::ProgressTracker;
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::datagram::Identity;
-use crate::record::{ControlRecord, StateChange};
+use crate::record::{ControlRecord, StateChange, StopReport};
+use crate::replica::ReplicatedState;
 use crate::ring::{ChangeRequests, Load, RingConditions};
-use crate::sequencer::{Sequencer, Slot, StopReport};
+use crate::sequencer::Sequencer;
 use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::{Archive, DaemonStream, Streams};
 
@@ -36,10 +37,10 @@ const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
 /// Likewise after the token last listed a learner.
 const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;
 
-pub(super) struct Monitor {
+pub(crate) struct LeafFailureDetector {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
-    stalls: Stalls,
+    progress_tracker: ProgressTracker,
     tick_at: Time,
     compaction_at: Time,
     /// Whether the archive was over the retention limit when the last compaction began.
@@ -50,11 +51,11 @@ pub(super) struct Monitor {
     link_busy_until: Time,
 }
 
-impl Monitor {
+impl LeafFailureDetector {
     pub fn new(now: Time) -> Self {
         Self {
             requests: Vec::new(),
-            stalls: Stalls::default(),
+            progress_tracker: ProgressTracker::default(),
             tick_at: now,
             compaction_at: now,
             was_over_limit: false,
@@ -98,7 +99,7 @@ impl Monitor {
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_suspicion_timeout() + conditions.get_token_timeout();
-        if self.stalls.needs_other_upstream(context, slot, timeout)
+        if self.progress_tracker.needs_other_upstream(context, slot, timeout)
             && sequencer.get_daemon(slot).upstream != upstream
             && self.requests.len() < MAX_DAEMON_COUNT
         {
@@ -131,17 +132,17 @@ impl Monitor {
     pub fn poll_timers(
         &mut self,
         context: &mut Context,
-        machine: &mut Machine,
+        replicated: &mut ReplicatedState,
         streams: &mut Streams,
         conditions: &RingConditions,
         is_leader: bool,
     ) {
         let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-        let Machine { sequencer, store, .. } = machine;
+        let ReplicatedState { sequencer, store, .. } = replicated;
         let is_needed =
             streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
         if !is_needed {
-            self.stalls.clear_progress();
+            self.progress_tracker.clear_progress();
         }
         if store.archive.is_compacting() {
             store.archive.continue_compaction(sequencer);
@@ -161,7 +162,7 @@ impl Monitor {
                 stream.channel.send_heartbeat(context);
             }
         }
-        self.stalls.update_progress(now, sequencer);
+        self.progress_tracker.update_progress(now, sequencer);
         if !store.archive.is_compacting() {
             self.limit_retention(context, sequencer, &mut store.archive, conditions, is_leader);
         }
@@ -202,12 +203,13 @@ impl Monitor {
             return;
         };
         // It may be healthy, and only have been suspended by an upstream with a bad link.
-        let is_progressing = self.stalls.get_stall_time(context, slowest) < 4 * conditions.get_token_timeout();
+        let is_progressing =
+            self.progress_tracker.get_stall_time(context, slowest) < 4 * conditions.get_token_timeout();
         if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
             return;
         }
         // Daemons that failed together retain the same items, so removing only one would free little.
-        let mut slots = self.stalls.list_stalled_with(slowest, context.get_suspicion_timeout());
+        let mut slots = self.progress_tracker.list_stalled_with(slowest, context.get_suspicion_timeout());
         slots.sort_by_key(|&slot| (slot != slowest, slot));
         slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
         let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
@@ -293,10 +295,10 @@ impl Monitor {
                     sequencer,
                     conditions,
                     stream,
-                    self.stalls.get_stall_time(context, slot),
+                    self.progress_tracker.get_stall_time(context, slot),
                 )
             } else if is_payload_overdue(context, conditions, stream) {
-                Assessment::Due(StateChange::Suspend(SuspensionReason::PayloadUnavailable))
+                LeafVerdict::Due(StateChange::Suspend(SuspensionReason::PayloadUnavailable))
             } else {
                 stream.healthy_since = None;
                 if stream.is_local {
@@ -312,9 +314,9 @@ impl Monitor {
                 )
             };
             match assessment {
-                Assessment::Unchanged => {}
-                Assessment::Imminent(kind) => requests.is_imminent[kind as usize] = true,
-                Assessment::Due(change) => requests.due.push((change, stream.attachment)),
+                LeafVerdict::Unchanged => {}
+                LeafVerdict::Imminent(kind) => requests.is_imminent[kind as usize] = true,
+                LeafVerdict::Due(change) => requests.due.push((change, stream.attachment)),
             }
         }
         requests

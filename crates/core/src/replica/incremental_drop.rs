@@ -10,9 +10,9 @@ const STEP_VALUE_COUNT: usize = 2048;
 
 /// Each element of an iterator frees one value. That is faster than a transfer can add them.
 #[derive(Default)]
-pub(super) struct Garbage(Vec<Box<dyn Iterator<Item = ()> + Send>>);
+pub(super) struct IncrementalDrop(Vec<Box<dyn Iterator<Item = ()> + Send>>);
 
-impl Garbage {
+impl IncrementalDrop {
     pub fn add_state(&mut self, sequencer: Option<Sequencer>, store: ItemStore) {
         self.0.push(Box::new(sequencer.into_iter().flat_map(Sequencer::into_garbage).chain(store.into_garbage())));
     }

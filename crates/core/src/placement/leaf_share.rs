@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Upstream;
 use crate::Time;
 use crate::context::Context;
+use crate::daemon_set::Slot;
 use crate::record::ControlRecord;
+use crate::replica::Upstream;
 use crate::ring::{Circulation, Queueing};
-use crate::sequencer::{FULL_LEAF_SHARE, Sequencer, Slot};
+use crate::sequencer::{FULL_LEAF_SHARE, Sequencer};
 use crate::status::Event;
 
 /// In suspicion timeouts: the `excess_time` at which a member gives up leaves.
@@ -21,7 +22,7 @@ const DECREASE_TIMEOUT_COUNT: u32 = 4;
 const INCREASE_TIMEOUT_COUNT: u32 = 100;
 
 #[derive(Default)]
-pub(super) struct LeafShare {
+pub(crate) struct LeafShare {
     /// This member's term in the token's summary.
     reported: Queueing,
     /// Since the last change: the time with a much longer queue than the others', less the time without one.

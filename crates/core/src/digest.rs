@@ -1,0 +1,27 @@
+//! A running hash of 64 bits. It detects accidental differences, not deliberate ones.
+
+use serde::{Deserialize, Serialize};
+
+/// Odd, so that each step is a bijection of the state.
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Equal on two replicas that have applied the same records alike. Once it differs, it stays different.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Digest {
+    #[inline]
+    pub fn add_word(&mut self, word: u64) {
+        self.0 = (self.0 ^ word).wrapping_mul(MULTIPLIER).rotate_left(29);
+    }
+
+    pub fn add_words(&mut self, words: impl IntoIterator<Item = u64>) {
+        words.into_iter().for_each(|word| self.add_word(word));
+    }
+
+    /// Adds the last 8 of `bytes`, or nothing if there are fewer.
+    #[inline]
+    pub fn add_suffix(&mut self, bytes: &[u8]) {
+        self.add_word(bytes.last_chunk().map_or(0, |suffix| u64::from_le_bytes(*suffix)));
+    }
+}

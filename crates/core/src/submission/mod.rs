@@ -1,0 +1,10 @@
+//! The start of a message's path: it admits the local clients' requests, and holds them as records until they are ordered.
+
+mod clients;
+mod fair_share;
+mod group_windows;
+mod origin;
+mod send_buffer_limit;
+
+pub(crate) use clients::Clients;
+pub use clients::{ConnectError, JoinError};
