@@ -61,9 +61,23 @@ fn descriptor_exhaustion_is_reported() {
         let mut command = Command::new("prlimit");
         run_command(command.args(["--pid", &process_id, &format!("--nofile={limit}:")]), b"").expect_success()
     };
+    let connect = || Connection::connect(cluster.get_socket_path(0)).ok();
     set_limit(64);
-    let connections = Vec::from_iter((0..64).filter_map(|_| Connection::connect(cluster.get_socket_path(0)).ok()));
+    let connections = Vec::from_iter(std::iter::from_fn(connect));
     wait_for_health(address, &["503", "no descriptor is available"]);
-    drop(connections);
+    // Each limit leaves one more descriptor free, until a handshake has enough.
+    let mut last_connection = None;
+    for limit in 65.. {
+        // The health check must run under this limit, so it first has to report that a connection is possible.
+        set_limit(1024);
+        wait_for_health(address, &["200"]);
+        set_limit(limit);
+        last_connection = connect();
+        wait_for_health(address, &["503", "no descriptor is available"]);
+        if last_connection.is_some() {
+            break;
+        }
+    }
+    drop((connections, last_connection));
     wait_for_health(address, &["200"]);
 }

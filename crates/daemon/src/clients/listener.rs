@@ -13,6 +13,7 @@ use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{self, AddressFamily, Backlog, MsgFlags, Shutdown, SockFlag, SockType, UnixAddr};
 use ordercast_core::Time;
+use ordercast_shm::DaemonChannel;
 use ordercast_wire::handshake::{Answer, RejectReason};
 
 use super::{Clients, LISTENER_TOKEN};
@@ -82,9 +83,9 @@ impl Listener {
 
     /// Binds the path again if its file was deleted or replaced. Fails if no client can connect.
     fn repair_socket(&mut self, epoll: &Epoll) -> anyhow::Result<()> {
-        // A shared-memory handshake opens this many: its stream, and all that it passes except the status page.
-        let descriptors: nix::Result<Vec<_>> = (0..ordercast_shm::DESCRIPTOR_COUNT).map(|_| create_socket()).collect();
-        descriptors.map_err(io::Error::from).context("no descriptor is available for a new client")?;
+        // A handshake opens a stream and a channel.
+        let stream = create_socket().map_err(io::Error::from);
+        stream.and_then(|_stream| DaemonChannel::new(0, 0)).context("no descriptor is available for a new client")?;
         if self.has_own_file() {
             return Ok(());
         }
