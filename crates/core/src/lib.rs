@@ -47,6 +47,8 @@ mod stop;
 mod stream;
 mod submission;
 mod time;
+#[cfg(test)]
+mod transcript;
 
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};

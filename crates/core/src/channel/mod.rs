@@ -6,6 +6,8 @@
 mod message;
 mod receiver;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::ops::Range;

@@ -5,6 +5,8 @@ mod coordinator;
 mod probe;
 mod proposal;
 mod redundancy;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 

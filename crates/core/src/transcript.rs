@@ -1,0 +1,137 @@
+//! Runs the transcripts in `crates/core/transcripts`, and provides the environment of the state machines in them.
+//!
+//! In a transcript, `# ` starts a comment and `> ` a command. The indented lines after a command are its expected
+//! output. `UPDATE_TRANSCRIPTS=1 cargo test -p ordercast-core transcripts` rewrites those, for review as a diff.
+
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use ordercast_wire::event::NoticeReason;
+
+use crate::context::Context;
+use crate::status::{Counters, Event};
+use crate::{ClientKey, Config, InputDeferral, Output, Settings, Time, Tuning};
+
+/// The state machines that one transcript drives.
+pub(crate) trait Interpreter: Default {
+    /// Runs the command that consists of `words`, and returns its lines of output.
+    fn run_command(&mut self, words: &[&str]) -> Vec<String>;
+}
+
+/// Runs each transcript in `transcripts/<directory_name>` on a new `I`, and panics if any output differs.
+pub(crate) fn check_transcripts<I: Interpreter>(directory_name: &str) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("transcripts").join(directory_name);
+    let paths = Vec::from_iter(std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!paths.is_empty(), "no transcript in {directory_name}");
+    let mut differences = String::new();
+    for path in paths {
+        println!("running {}", path.display());
+        let expected = std::fs::read_to_string(&path).unwrap();
+        let actual = run_transcript(I::default(), &expected);
+        if actual != expected && std::env::var_os("UPDATE_TRANSCRIPTS").is_some() {
+            std::fs::write(&path, actual).unwrap();
+        } else if actual != expected {
+            let equal_count = actual.lines().zip(expected.lines()).take_while(|(left, right)| left == right).count();
+            let remainder = Vec::from_iter(actual.lines().skip(equal_count)).join("\n");
+            writeln!(differences, "{}:{}: the actual text is\n{remainder}", path.display(), equal_count + 1).unwrap();
+        }
+    }
+    assert!(differences.is_empty(), "{differences}");
+}
+
+/// Returns `transcript` with the actual output of each command.
+fn run_transcript(mut interpreter: impl Interpreter, transcript: &str) -> String {
+    let mut text = String::new();
+    for line in transcript.lines().filter(|line| !line.starts_with(' ')) {
+        writeln!(text, "{line}").unwrap();
+        if let Some(command) = line.strip_prefix("> ") {
+            for output_line in interpreter.run_command(&Vec::from_iter(command.split_whitespace())) {
+                writeln!(text, "    {output_line}").unwrap();
+            }
+        }
+    }
+    text
+}
+
+/// The address of the daemon at `index`.
+pub(crate) fn get_address(index: usize) -> SocketAddr {
+    ([192, 0, 2, 1], index as u16).into()
+}
+
+/// A virtual clock, and everything else that a [`Context`] refers to.
+pub(crate) struct Environment {
+    pub now: Time,
+    pub config: Config,
+    output: DatagramRecorder,
+    counters: Counters,
+    random: fastrand::Rng,
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        let config = Config {
+            name: "daemon".into(),
+            address: get_address(0),
+            failure_domain: String::new(),
+            hosts: Vec::new(),
+            previous_hosts: Vec::new(),
+            settings: Settings::default(),
+            tuning: Tuning::default(),
+            initial_counter: 0,
+        };
+        let (output, counters) = Default::default();
+        Self { now: Time(0) + Duration::from_secs(1), config, output, counters, random: fastrand::Rng::with_seed(0) }
+    }
+}
+
+impl Environment {
+    pub fn create_context(&mut self) -> Context<'_> {
+        Context {
+            now: self.now,
+            paused: Duration::ZERO,
+            omitted: Duration::ZERO,
+            deadline: Time::NEVER,
+            read_delay: Duration::ZERO,
+            deferral: InputDeferral::default(),
+            config: &self.config,
+            output: &mut self.output,
+            counters: &mut self.counters,
+            random: &mut self.random,
+        }
+    }
+
+    /// Returns the datagrams since the last call, each with the index of its destination.
+    pub fn take_datagrams(&mut self) -> Vec<(usize, Vec<u8>)> {
+        std::mem::take(&mut self.output.datagrams)
+    }
+}
+
+#[derive(Default)]
+struct DatagramRecorder {
+    destinations: Vec<SocketAddr>,
+    datagrams: Vec<(usize, Vec<u8>)>,
+}
+
+impl Output for DatagramRecorder {
+    fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
+        self.destinations = destinations.to_vec();
+    }
+
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        self.datagrams.extend(self.destinations.iter().map(|address| (address.port().into(), [header, body].concat())));
+    }
+
+    fn flush_datagrams(&mut self) {}
+
+    fn deliver_frame(&mut self, _: ClientKey, _: &[u8]) {}
+
+    fn confirm_request(&mut self, _: ClientKey, _: usize) {}
+
+    fn end_client(&mut self, _: ClientKey, _: NoticeReason) {}
+
+    fn report_event(&mut self, _: Event) {}
+
+    fn record_token_visit(&mut self, _: Time, _: Duration) {}
+}
