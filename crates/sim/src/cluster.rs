@@ -14,6 +14,7 @@ use crate::limits::check_counters;
 use crate::network::{HostIndex, LinkUsage};
 use crate::parameters::build_host_list;
 use crate::process::Process;
+use crate::stalls::StallSchedule;
 use crate::trace::trace;
 use crate::transport::Transport;
 use crate::{Parameters, get_host_name, parse_host_name};
@@ -34,6 +35,7 @@ pub(crate) struct HostState {
     /// The number of faults that keep this host from restarting.
     pub outage_count: u32,
     pub iteration_time: Duration,
+    pub stalls: Vec<StallSchedule>,
     /// When each of its processes started.
     pub start_times: Vec<Time>,
 }
@@ -65,6 +67,7 @@ impl Cluster {
             pause_count: 0,
             outage_count: 0,
             iteration_time: parameters.iteration_time,
+            stalls: Vec::new(),
             start_times: Vec::new(),
         };
         Self {

@@ -77,6 +77,10 @@ impl Cluster {
         if state.pause_count > 0 {
             return;
         }
+        if let Some(end) = state.stalls.iter_mut().find_map(|stalls| stalls.find_stall_end(now)) {
+            process.busy_until = end;
+            return self.schedule_wakeup(host, end);
+        }
         self.iteration_count += 1;
         let mut output = HostOutput {
             now,

@@ -205,7 +205,7 @@ impl Cluster {
                 Fault::Stop(_) => FaultKind::Stop,
                 Fault::Partition(_) => FaultKind::Partition,
                 Fault::SlowCpu(..) | Fault::Links(_) => FaultKind::Degraded,
-                Fault::Noise(_) | Fault::SlowLink(..) => continue,
+                Fault::Noise(_) | Fault::SlowLink(..) | Fault::Stalls(..) => continue,
             };
             add_fault(kind, &record.hosts, record.start, record.end);
             if let (Fault::Pause(hosts), Some(end)) = (&record.fault, record.end) {

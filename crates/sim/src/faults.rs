@@ -6,6 +6,7 @@ use std::time::Duration;
 use ordercast_core::Time;
 
 use crate::fault_export::Stall;
+use crate::stalls::{StallPattern, StallSchedule};
 use crate::trace::trace;
 use crate::{Cluster, Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule};
 
@@ -29,6 +30,8 @@ pub enum Fault {
     Noise(Vec<LinkRule>),
     /// These hosts transmit with their own rate and queue. That must cause no disconnect, so no host counts as faulty.
     SlowLink(Vec<HostIndex>, LinkCapacity),
+    /// These daemons stop running again and again. That must cause no disconnect, so no host counts as faulty.
+    Stalls(Vec<HostIndex>, StallPattern),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +82,11 @@ impl Cluster {
             Fault::SlowCpu(hosts, time) => hosts.iter().for_each(|&host| self.hosts[host].iteration_time += *time),
             Fault::SlowLink(hosts, capacity) => {
                 hosts.iter().for_each(|&host| self.transport.network.set_capacity(index, host, *capacity));
+            }
+            Fault::Stalls(hosts, pattern) => {
+                for &host in hosts {
+                    self.hosts[host].stalls.push(StallSchedule::new(index, pattern.clone(), self.now, self.rng.fork()));
+                }
             }
             Fault::Links(rules) | Fault::Noise(rules) => {
                 rules.iter().for_each(|rule| self.transport.network.add_rule(index, rule.clone()));
@@ -134,6 +142,9 @@ impl Cluster {
                 }
             }
             Fault::SlowCpu(hosts, time) => hosts.iter().for_each(|&host| self.hosts[host].iteration_time -= time),
+            Fault::Stalls(hosts, _) => {
+                hosts.iter().for_each(|&host| self.hosts[host].stalls.retain(|stalls| stalls.fault_index != index));
+            }
             Fault::SlowLink(..) => self.transport.network.remove_capacities(index),
             Fault::Partition(_) | Fault::Links(_) | Fault::Noise(_) => self.transport.network.remove_rules(index),
         }
@@ -171,7 +182,7 @@ impl Fault {
             | Self::Partition(hosts)
             | Self::SlowCpu(hosts, _) => hosts.clone(),
             Self::Links(rules) => Vec::from_iter(BTreeSet::from_iter(rules.iter().flat_map(list_impaired_hosts))),
-            Self::Noise(_) | Self::SlowLink(..) => Vec::new(),
+            Self::Noise(_) | Self::SlowLink(..) | Self::Stalls(..) => Vec::new(),
         }
     }
 }
