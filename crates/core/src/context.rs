@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::datagram::{Control, write_control};
 use crate::replica::get_max_lease_duration;
 use crate::status::Counters;
+use crate::timeouts::{Timeout, Timeouts};
 use crate::{Config, InputDeferral, Output, Time};
 
 pub(crate) struct Context<'a> {
@@ -73,9 +74,14 @@ impl Context<'_> {
         self.config.settings.suspicion_timeout
     }
 
-    /// The upper limit of every retransmission timeout, so that several attempts precede a suspicion.
+    /// Returns the value of an entry of [`Timeouts`] under the present settings.
+    #[inline]
+    pub fn get_duration(&self, timeout: Timeout) -> Duration {
+        timeout.scale_to(self.config.settings.suspicion_timeout)
+    }
+
     pub fn get_max_retry_interval(&self) -> Duration {
-        self.get_suspicion_timeout() / 5
+        self.get_duration(Timeouts::MAX_RETRY_INTERVAL)
     }
 
     pub fn draw_duration(&mut self, max: Duration) -> Duration {

@@ -47,6 +47,7 @@ mod stop;
 mod stream;
 mod submission;
 mod time;
+mod timeouts;
 #[cfg(test)]
 mod transcript;
 

@@ -20,6 +20,7 @@ use crate::replica::{Replica, Upstream};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
+use crate::timeouts::Timeouts;
 use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Time};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
@@ -78,7 +79,7 @@ impl Node {
         action: impl FnOnce(&mut Lifecycle, &mut Reassembly, &mut Context),
     ) -> (Time, InputDeferral) {
         let delay = now - self.expected_at;
-        self.paused += delay.saturating_sub(self.config.settings.suspicion_timeout / 10);
+        self.paused += delay.saturating_sub(Timeouts::MAX_POLL_DELAY.scale_to(self.config.settings.suspicion_timeout));
         self.expected_at = self.expected_at.max(now);
         let mut context = Context {
             now: Time(now.0 - self.paused.as_nanos() as u64),

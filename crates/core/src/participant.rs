@@ -14,6 +14,7 @@ use crate::host_list::HostList;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
+use crate::timeouts::Timeouts;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
 const CONTACT_CANDIDATE_COUNT: usize = 3;
@@ -98,11 +99,10 @@ impl Participant {
     /// When to give up on a generation in which this incarnation has seen no quorum: the contact may have failed, and a
     /// generation that was founded at the same time as another stops growing before it has one.
     pub fn get_quorum_deadline(&self, context: &Context) -> Time {
-        let suspicion_timeout = context.get_suspicion_timeout();
-        let growth_timeout =
-            (context.config.settings.removal_timeout / 3).clamp(2 * suspicion_timeout, 10 * suspicion_timeout);
+        let growth_timeout = (context.config.settings.removal_timeout / 3)
+            .clamp(context.get_duration(Timeouts::MIN_GROWTH_WAIT), context.get_duration(Timeouts::MAX_GROWTH_WAIT));
         let is_founding = self.delivery.ring.as_ref().is_none_or(|ring| ring.reason == ReformationReason::Founding);
-        let deadline = self.started_at + 30 * suspicion_timeout;
+        let deadline = self.started_at + context.get_duration(Timeouts::FIRST_QUORUM_WAIT);
         if is_founding { deadline.min(self.progress_at + growth_timeout) } else { deadline }
     }
 
@@ -229,7 +229,7 @@ impl Participant {
     }
 
     fn is_contact_silent(&self, context: &Context) -> bool {
-        !self.is_admitted() && context.now - self.progress_at >= context.get_suspicion_timeout()
+        !self.is_admitted() && context.now - self.progress_at >= context.get_duration(Timeouts::CONTACT_SILENCE)
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
@@ -245,7 +245,7 @@ impl Participant {
             }),
             None => self
                 .find_member_address()
-                .filter(|_| context.now - self.heard_at < context.get_suspicion_timeout())
+                .filter(|_| context.now - self.heard_at < context.get_duration(Timeouts::CONTACT_SILENCE))
                 .map(Control::Redirect),
         };
         if let Some(referral) = referral {
@@ -288,9 +288,9 @@ impl Participant {
             let batch_interval = Duration::from_micros(uplink.received_pacing_us.into());
             uplink.pacing_us = context.read_delay.as_micros() as u16;
             context.deferral.requests_until = self.heard_at + 2 * batch_interval;
-            if delay > context.get_suspicion_timeout() / 4 && clients.pending_request_count > 0 {
+            if delay > context.get_duration(Timeouts::REQUEST_BACKLOG_AGE) && clients.pending_request_count > 0 {
                 context.deferral.requests_until =
-                    context.now + (context.get_suspicion_timeout() / 10).max(2 * batch_interval);
+                    context.now + context.get_duration(Timeouts::REQUEST_BACKLOG_READ_INTERVAL).max(2 * batch_interval);
             }
             uplink.send_data(context);
             uplink.poll_timers(context);
@@ -336,10 +336,10 @@ impl Participant {
     /// Asks for admission, or for another upstream while the present one is silent, has suspended this daemon, or
     /// cannot repair its stream.
     fn poll_requests(&mut self, context: &mut Context) {
-        let (generation, suspicion_timeout) = (self.generation, context.get_suspicion_timeout());
+        let generation = self.generation;
         if !self.is_admitted() {
             if self.replica.get_member().is_none()
-                && context.check_interval(&mut self.request_at, suspicion_timeout / 2)
+                && context.check_interval(&mut self.request_at, context.get_duration(Timeouts::JOIN_INTERVAL))
             {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;
@@ -359,15 +359,16 @@ impl Participant {
             return;
         }
         // The item that suspends this daemon can wait behind a gap that its upstream cannot fill.
-        let is_stalled = self
-            .uplink
-            .as_ref()
-            .is_some_and(|uplink| uplink.receiver.estimate_gap_age(context) > 5 * suspicion_timeout);
-        if !self.delivery.is_suspended && !is_stalled && !context.check_deadline(self.heard_at + 2 * suspicion_timeout)
+        let is_stalled = self.uplink.as_ref().is_some_and(|uplink| {
+            uplink.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::MAX_STREAM_GAP_AGE)
+        });
+        if !self.delivery.is_suspended
+            && !is_stalled
+            && !context.check_deadline(self.heard_at + context.get_duration(Timeouts::UPSTREAM_SILENCE))
         {
             return;
         }
-        if context.check_interval(&mut self.request_at, suspicion_timeout) {
+        if context.check_interval(&mut self.request_at, context.get_duration(Timeouts::REATTACHMENT_REQUEST_INTERVAL)) {
             // The ring that this daemon last knew may have been replaced. Any other daemon forwards the request.
             let member = self
                 .delivery

@@ -20,6 +20,7 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::ring::{LeaseState, Ring};
 use crate::sequencer::{NonVotingMembers, Sequencer};
 use crate::status::Event;
+use crate::timeouts::Timeouts;
 
 /// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
@@ -32,13 +33,13 @@ pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
 
 fn compute_lease_duration(context: &Context, host_count: usize) -> Duration {
     let member_count = context.config.settings.ring_size.min(host_count);
-    context.get_suspicion_timeout() * (12 + member_count as u32 / 8)
+    context.get_duration(Timeouts::BASE_LEASE) + context.get_duration(Timeouts::LEASE_STEP) * (member_count as u32 / 8)
 }
 
 /// What a generation that has every configured host takes off its wait. Another ring can then only run on
 /// non-voters and one retired host, and such a ring takes as much off its lease.
 fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
-    get_lease_duration(context, sequencer) - 4 * context.get_suspicion_timeout()
+    get_lease_duration(context, sequencer) - context.get_duration(Timeouts::REDUCED_LEASE)
 }
 
 /// Whether the ring could commit entries, or reform, without a host of another generation's list. That list has none
@@ -228,7 +229,7 @@ impl QuorumLease {
         new_voters.remove_expired(context, sequencer, rounds.all_hosts_expire_at);
         let is_waiting = new_voters.is_waiting(sequencer);
         let round_age = real_now - rounds.announced_at;
-        let is_round_due = round_age >= context.get_suspicion_timeout() / 2;
+        let is_round_due = round_age >= context.get_duration(Timeouts::LEASE_ROUND_INTERVAL);
         if is_round_due || (self.real_expires_at <= real_now && !is_waiting) {
             let is_complete = rounds.record_echoes(sequencer, state);
             rounds.all_hosts_expire_at = rounds.find_all_hosts_time(sequencer).map_or(Time(0), |time| time + duration);

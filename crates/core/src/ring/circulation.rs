@@ -12,6 +12,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
 use crate::delay_estimator::DelayEstimator;
+use crate::timeouts::Timeouts;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;
@@ -141,12 +142,13 @@ impl Circulation {
     /// Whether the successor has left the token unacknowledged for so long that the link is suspect.
     pub fn is_successor_silent(&self, context: &Context, ring: &Ring) -> bool {
         let unacknowledged = self.sent.as_ref().filter(|sent| ring.known_hop < sent.hop);
-        unacknowledged.is_some_and(|sent| context.now - sent.sent_at > context.get_suspicion_timeout() / 2)
+        unacknowledged
+            .is_some_and(|sent| context.now - sent.sent_at > context.get_duration(Timeouts::SUCCESSOR_SILENCE))
     }
 
     /// Whether such a silence has ended within the time of a pre-vote, and may therefore have caused it.
     pub fn was_successor_silent(&self, context: &Context) -> bool {
-        self.late_ack_at.is_some_and(|time| context.now - time < context.get_suspicion_timeout() / 2)
+        self.late_ack_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::SUCCESSOR_SILENCE))
     }
 
     /// Makes the next retransmission of an unacknowledged token due at `now`.
@@ -247,7 +249,7 @@ impl Circulation {
                 ring.round_trip.record_sample(context.now - sent.sent_at);
             }
             self.pass_time.record_sample(context.now - sent.sent_at);
-            if context.now - sent.sent_at > context.get_suspicion_timeout() / 2 {
+            if context.now - sent.sent_at > context.get_duration(Timeouts::SUCCESSOR_SILENCE) {
                 self.late_ack_at = Some(context.now);
             }
             let has_retried =
@@ -272,7 +274,8 @@ impl Circulation {
         let next_hop = if self.received_hop == 0 { self.index as u64 + 1 } else { self.received_hop + member_count };
         let hop_count = next_hop.saturating_sub(ring.known_hop);
         let hops_since_visit = member_count.saturating_sub(hop_count);
-        let idle_time = (ring.round_trip.get_min() / 2 * hop_count as u32).min(context.get_suspicion_timeout() / 5);
+        let idle_time =
+            (ring.round_trip.get_min() / 2 * hop_count as u32).min(context.get_duration(Timeouts::MAX_INPUT_DEFERRAL));
         (hop_count >= MIN_HOPS_TO_TOKEN && hops_since_visit >= MIN_HOPS_SINCE_VISIT)
             .then(|| idle_time.saturating_sub(context.now - ring.progress_at))
     }
@@ -322,7 +325,7 @@ impl Circulation {
         let is_idle =
             self.index == 0 && received.token.idle_hop_count >= member_count && !has_work && !self.is_requested;
         // Even an idle token rotates now and then, which is how the members detect a failure.
-        if is_idle && !context.check_deadline(received.received_at + context.get_suspicion_timeout() / 4) {
+        if is_idle && !context.check_deadline(received.received_at + context.get_duration(Timeouts::IDLE_HOLD)) {
             if !std::mem::replace(&mut received.is_held, true) {
                 self.acknowledge_token(context, ring);
             }

@@ -10,6 +10,7 @@ use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
 use super::{ChangeRequests, LossReport};
 use crate::daemon_set::{DaemonSet, Slot};
+use crate::timeouts::Timeouts;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Token {
@@ -165,7 +166,9 @@ impl Load {
     /// The silence that suggests a failure. When the daemons that do answer are slow, as on overloaded hosts, silence
     /// means less, and each false suspension would add load. See `journal/failure-detection.md`.
     pub fn get_silence_limit(self, suspicion_timeout: Duration) -> Duration {
-        (4 * self.get_mean_peak_delay()).clamp(suspicion_timeout, 10 * suspicion_timeout)
+        let [min, max] =
+            [Timeouts::MIN_SILENCE_LIMIT, Timeouts::MAX_SILENCE_LIMIT].map(|each| each.scale_to(suspicion_timeout));
+        (4 * self.get_mean_peak_delay()).clamp(min, max)
     }
 
     /// One lagging daemon has probably paused, and must not delay the others. Many mean overload.

@@ -1,0 +1,99 @@
+//! Every duration that scales with `suspicion_timeout`, and the relations between them.
+//!
+//! Each entry states its value at the default `suspicion_timeout` of 100 ms. The setting can change at run time, so call
+//! [`Context::get_duration`](crate::context::Context::get_duration) at each use, and do not store the result.
+
+use std::time::Duration;
+
+const DEFAULT_SUSPICION_TIMEOUT_US: u64 = 100_000;
+
+/// A multiple of `suspicion_timeout`.
+#[derive(Clone, Copy)]
+pub(crate) struct Timeout {
+    default_us: u64,
+}
+
+impl Timeout {
+    const fn from_millis(default_ms: u64) -> Self {
+        Self { default_us: 1000 * default_ms }
+    }
+
+    #[inline]
+    pub fn scale_to(self, suspicion_timeout: Duration) -> Duration {
+        let suspicion_timeout_us = suspicion_timeout.as_micros() as u64;
+        Duration::from_micros(suspicion_timeout_us * self.default_us / DEFAULT_SUSPICION_TIMEOUT_US)
+    }
+}
+
+/// The table.
+pub(crate) struct Timeouts;
+
+/// Silence.
+impl Timeouts {
+    /// The least silence after which a daemon is suspended, or the ring reforms.
+    pub const MIN_SILENCE_LIMIT: Timeout = Timeout::from_millis(100);
+    /// The highest value to which slow answers of the other daemons raise that limit.
+    pub const MAX_SILENCE_LIMIT: Timeout = Timeout::from_millis(800);
+    /// The upper limit of every retransmission timeout.
+    pub const MAX_RETRY_INTERVAL: Timeout = Timeout::from_millis(20);
+    /// A longer delay of this process's own event loop counts as a pause, which no timer includes.
+    pub const MAX_POLL_DELAY: Timeout = Timeout::from_millis(10);
+}
+
+/// The ring.
+impl Timeouts {
+    /// How long the leader keeps an idle token.
+    pub const IDLE_HOLD: Timeout = Timeout::from_millis(25);
+    /// How long a member that is far from the token may leave its inputs unread.
+    pub const MAX_INPUT_DEFERRAL: Timeout = Timeout::from_millis(20);
+    /// A member that has left the token unacknowledged for this long is reported in a reformation.
+    pub const SUCCESSOR_SILENCE: Timeout = Timeout::from_millis(50);
+}
+
+/// The quorum lease.
+impl Timeouts {
+    pub const BASE_LEASE: Timeout = Timeout::from_millis(1200);
+    /// The addition for every 8 ring members.
+    pub const LEASE_STEP: Timeout = Timeout::from_millis(100);
+    /// The lease of a ring that could run without the hosts of another generation's list.
+    pub const REDUCED_LEASE: Timeout = Timeout::from_millis(400);
+    pub const LEASE_ROUND_INTERVAL: Timeout = Timeout::from_millis(50);
+}
+
+/// A daemon's contact with its generation.
+impl Timeouts {
+    pub const JOIN_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// After this silence of its contact, a joining daemon probes other hosts, and an admitted one refers nobody.
+    pub const CONTACT_SILENCE: Timeout = Timeout::from_millis(100);
+    /// How long an incarnation waits for its first quorum.
+    pub const FIRST_QUORUM_WAIT: Timeout = Timeout::from_millis(3000);
+    /// The range of the time for which a generation that is being founded may admit nobody.
+    pub const MIN_GROWTH_WAIT: Timeout = Timeout::from_millis(200);
+    pub const MAX_GROWTH_WAIT: Timeout = Timeout::from_millis(1000);
+    /// After this silence of its upstream, or a gap of this age in its stream, a leaf asks for another upstream.
+    pub const UPSTREAM_SILENCE: Timeout = Timeout::from_millis(200);
+    pub const MAX_STREAM_GAP_AGE: Timeout = Timeout::from_millis(500);
+    pub const REATTACHMENT_REQUEST_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// While its oldest request has this age, a leaf reads new requests only once per interval.
+    pub const REQUEST_BACKLOG_AGE: Timeout = Timeout::from_millis(25);
+    pub const REQUEST_BACKLOG_READ_INTERVAL: Timeout = Timeout::from_millis(10);
+}
+
+/// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
+macro_rules! assert_shorter {
+    ($($($count:literal *)? $term:ident),+ => $limit:ident) => {
+        const _: () = assert!(0 $(+ $($count *)? Timeouts::$term.default_us)+ < Timeouts::$limit.default_us);
+    };
+}
+
+// Several attempts precede a suspicion.
+assert_shorter!(4 * MAX_RETRY_INTERVAL => MIN_SILENCE_LIMIT);
+// Neither an idle ring nor deferred input looks like a failure, or gets a pre-vote granted.
+assert_shorter!(IDLE_HOLD, MAX_INPUT_DEFERRAL => SUCCESSOR_SILENCE);
+assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);
+// A lease outlasts the longest silence limit, the reformation that follows, and the two rounds that renew it.
+assert_shorter!(MAX_SILENCE_LIMIT, 2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => BASE_LEASE);
+assert_shorter!(2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => REDUCED_LEASE);
+assert_shorter!(REDUCED_LEASE => BASE_LEASE);
+assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
+assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
