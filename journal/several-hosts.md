@@ -212,3 +212,16 @@ All runs offered 7,000 sends/s. The audit's clients, unlike the benchmark's, joi
 - Neither audit run had a wrong order or a gap. The collapsed run reported 146 `NoGap`, all of them events after the connection's last, at the end of an incomplete drain,
   and 105 `Removal`, all `daemon_failed` views for daemons without an injected fault. Its histories lack one host, which was destroyed.
 - The loss probe and the wait for promises were changed afterwards, in 1fd50ff. That code has not run on 400 hosts.
+
+## The benchmark's last steps on 400 hosts
+
+Two runs on 400 hosts of 2 cores had no report 130 s after their drain. Three others took about 60 s, of which the check was 25 s.
+400 `bench` processes on loopback addresses did not reproduce that, so its cause is not established. They showed three costs that grow with the hosts.
+
+| Cost | Change | Result |
+| --- | --- | --- |
+| The checker kept the view index of every history until all were loaded, and most of their views are equal | It loads 32 histories at a time | With `--merge` on 2 cores, the peak RSS fell from 2,830 to 830 MiB, and the page faults from 833,000 to 423,000. It still takes 11 s. First-touch page faults are far slower on a new virtual machine |
+| Host 0 served 16 hosts at a time, and waited for the slowest of each 16 | 16 threads take hosts from one queue | Not measured on separate hosts |
+| Each host killed its daemon after its own clock estimate, so the later estimates ran while the remaining daemons probed every host | All daemons end before the first estimate | Not measured on separate hosts |
+
+Every host now prints the generators' own totals before these steps, and host 0 prints the progress of the transfer.

@@ -97,8 +97,8 @@ fn run_in_directory(args: &BenchArgs, plan: &Plan, directory: PathBuf) -> Result
     if args.hosts.no_collect {
         return Ok(exit_code);
     }
-    let (is_first_host, directories) = (hosts.own_index == 0, vec![directory.clone()]);
-    run_interruptibly(move || hosts.collect_files(&result, &directory))?;
+    let (is_first_host, is_quiet, directories) = (hosts.own_index == 0, args.quiet, vec![directory.clone()]);
+    run_interruptibly(move || hosts.collect_files(&result, &directory, is_quiet))?;
     if is_first_host { report_run(args, directories) } else { Ok(exit_code) }
 }
 

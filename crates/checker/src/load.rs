@@ -13,6 +13,8 @@ use crate::log::{Log, Record, ViewRecord, hash_name};
 use crate::violation::Findings;
 use crate::{ConnectionOptions, End, Summary};
 
+const MAX_LOADER_COUNT: usize = 32;
+
 type Views = HashMap<(u64, u64), ViewEntry>;
 
 /// The index of one log.
@@ -27,12 +29,15 @@ struct Loader {
 }
 
 pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut Findings) -> io::Result<History> {
-    let loaders = map_in_parallel(&logs, |log| {
+    let load_log = |log: &Log| {
         let mut loader = Loader::default();
         log.visit_records(|handle, time_ns, record| loader.handle_record(handle, time_ns, record)).map(|()| loader)
-    });
+    };
+    // Many logs have the same views, so the indices of hundreds of logs together would take gigabytes.
+    let loaders = logs.chunks(MAX_LOADER_COUNT).flat_map(|logs| map_in_parallel(logs, load_log));
+    let mut connection_ranges = Vec::new();
     let (mut history, mut views) = (History::default(), Views::new());
-    for (log, loader) in logs.into_iter().zip(loaders) {
+    for loader in loaders {
         let loader = loader?;
         let start = history.infos.len();
         history.infos.extend(loader.history.infos);
@@ -40,7 +45,7 @@ pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut
         history.sends.extend(loader.history.sends);
         history.group_names.extend(loader.history.group_names);
         history.has_invalid_positions |= loader.history.has_invalid_positions;
-        history.logs.push((log, start..history.infos.len()));
+        connection_ranges.push(start..history.infos.len());
         for view in loader.views.values() {
             merge_view(&mut views, view.borrow_record(), view.first_receive_ns, view.receiver_id, findings);
         }
@@ -49,6 +54,7 @@ pub(crate) fn load_history(logs: Vec<Log>, summary: &mut Summary, findings: &mut
         summary.refused_count += loader.refused_count;
         findings.merge_findings(loader.findings);
     }
+    history.logs = logs.into_iter().zip(connection_ranges).collect();
     summary.send_count = history.sends.iter().map(|sends| sends.len() as u64).sum();
     history.views = views.into_values().collect();
     history.views.sort_unstable_by_key(|view| (view.generation_id, view.position));

@@ -59,7 +59,7 @@ impl LocalCluster {
 
     /// Queries the daemons in parallel, because a member of a large ring takes up to 20 ms to answer.
     fn check_statuses(&self, indices: &[usize], is_expected: &(impl Fn(&Status) -> bool + Sync)) -> Result<()> {
-        run_in_parallel(indices, |&index| {
+        run_in_parallel(indices.iter(), indices.len(), |&index| {
             let status = self.query_status(index)?.status;
             ensure!(is_expected(&status), describe_status(&status));
             Ok(())

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Result, bail};
-use ordercast::{Connection, Error, EventRef, NoticeReason};
+use ordercast::{Connection, Error, EventRef, NoticeReason, Service};
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 
 use super::connector::format_client_name;
@@ -42,6 +42,18 @@ impl Context {
         let counts = &mut self.outcome.send_counts[measured_us as usize / 1_000_000];
         counts.accepted_count += u64::from(is_accepted);
         counts.refused_count += u64::from(!is_accepted);
+    }
+
+    #[inline]
+    fn record_latency(&mut self, scheduled_us: u32, now_ns: u64, service: Service) {
+        let latency_us = self.get_delay_us(scheduled_us, now_ns);
+        self.progress.latency_sum_us += latency_us;
+        self.progress.max_latency_us = self.progress.max_latency_us.max(latency_us);
+        if scheduled_us >= self.warmup_us {
+            let Outcome { agreed_latency, safe_latency, .. } = &mut self.outcome;
+            let histogram = if service == Service::Safe { safe_latency } else { agreed_latency };
+            histogram.record_samples(Some(latency_us), 1);
+        }
     }
 
     /// Takes a latency sample if `request` is a join of the churn.
@@ -259,11 +271,10 @@ impl Client {
                     let header = Header::read(message.content.payload);
                     context.recorder.record_delivery(self.handle, now_ns, header.send_index, &message);
                     context.outcome.received_names.record_member(&message.sender);
-                    let latency_us =
-                        if self.is_slow_reader { 0 } else { context.get_delay_us(header.scheduled_us, now_ns) };
                     context.progress.delivered_count += 1;
-                    context.progress.latency_sum_us += latency_us;
-                    context.progress.max_latency_us = context.progress.max_latency_us.max(latency_us);
+                    if !self.is_slow_reader {
+                        context.record_latency(header.scheduled_us, now_ns, message.content.service);
+                    }
                     context.last_activity_ns = now_ns;
                     continue;
                 }

@@ -123,6 +123,9 @@ pub struct Outcome {
     pub outages: Vec<Outage>,
     /// Time from the scheduled time of a send to the call, which is the generator's own delay.
     pub send_lag: Histogram,
+    /// Of the deliveries of the measured interval, except those to slow readers.
+    pub agreed_latency: Histogram,
+    pub safe_latency: Histogram,
     /// Clients that received the slow-reader notice after the load had started.
     pub notified_slow_readers: Vec<u32>,
     pub received_names: ReceivedNames,

@@ -32,11 +32,9 @@ impl HostGroup {
         if self.own_index > 0 {
             return query_first_host(&mut self.links[0].1).context("lost the connection to host 0");
         }
-        for links in self.links.chunks_mut(CONCURRENT_HOST_COUNT) {
-            run_in_parallel(links, |(index, stream)| {
-                answer_queries(stream).with_context(|| format!("lost the connection to host {index}"))
-            })?;
-        }
+        run_in_parallel(self.links.iter_mut(), CONCURRENT_HOST_COUNT, |(index, stream)| {
+            answer_queries(stream).with_context(|| format!("lost the connection to host {index}"))
+        })?;
         Ok(ClockEstimate::default())
     }
 }

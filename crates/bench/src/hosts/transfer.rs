@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::net::{Shutdown, TcpStream};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
@@ -13,19 +15,24 @@ use crate::host_result::{HostResult, format_history_name};
 use crate::parallel::run_in_parallel;
 
 const COMPRESSION_LEVEL: i32 = 1;
+const HOSTS_PER_PROGRESS_LINE: usize = 100;
 
 impl HostGroup {
     /// On host 0, writes the files of every other host to `directory`. On the others, sends those files.
-    pub fn collect_files(mut self, own_result: &HostResult, directory: &Path) -> Result<()> {
+    pub fn collect_files(mut self, own_result: &HostResult, directory: &Path, is_quiet: bool) -> Result<()> {
         if self.own_index > 0 {
             return send_files(&mut self.links[0].1, own_result, directory)
                 .context("cannot send the histories to host 0");
         }
-        self.links.chunks(CONCURRENT_HOST_COUNT).try_for_each(|links| {
-            run_in_parallel(links, |(index, stream)| {
-                receive_files(stream, *index, directory)
-                    .with_context(|| format!("cannot receive the histories of host {index}"))
-            })
+        let (start_time, received_count) = (Instant::now(), AtomicUsize::new(0));
+        run_in_parallel(self.links.iter(), CONCURRENT_HOST_COUNT, |(index, stream)| {
+            receive_files(stream, *index, directory)
+                .with_context(|| format!("cannot receive the histories of host {index}"))?;
+            let count = received_count.fetch_add(1, Ordering::Relaxed) + 1;
+            if !is_quiet && (count.is_multiple_of(HOSTS_PER_PROGRESS_LINE) || count == self.links.len()) {
+                eprintln!("received the histories of {count} hosts in {} ms", start_time.elapsed().as_millis());
+            }
+            Ok(())
         })
     }
 }

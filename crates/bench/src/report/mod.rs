@@ -18,7 +18,6 @@ use serde::Serialize;
 use self::resources::{REFORMATION_COUNTER, Resources, SUSPENSION_COUNTER, find_max_counter};
 use self::samples::{HistogramSet, Kind, Sampler, Samples};
 use self::scenario::{build_scenario, merge_faults};
-#[cfg(feature = "peers")]
 pub use self::summary::{write_latency_heading, write_quantiles};
 use self::targeting::Targeting;
 use crate::clock::{MILLISECOND_NS, SECOND_NS};

@@ -7,6 +7,7 @@ mod load;
 mod meter;
 mod observer;
 mod targets;
+mod totals;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -21,6 +22,7 @@ use ordercast_daemon::config::ShaperSection;
 use self::generators::Generators;
 use self::meter::Meter;
 use self::observer::Observer;
+use self::totals::UncheckedTotals;
 use crate::args::BenchArgs;
 use crate::clock::{Clock, MILLISECOND_NS};
 use crate::cluster::command::FORMATION_TIMEOUT;
@@ -103,10 +105,16 @@ pub fn run_workload(args: &BenchArgs, plan: &Plan, hosts: &mut HostGroup, direct
     run.print_progress(format_args!("the drain took {} ms", drain_start.elapsed().as_millis()));
     run.observer.poll_cluster(&run.cluster, clock, &run.faults);
     run.detect_exits()?;
-    let clock_error_ns = first_estimate.bound_error_until(&run.hosts.estimate_clock()?);
     let outcomes = run.generators.send_query(&Command::Finish)?;
+    let totals = run.hosts.combine_values(UncheckedTotals::new(&outcomes), UncheckedTotals::merge_with)?;
+    if run.hosts.get_host_count() > 1 {
+        run.print_progress(format_args!("{totals}"));
+    }
 
-    let config = &run.cluster.get_config().node;
+    // All hosts end their daemons now. Any that outlived the others would load the network with probes of every host.
+    let config = run.cluster.get_config().node.clone();
+    drop(run.cluster);
+    let clock_error_ns = first_estimate.bound_error_until(&run.hosts.estimate_clock()?);
     Ok(HostResult {
         host_index: run.hosts.own_index,
         run: RunParameters {

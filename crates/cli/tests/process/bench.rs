@@ -279,7 +279,8 @@ fn no_process_outlives_an_interrupted_or_killed_run() {
 }
 
 /// Runs two hosts on loopback addresses that depend on the process id, so that concurrent test runs do not collide.
-fn run_two_hosts(bench: &Bench, test_index: u8, arguments: &[&str]) {
+/// Returns the standard error of host 0.
+fn run_two_hosts(bench: &Bench, test_index: u8, arguments: &[&str]) -> String {
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let addresses = [1, 2].map(|host| format!("127.{high}.{low}.{}", 10 * test_index + host));
     let hosts = addresses.join(",");
@@ -287,17 +288,27 @@ fn run_two_hosts(bench: &Bench, test_index: u8, arguments: &[&str]) {
         let host_arguments = ["--hosts", &hosts, "--host-index", index, "--directory", index];
         bench.start_run(&[&host_arguments, arguments].concat())
     });
-    for mut process in processes {
-        process.wait_for_exit().expect_success();
-    }
+    let [_, first_stderr] = processes.map(|mut process| {
+        let outcome = process.wait_for_exit();
+        let stderr = outcome.stderr.clone();
+        outcome.expect_success();
+        stderr
+    });
+    first_stderr
 }
 
 #[test]
 fn first_host_reports_on_all_hosts() {
     let bench = Bench::new();
-    run_two_hosts(&bench, 1, &["--set", "fault=[{ at_s = 0.2, action = 'kill', target = 'leaf', duration_s = 0.3 }]"]);
+    let stderr = run_two_hosts(
+        &bench,
+        1,
+        &["--set", "fault=[{ at_s = 0.2, action = 'kill', target = 'leaf', duration_s = 0.3 }]"],
+    );
     let report = bench.read_report();
     assert_eq!(report["hosts"].as_array().unwrap().len(), 2);
+    let totals = format!("{} sends accepted, {} refused", report["sent_count"], report["refused_count"]);
+    assert!(stderr.contains(&totals) && stderr.contains("unchecked agreed"), "{stderr}");
     assert_eq!((&report["history"]["survivor_count"], &report["disconnect_count"]), (&30.into(), &5.into()));
     let [same_host, all] = [&report["latency_ms"]["same_host"], &report["latency_ms"]]
         .map(|set| get_count(&set["agreed"]["sample_count"]));
