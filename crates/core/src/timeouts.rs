@@ -20,8 +20,7 @@ impl Timeout {
 
     #[inline]
     pub fn scale_to(self, suspicion_timeout: Duration) -> Duration {
-        let suspicion_timeout_us = suspicion_timeout.as_micros() as u64;
-        Duration::from_micros(suspicion_timeout_us * self.default_us / DEFAULT_SUSPICION_TIMEOUT_US)
+        Duration::from_nanos(suspicion_timeout.as_nanos() as u64 * self.default_us / DEFAULT_SUSPICION_TIMEOUT_US)
     }
 }
 
