@@ -40,7 +40,7 @@ impl HostRow {
                 VariantName(summary.role),
                 escape_text(&summary.build_info.version),
                 escape_text(&summary.build_info.build),
-                summary.build_info.protocol_version,
+                summary.build_info.protocol_versions,
                 escape_text(&summary.key_fingerprints.join(",")),
                 escape_text(&summary.hosts_digest),
                 summary.client_count,
@@ -54,11 +54,14 @@ impl HostRow {
 }
 
 fn list_differences(own: &DaemonSummary, other: &DaemonSummary) -> impl Iterator<Item = &'static str> + use<> {
+    let (own_settings, other_settings) = (own.proposed_settings, other.proposed_settings);
     let differences = [
         (own.generation.zip(other.generation).is_some_and(|(own, other)| own != other), "other generation"),
         (own.build_info != other.build_info, "other build"),
         (own.key_fingerprints != other.key_fingerprints, "other key file"),
         (own.hosts_digest != other.hosts_digest, "other host list"),
+        (own_settings.get_timeouts() != other_settings.get_timeouts(), "other timeouts"),
+        (own_settings.protocol_version != other_settings.protocol_version, "other protocol_version"),
     ];
     differences.into_iter().filter_map(|(differs, note)| differs.then_some(note))
 }

@@ -47,7 +47,7 @@ enum Command {
     Clients(socket::RateReportArgs),
     /// Show a live view of the ring
     Top(top::TopArgs),
-    /// Wait until a daemon is active, its ring is complete and the cluster uses its host list
+    /// Wait until a daemon is active, its ring is complete and the cluster uses its host list, timeouts and protocol version
     Wait(wait::WaitArgs),
     /// Make a daemon reload its configuration, and fail if it refuses
     Reload(reload::ReloadArgs),

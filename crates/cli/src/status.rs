@@ -1,6 +1,8 @@
 //! `ordercast status`.
 
-use ordercast_daemon::admin::{Event, IncompatiblePeer, RecentEvent, Role, State, Status, StatusReport, Topic};
+use ordercast_daemon::admin::{
+    DynamicSettings, Event, IncompatiblePeer, RecentEvent, Role, State, Status, StatusReport, Topic,
+};
 
 use crate::escape::{escape_message, escape_text, join_names};
 use crate::hosts::list_outcomes;
@@ -52,6 +54,8 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     if let Some(generation) = status.generation {
         let (ring_epoch, position) = (status.ring_epoch, status.position);
         fields.push(("order", format!("generation {generation:016x}, ring epoch {ring_epoch}, position {position}")));
+        fields.push(("settings", describe_settings(status.settings)));
+        fields.extend(describe_settings_change(status).map(|description| ("pending", description)));
     }
     let suspended = join_names(status.daemons.iter().filter(|daemon| daemon.is_suspended).map(|daemon| &daemon.name));
     if !suspended.is_empty() {
@@ -87,6 +91,22 @@ pub fn describe_host_change(status: &Status) -> Option<String> {
         format!("hosts has other names on {}{suffix}", join_names(&mismatch.daemons))
     });
     adoption.into_iter().chain(mismatch).reduce(|first, second| format!("{first}; {second}"))
+}
+
+fn describe_settings(settings: DynamicSettings) -> String {
+    format!(
+        "protocol_version {}, suspicion_timeout_ms {}, removal_timeout_ms {}",
+        settings.protocol_version,
+        settings.suspicion_timeout.as_millis(),
+        settings.removal_timeout.as_millis()
+    )
+}
+
+/// Returns `None` if the cluster uses this daemon's timeouts and protocol version.
+pub fn describe_settings_change(status: &Status) -> Option<String> {
+    let description = "the cluster has not adopted this daemon's timeouts or protocol_version; \
+                       `ordercast hosts` names the daemons with other values";
+    (!status.has_current_settings && status.state == State::Active).then(|| description.to_owned())
 }
 
 fn abbreviate_list<T>(elements: &[T], describe_element: impl Fn(&T) -> String) -> impl Iterator<Item = String> {
@@ -130,6 +150,7 @@ fn describe_event(event: &Event) -> String {
         Event::StateDivergence => "this replica's state differed from the ring's".into(),
         Event::QuorumChange { has_quorum } => format!("quorum {}", if *has_quorum { "reached" } else { "lost" }),
         Event::HostListChange { host_count } => format!("host list changed to {host_count} hosts"),
+        Event::SettingsChange(settings) => format!("settings changed to {}", describe_settings(*settings)),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {
             let [field, local_value, peer_value] = [field, local_value, peer_value].map(escape_text);
             format!("configuration mismatch: {field} is {local_value} here and {peer_value} at {peer}")

@@ -8,7 +8,7 @@ use ordercast_daemon::admin::State;
 
 use crate::output::VariantName;
 use crate::socket::SocketArgs;
-use crate::status::describe_host_change;
+use crate::status::{describe_host_change, describe_settings_change};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -52,7 +52,7 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<()> {
     ensure!(report.faults.is_empty(), "the daemon cannot serve clients: {}", report.faults.join("; "));
     ensure!(active_count >= expected_count, "{active_count} daemons are active, expected {expected_count}");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
-    if let Some(description) = describe_host_change(&status) {
+    if let Some(description) = describe_host_change(&status).or_else(|| describe_settings_change(&status)) {
         bail!(description);
     }
     Ok(())

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Parameters that must be equal on all daemons. A daemon that differs is not admitted.
+use crate::{SUPPORTED_VERSIONS, VersionRange};
+
+/// Parameters that are equal on all daemons of a generation. A daemon that differs is not admitted, except in the
+/// [`DynamicSettings`](crate::DynamicSettings), for which it takes the generation's values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// Number of daemons that circulate the token. [`Settings::FLAT_RING`] selects all of them.
@@ -18,6 +21,8 @@ pub struct Settings {
     pub removal_timeout: Duration,
     /// Largest datagram that the node emits, before the I/O layer adds its envelope. At least 512.
     pub max_datagram_bytes: usize,
+    /// Selects the encodings and the sequencer's behavior. It is one of [`Tuning::supported_versions`].
+    pub protocol_version: u8,
 }
 
 impl Settings {
@@ -33,6 +38,7 @@ impl Default for Settings {
             suspicion_timeout: Duration::from_millis(100),
             removal_timeout: Duration::from_secs(10),
             max_datagram_bytes: 1400,
+            protocol_version: SUPPORTED_VERSIONS.min,
         }
     }
 }
@@ -60,6 +66,10 @@ pub struct Tuning {
     pub is_accelerated: bool,
     /// Where a token holder sends its entries instead of to each member. Repair always uses unicast.
     pub multicast_address: Option<SocketAddr>,
+    /// The value of `suspicion_timeout` before a decrease that the cluster may not have completed, or zero.
+    pub previous_suspicion_timeout: Duration,
+    /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
+    pub supported_versions: VersionRange,
 }
 
 impl Default for Tuning {
@@ -75,6 +85,8 @@ impl Default for Tuning {
             stream_batch_spacing: Duration::from_micros(20),
             is_accelerated: true,
             multicast_address: None,
+            previous_suspicion_timeout: Duration::ZERO,
+            supported_versions: SUPPORTED_VERSIONS,
         }
     }
 }

@@ -11,12 +11,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::Time;
 use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
 use crate::datagram::Control;
 use crate::host_list::HostList;
 use crate::status::{Event, RefusalReason};
-use crate::{Settings, Time};
 
 /// Hosts before the candidate that are probed in each round.
 const SWEEP_HOST_COUNT: usize = 3;
@@ -60,27 +60,6 @@ pub(crate) fn send_probe(
 ) {
     let (applicant, settings) = (applicant.clone(), context.config.settings.clone());
     context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_founding_vote });
-}
-
-/// Reports the first field in which `settings` differ from the local ones, and returns whether there is one.
-pub(crate) fn report_mismatch(context: &mut Context, peer: SocketAddr, settings: &Settings) -> bool {
-    let describe_fields = |settings: &Settings| {
-        let ring_size =
-            if settings.ring_size == Settings::FLAT_RING { "all".into() } else { settings.ring_size.to_string() };
-        [
-            ("ring_size", ring_size),
-            ("commit_copies", settings.commit_copies.to_string()),
-            ("suspicion_timeout_ms", settings.suspicion_timeout.as_millis().to_string()),
-            ("removal_timeout_ms", settings.removal_timeout.as_millis().to_string()),
-            ("mtu", format!("{} usable bytes", settings.max_datagram_bytes)),
-        ]
-    };
-    let mut fields = describe_fields(&context.config.settings).into_iter().zip(describe_fields(settings));
-    let Some(((field, local_value), (_, peer_value))) = fields.find(|(local, peer)| local != peer) else {
-        return false;
-    };
-    context.output.report_event(Event::ConfigMismatch { peer, field: field.into(), local_value, peer_value });
-    true
 }
 
 impl Discovery {
@@ -148,8 +127,8 @@ impl Discovery {
     pub fn handle_refusal(&mut self, context: &Context, hosts: &HostList, source: SocketAddr, reply: &RefusalReply) {
         match reply.reason {
             // Two majorities of one list overlap, so they cannot both have a quorum.
-            RefusalReason::OtherSettings if reply.hosts_digest == hosts.digest => {}
-            RefusalReason::OtherCluster | RefusalReason::OtherSettings => {
+            RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion if reply.hosts_digest == hosts.digest => {}
+            RefusalReason::OtherCluster | RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion => {
                 // A daemon with another name has only reused the address of a listed host.
                 let index = find_host(context, &reply.name)
                     .filter(|&index| context.config.hosts[index].address == Some(source));

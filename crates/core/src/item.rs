@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadRef;
 use crate::digest::Digest;
+use crate::dynamic_settings::SettingsState;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::status::{Event, ReformationReason};
@@ -97,6 +98,10 @@ pub(crate) enum ClusterItem {
     },
     /// Only to the daemons that have reported their stop.
     Stop(StopState),
+    /// After each change, and after the admission of a daemon that proposes other values.
+    Settings(SettingsState),
+    /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::record::RecordType::SettingsProposal).
+    ProposalOrdered,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

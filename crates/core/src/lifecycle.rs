@@ -157,6 +157,7 @@ impl Lifecycle {
         if let Phase::Participating(participant) = &self.phase {
             self.host_change.propose_hosts(context, &self.hosts, participant, &mut self.clients);
         }
+        self.propose_settings(context);
     }
 
     /// Clients stay connected if the generation has seen none of their requests.

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::datagram::Reassembly;
 use crate::delivery::{GroupCursor, Traffic};
 use crate::discovery::Discovery;
+use crate::dynamic_settings::SettingsProposal;
 use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
@@ -21,7 +22,7 @@ use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, 
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
 use crate::timeouts::Timeouts;
-use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Time};
+use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Settings, SettingsChangeError, Time};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
 const MAX_READ_DELAY: Duration = Duration::from_millis(5);
@@ -33,6 +34,7 @@ const MAX_OMITTED_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 ///
 /// Pass any number of inputs, then call [`Node::poll_output`], and call it again by the deadline that it returns.
 pub struct Node {
+    /// Its dynamic settings are the effective ones. The applicant's proposal has the configured ones.
     config: Config,
     counters: Counters,
     random: fastrand::Rng,
@@ -111,6 +113,7 @@ impl Node {
     pub fn poll_output(&mut self, now: Time, output: &mut dyn Output) -> Time {
         self.set_time(now);
         let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
+        self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         self.deferral = InputDeferral {
             requests_until: deferral.requests_until + self.paused,
             datagrams_until: deferral.datagrams_until + self.paused,
@@ -234,6 +237,26 @@ impl Node {
         Ok(())
     }
 
+    /// Decides whether [`Node::set_settings`] accepts `config`. A refused one can become acceptable when the cluster
+    /// has completed a change.
+    pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
+        self.lifecycle.check_settings(config)
+    }
+
+    /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
+    /// The cluster adopts them once every daemon proposes them.
+    pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
+        self.check_settings(config)?;
+        self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
+        self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
+        Ok(())
+    }
+
+    /// See [`Status::settings`].
+    pub fn get_settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
     /// Replaces `Config::address`, which ends the incarnation. Connections that it has served get a notice.
     pub fn set_address(&mut self, now: Time, address: SocketAddr, output: &mut dyn Output) {
         self.config.address = address;
@@ -312,6 +335,8 @@ impl Node {
             configured_daemon_count: quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count),
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
+            settings: self.config.settings.get_dynamic_settings(),
+            has_current_settings: self.lifecycle.has_current_settings(),
             daemons,
             refusals: self.list_refusals(),
         }

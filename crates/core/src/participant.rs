@@ -65,13 +65,14 @@ impl Participant {
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
             offer_position,
+            proposal: applicant.proposal,
         };
         Self {
             generation,
             replica: Replica::new(identity.incarnation),
             identity,
             applicant: applicant.clone(),
-            delivery: Delivery::new(HostList::new(&config.hosts)),
+            delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),
             uplink: None,
             is_uplink_local: false,
             contact,
@@ -344,7 +345,7 @@ impl Participant {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;
                 if !self.is_removed {
-                    let (identity, applicant) = (self.identity.clone(), self.applicant.clone());
+                    let (identity, applicant) = (Box::new(self.identity.clone()), self.applicant.clone());
                     let settings = context.config.settings.clone();
                     context.send_control(self.contact, &Control::Join { generation, identity, applicant, settings });
                 }

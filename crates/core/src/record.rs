@@ -46,6 +46,8 @@ pub(crate) enum RecordType {
     HostList,
     /// An upstream's replacement for messages of several origins. See [`descriptor`](crate::descriptor).
     Descriptors,
+    /// A `ProposalRecord`.
+    SettingsProposal,
 }
 
 impl RecordType {

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::DynamicSettings;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -64,6 +66,10 @@ pub struct Status {
     pub is_host_list_current: bool,
     /// Set while the `hosts` of other active daemons differs from this daemon's.
     pub host_list_mismatch: Option<HostListMismatch>,
+    /// The values by which this daemon runs: the cluster's, or its own until it is admitted.
+    pub settings: DynamicSettings,
+    /// Whether the cluster has completed the change to this daemon's timeouts, and uses at least its protocol version.
+    pub has_current_settings: bool,
     pub daemons: Vec<DaemonStatus>,
     /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.
     pub refusals: Vec<Refusal>,
@@ -84,6 +90,8 @@ pub enum RefusalReason {
     NameInUse,
     /// The cluster has `MAX_DAEMON_COUNT` daemons.
     DaemonLimit,
+    /// The refused daemon's build does not support the protocol version that the other one uses.
+    UnsupportedVersion,
 }
 
 /// A request for admission that was refused.
@@ -104,6 +112,7 @@ impl fmt::Display for RefusalReason {
             Self::DuplicateName => "two running daemons have the same name",
             Self::DuplicateAddress => "two running daemons have the same address",
             Self::NameInUse => "the cluster has a daemon with that name at another address",
+            Self::UnsupportedVersion => "the refused daemon's build does not support the cluster's protocol_version",
             Self::DaemonLimit => "the cluster has the maximum number of daemons",
         })
     }
@@ -313,4 +322,6 @@ pub enum Event {
     LeafShareChange {
         percent: u32,
     },
+    /// This daemon now runs by these settings of its cluster.
+    SettingsChange(DynamicSettings),
 }

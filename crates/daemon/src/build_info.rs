@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::sync::LazyLock;
 
+use ordercast_core::{SUPPORTED_VERSIONS, VersionRange};
 use serde::{Deserialize, Serialize};
 
 /// Linkers put the notes directly after the program headers.
@@ -16,16 +17,20 @@ pub struct BuildInfo {
     pub version: String,
     /// The start of the executable's GNU build ID, as `file` and `readelf -n` print it, or `unknown`.
     pub build: String,
-    /// The version of the datagrams between daemons.
-    pub protocol_version: u8,
+    /// The versions of the protocol between daemons that it supports.
+    pub protocol_versions: VersionRange,
     pub client_protocol_version: u32,
+}
+
+pub(crate) fn get_supported_versions() -> VersionRange {
+    SUPPORTED_VERSIONS
 }
 
 pub fn get_build_info() -> &'static BuildInfo {
     static BUILD_INFO: LazyLock<BuildInfo> = LazyLock::new(|| BuildInfo {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         build: read_build_id().unwrap_or_else(|| "unknown".to_owned()),
-        protocol_version: crate::envelope::VERSION,
+        protocol_versions: get_supported_versions(),
         client_protocol_version: ordercast_wire::handshake::PROTOCOL_VERSION,
     });
     &BUILD_INFO
@@ -42,10 +47,10 @@ fn read_build_id() -> Option<String> {
 
 impl fmt::Display for BuildInfo {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { version, build, protocol_version, client_protocol_version } = self;
+        let Self { version, build, protocol_versions, client_protocol_version } = self;
         write!(
             formatter,
-            "{version} (build {build}, protocol {protocol_version}, client protocol {client_protocol_version})"
+            "{version} (build {build}, protocol {protocol_versions}, client protocol {client_protocol_version})"
         )
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_checker::End;
 use ordercast_core::status::{Event, Role, State, Status, SuspensionReason};
-use ordercast_core::{Config, CopyBacklog, Host, HostChangeError, Node, Time};
+use ordercast_core::{Config, CopyBacklog, Host, HostChangeError, Node, SettingsChangeError, Time};
 
 use crate::clients::{Clients, SendCounts};
 use crate::faults::FaultRecord;
@@ -228,6 +228,19 @@ impl Cluster {
         self.parameters.configured_host_count = self.parameters.configured_host_count.min(configured_hosts.len());
         self.hosts[host].config.previous_hosts = build_host_list(previous_hosts);
         self.reload_hosts(host, build_host_list(configured_hosts))
+    }
+
+    /// Edits the timeouts or the protocol version in one host's configuration file, and reloads it.
+    pub fn reload_settings(
+        &mut self,
+        host: HostIndex,
+        edit: impl FnOnce(&mut Config),
+    ) -> Result<(), SettingsChangeError> {
+        self.schedule_wakeup(host, self.now);
+        let HostState { config, process, .. } = &mut self.hosts[host];
+        edit(config);
+        trace!(self.parameters.trace_level, Events, self.now, "d{host} reloads {:?}", config.settings);
+        process.as_mut().map_or(Ok(()), |process| process.node.set_settings(config))
     }
 
     /// Like [`Self::change_hosts`], with any names and addresses.

@@ -61,7 +61,7 @@ fn draw_settings(rng: &mut Rng, host_count: usize) -> Settings {
     let removal_timeout =
         if draw_chance(rng, 0.02) { default.removal_timeout } else { suspicion_timeout * rng.u32(8..=16) };
     let max_datagram_bytes = draw_weighted(rng, &[(2, 512), (5, 1400), (2, 8900), (1, 60_000)]);
-    Settings { ring_size, commit_copies, suspicion_timeout, removal_timeout, max_datagram_bytes }
+    Settings { ring_size, commit_copies, suspicion_timeout, removal_timeout, max_datagram_bytes, ..default }
 }
 
 /// Half of the runs have the automatic number, and a quarter make nearly every daemon a replica.
@@ -87,6 +87,7 @@ pub(crate) fn draw_tuning(rng: &mut Rng) -> Tuning {
         is_leaf_only: false,
         is_accelerated: draw_chance(rng, 0.8),
         multicast_address: draw_chance(rng, 0.2).then_some(MULTICAST_ADDRESS),
+        ..Tuning::default()
     }
 }
 

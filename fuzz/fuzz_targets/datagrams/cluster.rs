@@ -86,6 +86,7 @@ fn create_node(index: usize, now: Time, has_follower: bool) -> Node {
             suspicion_timeout: Duration::from_millis(20),
             removal_timeout: Duration::from_millis(120),
             max_datagram_bytes: 512,
+            ..Settings::default()
         },
         tuning: Tuning { replica_count: Some(3 + usize::from(has_follower)), ..Tuning::default() },
         previous_hosts: Vec::new(),

@@ -70,12 +70,12 @@ fn loopback_daemons_without_key_file_admit_only_those_of_the_same_user() {
 #[test]
 fn configuration_mismatch_names_the_field_and_both_values() {
     let (mut cluster, load) = start_without_third_daemon();
-    cluster.edit_config(2, |config| config.removal_timeout_ms = 12_345);
+    cluster.edit_config(2, |config| config.suspicion_timeout_ms = 75);
     cluster.restart_daemon(2).unwrap();
 
-    wait_until("the mismatch in the log", || cluster.read_log(2).contains("removal_timeout"));
+    wait_until("the mismatch in the log", || cluster.read_log(2).contains("suspicion_timeout"));
     let status = cluster.run_command(2, &["status"], b"");
-    assert_contains(&status, &["configuration mismatch: removal_timeout_ms is 12345 here and 10000 at 127.0.0.1:"]);
+    assert_contains(&status, &["configuration mismatch: suspicion_timeout_ms is 75 here and 100 at 127.0.0.1:"]);
     assert_third_daemon_is_excluded(&cluster, load);
 }
 

@@ -97,9 +97,9 @@ fn other_version_is_named_and_gets_a_notice_that_is_never_answered() {
         let byte_count = socket.recv(&mut buffer).unwrap();
         (byte_count < 29).then(|| buffer[..byte_count].to_vec())
     });
-    assert_eq!(notice[0], cluster.query_status(0).unwrap().build_info.protocol_version);
+    assert_eq!(notice, b"\x06ordercast rejected");
     let describe_peer =
-        |version| format!("incompatible: daemon-3 at {}: other protocol version ({version})", hosts[2].address);
+        |version| format!("incompatible: daemon-3 at {}: other envelope version ({version})", hosts[2].address);
     wait_for_line(&cluster, 0, &["status"], &describe_peer(5));
 
     // Longer than the least time between two notices.
@@ -116,7 +116,7 @@ fn version_status_and_metrics_show_the_build_and_each_step_of_a_key_rotation() {
     let report = cluster.query_status(0).unwrap();
     let (build, old_fingerprint) = (&report.build_info.build, &report.key_fingerprints[0]);
     assert!(build.len() == 12 && build.bytes().all(|byte| byte.is_ascii_hexdigit()), "build = {build}");
-    let version = format!("(build {build}, protocol {}, ", report.build_info.protocol_version);
+    let version = format!("(build {build}, protocol {}, ", report.build_info.protocol_versions);
     assert_contains(&run_command(&mut build_command(&["--version"]), b"").expect_success(), &[&version]);
 
     let key_path = cluster.directory.path().join("cluster.key");

@@ -7,6 +7,7 @@ mod duplicates;
 mod fingerprint;
 mod isolation;
 mod refusals;
+mod settings_check;
 
 use std::net::SocketAddr;
 
@@ -16,10 +17,11 @@ use fingerprint::{Fingerprint, HostSample};
 use isolation::IsolationProbe;
 use refusals::Refusals;
 use serde::{Deserialize, Serialize};
+use settings_check::{check_settings, report_refusal};
 
 use crate::context::Context;
 use crate::datagram::{Control, Identity, RingMessage};
-use crate::discovery::report_mismatch;
+use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::participant::Participant;
@@ -41,6 +43,7 @@ pub(crate) struct Applicant {
     is_duplicate: bool,
     /// Whether it has seen a quorum use the names in its `hosts`, since it last loaded other names.
     pub is_list_confirmed: bool,
+    pub proposal: SettingsProposal,
 }
 
 /// Answers a probe or a join of the process `process_id`. The other fields describe the sender.
@@ -65,7 +68,8 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(config: &Config, process_id: u64) -> Self {
-        let applicant = Applicant { name: config.name.clone(), process_id, ..Applicant::default() };
+        let proposal = SettingsProposal::from_config(config);
+        let applicant = Applicant { name: config.name.clone(), process_id, proposal, ..Applicant::default() };
         let mut admission = Self { applicant, ..Self::default() };
         admission.set_hosts(&config.hosts, &config.previous_hosts);
         admission
@@ -109,10 +113,13 @@ impl Admission {
         applicant: &Applicant,
         settings: &Settings,
     ) -> Verdict {
-        let verdict = match phase {
-            _ if !self.fingerprint.is_same_cluster(&applicant.hosts) => Verdict::Refuse(RefusalReason::OtherCluster),
-            _ if report_mismatch(context, source, settings) => Verdict::Refuse(RefusalReason::OtherSettings),
-            Phase::Participating(participant) => match participant.replica.get_member() {
+        let reason = match self.fingerprint.is_same_cluster(&applicant.hosts) {
+            true => check_settings(context, phase, source, applicant, settings),
+            false => Some(RefusalReason::OtherCluster),
+        };
+        let verdict = match (reason, phase) {
+            (Some(reason), _) => Verdict::Refuse(reason),
+            (None, Phase::Participating(participant)) => match participant.replica.get_member() {
                 Some(member) if member.is_working(context) => {
                     let sequencer = &member.upstream.replicated.sequencer;
                     self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
@@ -172,13 +179,11 @@ impl Lifecycle {
             }
             Control::Join { generation, identity, applicant, settings } => {
                 let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
-                self.answer_join(context, source, generation, identity, verdict);
+                self.answer_join(context, source, generation, *identity, verdict);
             }
             Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
                 let RefusalReply { reason, .. } = reply;
-                if reason == RefusalReason::OtherSettings {
-                    report_mismatch(context, source, &reply.settings);
-                }
+                report_refusal(context, source, reason, &reply.settings);
                 if reason == RefusalReason::OtherCluster {
                     self.host_change.refuser_digest = Some(reply.hosts_digest);
                 }

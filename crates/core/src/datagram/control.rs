@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
+use crate::dynamic_settings::SettingsProposal;
 use crate::record::StopReport;
 use crate::reformation::ReformationMessage;
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
@@ -27,6 +28,7 @@ pub(crate) struct Identity {
     pub is_leaf_only: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
+    pub proposal: SettingsProposal,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ pub(crate) enum Control {
     },
     Join {
         generation: u64,
-        identity: Identity,
+        identity: Box<Identity>,
         applicant: Applicant,
         settings: Settings,
     },

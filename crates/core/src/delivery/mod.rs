@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::Malformed;
+use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::item::StopState;
 use crate::item::{
@@ -23,6 +24,7 @@ use crate::item::{
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
 use crate::sequencer::DenseGroups;
+use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
 use crate::{CopyBacklog, Time};
@@ -53,6 +55,7 @@ pub(crate) struct Delivery {
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
     pub is_suspended: bool,
+    pub settings: SettingsExchange,
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
@@ -64,8 +67,8 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(hosts: HostList) -> Self {
-        Self { hosts, ..Self::default() }
+    pub fn new(hosts: HostList, proposal: SettingsProposal) -> Self {
+        Self { hosts, settings: SettingsExchange::new(proposal), ..Self::default() }
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -177,6 +180,8 @@ impl Delivery {
                 self.has_seen_quorum |= quorum.has_quorum;
                 self.quorum = Some(quorum);
             }
+            ClusterItem::Settings(state) => self.settings.handle_state(context, state),
+            ClusterItem::ProposalOrdered => self.settings.is_unconfirmed = false,
             ClusterItem::Hosts(hosts) => self.hosts = hosts,
             ClusterItem::Ring(ring) => {
                 clients.origin.restart_submission();

@@ -108,7 +108,7 @@ pub(super) fn assess_suspended_daemon(
     stall_time: Duration,
 ) -> LeafVerdict {
     let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-    let max_lag = get_normal_lag(context, stream) + (conditions.silence_limit - suspicion_timeout) / 2;
+    let max_lag = get_normal_lag(context, stream) + conditions.silence_limit.saturating_sub(suspicion_timeout) / 2;
     // A new upstream must notice lost records well before `are_records_lost` holds, or it would resume the daemon.
     let is_answering =
         stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < get_heartbeat_delay(context) + max_lag)

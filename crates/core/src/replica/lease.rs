@@ -24,22 +24,24 @@ use crate::timeouts::Timeouts;
 
 /// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
-    compute_lease_duration(context, sequencer.get_max_host_count())
+    compute_lease_duration(context, sequencer.get_settings().suspicion_timeout, sequencer.get_max_host_count())
 }
 
 pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
-    compute_lease_duration(context, MAX_DAEMON_COUNT)
+    compute_lease_duration(context, context.get_suspicion_timeout(), MAX_DAEMON_COUNT)
 }
 
-fn compute_lease_duration(context: &Context, host_count: usize) -> Duration {
+fn compute_lease_duration(context: &Context, suspicion_timeout: Duration, host_count: usize) -> Duration {
     let member_count = context.config.settings.ring_size.min(host_count);
-    context.get_duration(Timeouts::BASE_LEASE) + context.get_duration(Timeouts::LEASE_STEP) * (member_count as u32 / 8)
+    Timeouts::BASE_LEASE.scale_to(suspicion_timeout)
+        + Timeouts::LEASE_STEP.scale_to(suspicion_timeout) * (member_count as u32 / 8)
 }
 
 /// What a generation that has every configured host takes off its wait. Another ring can then only run on
 /// non-voters and one retired host, and such a ring takes as much off its lease.
 fn get_lease_reduction(context: &Context, sequencer: &Sequencer) -> Duration {
-    get_lease_duration(context, sequencer) - context.get_duration(Timeouts::REDUCED_LEASE)
+    get_lease_duration(context, sequencer)
+        - Timeouts::REDUCED_LEASE.scale_to(sequencer.get_settings().suspicion_timeout)
 }
 
 /// Whether the ring could commit entries, or reform, without a host of another generation's list. That list has none
@@ -71,8 +73,11 @@ impl NewVoters {
     }
 
     pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
-        // A shorter host list can shorten the lease.
-        let deadline = self.get_last_deadline().max(context.get_real_time() + get_lease_duration(context, sequencer));
+        // Another generation can have a longer `suspicion_timeout` than this one, up to the daemon's own limit.
+        let max_timeout = sequencer.find_daemon(slot).map(|daemon| daemon.identity.proposal.max_suspicion_timeout);
+        let duration = compute_lease_duration(context, max_timeout.unwrap_or_default(), sequencer.get_max_host_count());
+        // A shorter host list or timeout can shorten the wait.
+        let deadline = self.get_last_deadline().max(context.get_real_time() + duration);
         self.0.retain(|&(other_slot, _)| other_slot != slot);
         self.0.push((slot, deadline));
     }
@@ -151,7 +156,7 @@ pub(super) struct QuorumLease {
     rounds: Option<Rounds>,
     /// The other members keep these three for the epoch in which they become the leader.
     real_expires_at: Time,
-    hosts_digest: u64,
+    lease_digest: u64,
     /// Whether [`can_run_without_hosts`] has held since the last renewal.
     is_reduced: bool,
     /// The previous token visit in this epoch.
@@ -191,8 +196,8 @@ impl QuorumLease {
             let omitted_time = context.omitted - self.omitted.replace(context.omitted).unwrap_or(context.omitted);
             state.omitted_time = state.omitted_time.max(omitted_time);
             if let Some(visited_at) = real_visited_at {
-                (self.real_expires_at, self.hosts_digest, self.is_reduced) =
-                    (real_expires_at, state.hosts_digest, state.is_reduced);
+                (self.real_expires_at, self.lease_digest, self.is_reduced) =
+                    (real_expires_at, state.lease_digest, state.is_reduced);
                 new_voters.remove_expired(context, sequencer, visited_at + state.all_hosts_remaining_time);
             }
         }
@@ -201,7 +206,7 @@ impl QuorumLease {
             state.is_reduced || can_run_without_hosts(context, sequencer) || sequencer.ring.epoch != ring.config.epoch;
         let reduction = if is_reduced { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
         let is_valid = real_expires_at > real_now + reduction + state.omitted_time.min(get_max_lease_duration(context))
-            && state.hosts_digest == sequencer.hosts.digest;
+            && state.lease_digest == sequencer.get_lease_digest();
         if is_valid || state.is_waiting || !sequencer.has_quorum {
             self.lapsed_at = None;
         } else if is_leader {
@@ -222,9 +227,9 @@ impl QuorumLease {
         let ReplicatedState { sequencer, new_voters, .. } = replicated;
         let (real_now, duration) = (context.get_lease_time(), get_lease_duration(context, sequencer));
         let rounds = self.rounds.get_or_insert_with(|| Rounds::new(real_now, epoch));
-        // A quorum of one list need not be a quorum of the next.
-        if std::mem::replace(&mut self.hosts_digest, sequencer.hosts.digest) != sequencer.hosts.digest {
-            self.real_expires_at = Time(0);
+        // A quorum of one list need not be a quorum of the next, and a shorter timeout shortens the lease.
+        if std::mem::replace(&mut self.lease_digest, sequencer.get_lease_digest()) != sequencer.get_lease_digest() {
+            (self.real_expires_at, rounds.all_hosts_expire_at) = (Time(0), Time(0));
         }
         new_voters.remove_expired(context, sequencer, rounds.all_hosts_expire_at);
         let is_waiting = new_voters.is_waiting(sequencer);
@@ -248,7 +253,7 @@ impl QuorumLease {
         LeaseState {
             remaining_time: self.real_expires_at - real_now,
             all_hosts_remaining_time: rounds.all_hosts_expire_at - real_now,
-            hosts_digest: self.hosts_digest,
+            lease_digest: self.lease_digest,
             is_reduced: self.is_reduced,
             is_waiting,
             round: rounds.number,

@@ -21,7 +21,7 @@ use crate::payload::PayloadExchange;
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
-use crate::sequencer::Sequencer;
+use crate::sequencer::{GenerationSettings, Sequencer};
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
 use follower::Follower;
@@ -154,6 +154,7 @@ impl Replica {
             reason: ReformationReason::Founding,
         };
         let mut sequencer = Sequencer::new(generation, counter, hosts);
+        sequencer.settings = GenerationSettings::new(identity.proposal.target);
         sequencer.set_previous_hosts(&context.config.previous_hosts);
         sequencer.apply_control(ControlRecord::Admit(identity));
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);

@@ -71,8 +71,8 @@ pub(crate) struct LeaseState {
     /// Of the lease on a quorum, and of the one on every host.
     pub remaining_time: Duration,
     pub all_hosts_remaining_time: Duration,
-    /// The host list of that quorum.
-    pub hosts_digest: u64,
+    /// Identifies the host list of that quorum, and the timeout of its lease.
+    pub lease_digest: u64,
     /// Whether the lease ends early, because the ring could run on non-voters alone.
     pub is_reduced: bool,
     /// Whether the quorum depends on new voters.

@@ -128,6 +128,7 @@ impl Sequencer {
         };
         identity.offer_position >= changed_position
             && identity.name.len() <= MAX_DAEMON_NAME_BYTES
+            && identity.proposal.find_conflict(self.get_settings()).is_none()
             && self.find_slot(identity.incarnation).is_none()
     }
 
@@ -176,6 +177,7 @@ impl Sequencer {
             identity,
         });
         self.attach_new_daemon(slot);
+        self.send_settings(slot);
         if !self.get_daemon(slot).is_host_list_checked {
             self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
         }

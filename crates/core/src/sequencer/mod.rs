@@ -15,6 +15,7 @@ mod groups;
 mod quorum;
 mod replicas;
 mod safe;
+mod settings;
 mod stops;
 mod topology;
 
@@ -51,6 +52,7 @@ pub(crate) use quorum::NonVotingMembers;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
 use safe::SafeMessages;
+pub(crate) use settings::GenerationSettings;
 use stops::Stops;
 pub(crate) use topology::FULL_LEAF_SHARE;
 
@@ -88,6 +90,7 @@ pub(crate) struct Sequencer {
     pub generation: u64,
     /// The position of the last item.
     pub position: u64,
+    pub settings: GenerationSettings,
     pub hosts: HostList,
     /// The founder's `previous_hosts`, until the generation has shown that no other can have a majority of that list.
     pub previous_hosts: Option<HostList>,
@@ -142,6 +145,7 @@ impl Sequencer {
         Self {
             generation,
             position,
+            settings: GenerationSettings::default(),
             hosts,
             previous_hosts: None,
             host_list_users: Vec::new(),
@@ -231,6 +235,7 @@ impl Sequencer {
         match record_type {
             RecordType::Stop => self.begin_stop(origin),
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
+            RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),
             _ => self.apply_client_record(origin, record_type, body)?,
         }
@@ -267,6 +272,7 @@ impl Sequencer {
             _ => {}
         }
         self.release_safe_messages();
+        self.complete_settings_change();
         self.update_stop_state();
     }
 

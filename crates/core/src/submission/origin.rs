@@ -24,7 +24,7 @@ pub(crate) struct Origin {
     checksums: VecDeque<u32>,
     /// The bytes of `records` that the current upstream has been given since the last reason to submit again.
     submitted_bytes: usize,
-    /// The `origin_seq` after the last client request. No item confirms a host list, so its age means nothing.
+    /// The `origin_seq` after the last client request. No item frees a proposal, so its age means nothing.
     requests_end_seq: u64,
     /// `(origin_seq, time)`: the records before that number existed at that time. At most one for each record.
     creation_times: VecDeque<(u64, Time)>,
@@ -59,7 +59,7 @@ impl Origin {
             write_origin_record(self.records.get_tail(), record_type, self.next_seq, previous_checksum, parts);
         self.checksums.push_back(checksum);
         self.next_seq += 1;
-        if !record_type.is_fragment() && record_type != RecordType::HostList {
+        if !record_type.is_fragment() && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal) {
             self.requests_end_seq = self.next_seq;
         }
         self.next_seq - 1

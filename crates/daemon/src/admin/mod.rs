@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 pub use histogram::DurationHistogram;
 pub(crate) use histogram::DurationRecorder;
+pub use ordercast_core::DynamicSettings;
 pub use ordercast_core::status::{Counters, Event, GroupStatus, GroupTraffic, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,7 @@ pub struct Metrics {
     pub active_daemon_count: usize,
     pub configured_daemon_count: usize,
     pub position: u64,
+    pub protocol_version: u8,
     pub protocol: Counters,
     pub network: NetworkCounters,
     pub clients: ClientCounters,

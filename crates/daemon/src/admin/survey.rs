@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ordercast_core::DynamicSettings;
 use serde::{Deserialize, Serialize};
 
 use super::{BuildInfo, ClientStatus, GroupTraffic, Role, State};
@@ -48,6 +49,8 @@ pub struct DaemonSummary {
     pub key_fingerprints: Vec<String>,
     /// Equal on daemons whose `hosts` has the same names.
     pub hosts_digest: String,
+    /// The values in the daemon's file.
+    pub proposed_settings: DynamicSettings,
     pub client_count: u64,
     pub slow_reader_count: u64,
     /// A refused reload, a refusal of this daemon, and why it cannot serve.
@@ -92,7 +95,7 @@ impl fmt::Display for Incompatibility {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::OtherKey => write!(formatter, "other key"),
-            Self::OtherVersion(version) => write!(formatter, "other protocol version ({version})"),
+            Self::OtherVersion(version) => write!(formatter, "other envelope version ({version})"),
         }
     }
 }

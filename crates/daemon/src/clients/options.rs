@@ -12,19 +12,30 @@ pub struct ClientOptions {
     pub socket_mode: u32,
     pub daemon_name: String,
     pub removal_timeout: Duration,
+    /// The lowest `removal_timeout` so far. A connection keeps the silence timeout that it got in its handshake.
+    pub min_removal_timeout: Duration,
     pub limits: ClientLimits,
     /// The initial rules. `None` allows every request.
     pub access_rules: Option<Vec<AccessRule>>,
 }
 
+impl super::Clients {
+    pub fn set_removal_timeout(&mut self, removal_timeout: Duration) {
+        let options = &mut self.options;
+        (options.removal_timeout, options.min_removal_timeout) =
+            (removal_timeout, options.min_removal_timeout.min(removal_timeout));
+        self.next_heartbeat_at = self.next_heartbeat_at.min(self.now + options.get_heartbeat_interval());
+    }
+}
+
 impl ClientOptions {
     pub(super) fn get_heartbeat_interval(&self) -> Duration {
-        (self.removal_timeout / 10).max(Duration::from_millis(1))
+        (self.min_removal_timeout / 10).max(Duration::from_millis(1))
     }
 
     /// A pause can start just before a heartbeat, and one shorter than `removal_timeout` must end no connection.
     pub(super) fn get_silence_timeout(&self) -> Duration {
-        self.removal_timeout + self.get_heartbeat_interval()
+        self.removal_timeout + (self.removal_timeout / 10).max(self.get_heartbeat_interval())
     }
 }
 

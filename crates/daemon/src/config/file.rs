@@ -41,7 +41,11 @@ pub struct ConfigFile {
     /// Whether this daemon never becomes a replica or a ring member.
     pub leaf_only: bool,
     pub suspicion_timeout_ms: u64,
+    /// The value of `suspicion_timeout_ms` before a decrease.
+    pub previous_suspicion_timeout_ms: Option<u64>,
     pub removal_timeout_ms: u64,
+    /// Without it, the lowest that the build supports.
+    pub protocol_version: Option<u8>,
     /// Without it, 1,500 between loopback addresses, and otherwise 1,400.
     pub mtu: Option<usize>,
     pub multicast_address: Option<SocketAddr>,
@@ -75,6 +79,8 @@ impl Default for ConfigFile {
             leaf_only: false,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
+            previous_suspicion_timeout_ms: None,
+            protocol_version: None,
             mtu: None,
             multicast_address: None,
             hosts: Vec::new(),

@@ -25,6 +25,7 @@ pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
 
+use crate::build_info::get_supported_versions;
 pub use crate::clients::AccessRule;
 use crate::clients::{ClientLimits, ClientOptions};
 use crate::envelope;
@@ -89,6 +90,7 @@ impl Config {
             socket_mode: self.socket_mode,
             daemon_name: self.node.name.clone(),
             removal_timeout: self.node.settings.removal_timeout,
+            min_removal_timeout: self.node.settings.removal_timeout,
             access_rules: self.file.access.clone(),
             limits: ClientLimits {
                 max_client_count: limits.max_client_count,
@@ -234,6 +236,13 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     check_range("replica_count", file.replica_count.unwrap_or(1), 1..=MAX_DAEMON_COUNT)?;
     check_range("suspicion_timeout_ms", file.suspicion_timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
     check_range("removal_timeout_ms", file.removal_timeout_ms, 2 * file.suspicion_timeout_ms..=MAX_TIMEOUT_MS)?;
+    if let Some(timeout_ms) = file.previous_suspicion_timeout_ms {
+        check_range("previous_suspicion_timeout_ms", timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
+    }
+    if let Some(version) = file.protocol_version {
+        let versions = get_supported_versions();
+        ensure!(versions.contains(version), "protocol_version = {version}: this build supports only {versions}");
+    }
     check_range("mtu", file.mtu.unwrap_or(DEFAULT_MTU), 640..=65_535)?;
     check_range("limits.max_client_count", limits.max_client_count, 1..=1_000_000)?;
     check_range("limits.max_membership_count", limits.max_membership_count, 1..=1 << 30)?;
@@ -276,6 +285,7 @@ fn derive_settings(file: &ConfigFile, address: SocketAddr) -> Settings {
         suspicion_timeout: Duration::from_millis(file.suspicion_timeout_ms),
         removal_timeout: Duration::from_millis(file.removal_timeout_ms),
         max_datagram_bytes: envelope::get_max_plaintext_bytes(select_mtu(file, address) - header_bytes),
+        protocol_version: file.protocol_version.unwrap_or(get_supported_versions().min),
     }
 }
 
@@ -294,6 +304,8 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         multicast_address: file.multicast_address,
         replica_count: file.replica_count,
         is_leaf_only: file.leaf_only,
+        previous_suspicion_timeout: Duration::from_millis(file.previous_suspicion_timeout_ms.unwrap_or(0)),
+        supported_versions: get_supported_versions(),
         ..Tuning::default()
     }
 }

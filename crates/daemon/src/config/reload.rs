@@ -6,7 +6,18 @@ use anyhow::ensure;
 
 use super::{Config, ConfigFile, ConfigSource};
 
-const RELOADED_KEYS: [&str; 6] = ["access", "address", "hosts", "key_file", "log_level", "previous_hosts"];
+const RELOADED_KEYS: &[&str] = &[
+    "access",
+    "address",
+    "hosts",
+    "key_file",
+    "log_level",
+    "previous_hosts",
+    "previous_suspicion_timeout_ms",
+    "protocol_version",
+    "removal_timeout_ms",
+    "suspicion_timeout_ms",
+];
 
 impl ConfigSource {
     /// Returns the current configuration of the daemon that started with `initial`, and the keys whose new values

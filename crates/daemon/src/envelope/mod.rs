@@ -32,7 +32,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::config::ClusterKey;
 
-/// The version of the envelope and of the datagrams inside it.
+/// The version of the envelope alone. Daemons agree on the version of its content inside it, so this one stays constant
+/// across upgrades.
 pub const VERSION: u8 = 6;
 const TAG_BYTES: usize = 16;
 const AES_BLOCK_BYTES: usize = 16;

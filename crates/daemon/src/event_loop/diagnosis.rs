@@ -60,7 +60,7 @@ impl EventLoop {
         let (_, topic) = self.surveys.queries.front()?;
         let (status, config) = (self.node.get_status(), &self.config.node);
         let non_voter_sources = status.ring.into_iter().take(NON_VOTER_SOURCE_COUNT).collect();
-        let retry_interval = config.settings.suspicion_timeout.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        let retry_interval = status.settings.suspicion_timeout.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         let mut round = Round::new(now, draw_unique_value(), topic.clone(), non_voter_sources, retry_interval);
         round.add_daemon(status.name, Some(self.network.get_address()));
         config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
@@ -106,6 +106,7 @@ impl EventLoop {
             build_info: get_build_info().clone(),
             key_fingerprints: self.config.list_key_fingerprints(),
             hosts_digest: format!("{:08x}", self.node.get_hosts_digest() as u32),
+            proposed_settings: self.config.node.settings.get_dynamic_settings(),
             client_count: counters.client_count,
             slow_reader_count: counters.slow_reader_count,
             problems,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 
-use super::EventLoop;
+use super::{CHECK_AGE_DIVISOR, EventLoop};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -22,11 +22,12 @@ impl EventLoop {
     #[cold]
     pub(super) fn run_maintenance(&mut self, now: Time) {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
-        // A daemon that has missed a change of the host list learns of it only when it catches up.
+        // A daemon that has missed a change of the host list or the timeouts learns of it only when it catches up.
         if let Some(config) = self.refused_config.take() {
             _ = self.apply_reload(Ok(*config));
         }
         self.refresh_addresses(now);
+        self.apply_timeouts();
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).collect();
         if faults != self.maintenance.faults {
@@ -38,6 +39,13 @@ impl EventLoop {
         }
     }
 
+    /// Follows the timeouts of the cluster, which can differ from those of the file.
+    fn apply_timeouts(&mut self) {
+        let settings = self.node.get_settings();
+        self.max_check_age = settings.suspicion_timeout / CHECK_AGE_DIVISOR;
+        self.clients.set_removal_timeout(settings.removal_timeout);
+    }
+
     /// Detects any cause of a stall that leaves the daemon active, such as a path that drops only large datagrams.
     fn check_ordering(&mut self) -> Option<String> {
         let maintenance = &mut self.maintenance;
@@ -45,7 +53,7 @@ impl EventLoop {
         let is_stalled = previous_count == maintenance.confirmation_count && self.node.has_pending_requests();
         maintenance.stalled_check_count =
             if is_stalled { maintenance.stalled_check_count.saturating_add(1) } else { 0 };
-        let timeout = self.config.node.settings.removal_timeout / 2;
+        let timeout = self.node.get_settings().removal_timeout / 2;
         (MAINTENANCE_INTERVAL * maintenance.stalled_check_count.saturating_sub(1) >= timeout).then(|| {
             format!(
                 "no pending request has been ordered for {} ms; check the quorum, and the path MTU against mtu = {}",

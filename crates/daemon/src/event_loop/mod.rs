@@ -103,7 +103,7 @@ impl EventLoop {
             name = node_config.name,
             version = get_build_info().version,
             build = get_build_info().build,
-            protocol_version = get_build_info().protocol_version,
+            protocol_versions = %get_build_info().protocol_versions,
             key_fingerprints = config.list_key_fingerprints().join(","),
             address = %node_config.address,
             socket_path = %config.socket_path.display(),

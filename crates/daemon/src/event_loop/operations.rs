@@ -109,6 +109,7 @@ impl EventLoop {
             active_daemon_count: status.active_daemon_count,
             configured_daemon_count: status.configured_daemon_count,
             position: status.position,
+            protocol_version: status.settings.protocol_version,
             protocol: self.node.get_counters(),
             network: self.network.get_counters(),
             clients: self.clients.get_counters(),
@@ -133,6 +134,10 @@ impl EventLoop {
     }
 
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
+        if let Err(error) = self.node.check_settings(&config.node) {
+            self.refused_config = Some(Box::new(config));
+            return Err(error.into());
+        }
         if !config.file.hosts.is_empty() {
             self.keep_known_addresses(&mut config);
             if let Err(error) = self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone()) {
@@ -140,10 +145,14 @@ impl EventLoop {
                 return Err(error.into());
             }
             config.log_warnings();
-            (self.config.node.hosts, self.config.node.previous_hosts) = (config.node.hosts, config.node.previous_hosts);
-            (self.config.endpoints, self.node_deadline) = (config.endpoints, Time(0));
+            self.config.node.hosts = std::mem::take(&mut config.node.hosts);
+            self.config.node.previous_hosts = std::mem::take(&mut config.node.previous_hosts);
+            self.config.endpoints = config.endpoints;
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
+        self.node.set_settings(&config.node)?;
+        self.config.node.settings.set_dynamic_settings(config.node.settings.get_dynamic_settings());
+        self.node_deadline = Time(0);
         set_log_level(config.file.log_level);
         self.clients.set_access_rules(config.file.access.take());
         self.network.set_cluster_keys(config.keys.clone());

@@ -68,6 +68,12 @@ fn log_event(event: &Event) {
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),
+        Event::SettingsChange(settings) => info!(
+            protocol_version = settings.protocol_version,
+            suspicion_timeout_ms = settings.suspicion_timeout.as_millis() as u64,
+            removal_timeout_ms = settings.removal_timeout.as_millis() as u64,
+            "adopted the cluster's settings"
+        ),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {
             error!(%peer, field, local_value, peer_value, "another daemon's configuration differs");
         }

@@ -36,6 +36,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
 ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
+        ("protocol_version", metrics.protocol_version.into(), "The protocol version that the cluster uses."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),
         ("clients", clients.client_count, "Open client connections."),
         ("client_queue_bytes", clients.queued_bytes, "Events that clients have not read."),
@@ -71,7 +72,7 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("send_failures", network.send_failure_count, "Datagrams that the kernel refused to send."),
         ("kernel_drops", network.kernel_drop_count, "Packets that the kernel dropped at the UDP socket."),
         ("authentication_failures", network.authentication_failure_count, "Datagrams that no key authenticates."),
-        ("version_mismatches", network.version_mismatch_count, "Datagrams of another protocol version."),
+        ("version_mismatches", network.version_mismatch_count, "Datagrams of another envelope version."),
         ("replayed_datagrams", network.replay_count, "Datagrams that were duplicates or too old."),
         ("shaper_drops", network.shaper_drop_count, "Datagrams that the test shaper dropped."),
         ("accepted_sends", clients.sent_count, "Messages accepted from local clients."),
@@ -96,7 +97,7 @@ impl Collector for Metrics {
         let labels = [
             ("version", build_info.version.clone()),
             ("build", build_info.build.clone()),
-            ("protocol_version", build_info.protocol_version.to_string()),
+            ("protocol_versions", build_info.protocol_versions.to_string()),
             ("key_fingerprints", self.key_fingerprints.join(",")),
         ];
         // The classic text format has no info type.

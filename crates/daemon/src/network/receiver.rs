@@ -111,7 +111,7 @@ fn report_rejection(counters: &mut NetworkCounters, peer: SocketAddr, error: Ope
                 %peer,
                 peer_version,
                 local_version = VERSION,
-                "dropped a datagram of another protocol version or another program"
+                "dropped a datagram of another envelope version or another program"
             );
         }
         OpenError::Unauthentic => {

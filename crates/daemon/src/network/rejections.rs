@@ -1,4 +1,4 @@
-//! The peers with another key or datagram version. See `journal/diagnosis.md`.
+//! The peers with another key or envelope version. See `journal/diagnosis.md`.
 //!
 //! Such a peer can read no encrypted answer, so it gets a *notice* in plain text: the sender's version, then
 //! [`NOTICE_TEXT`]. A notice is not authentic, so it affects only reports.

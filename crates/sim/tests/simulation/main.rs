@@ -32,3 +32,4 @@ mod slow_links;
 mod slow_members;
 mod snapshots;
 mod support;
+mod timeout_changes;

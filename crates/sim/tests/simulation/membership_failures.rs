@@ -136,11 +136,10 @@ fn restarted_daemon_replaces_its_old_incarnation_despite_stale_datagrams() {
 #[test]
 fn daemon_with_other_settings_is_rejected_with_the_field_name() {
     type Change = fn(&mut Settings);
-    let changes: [(&str, Change); 5] = [
+    let changes: [(&str, Change); 4] = [
         ("ring_size", |settings| settings.ring_size = 7),
         ("commit_copies", |settings| settings.commit_copies = 3),
-        ("suspicion_timeout", |settings| settings.suspicion_timeout *= 2),
-        ("removal_timeout", |settings| settings.removal_timeout *= 2),
+        ("suspicion_timeout", |settings| settings.suspicion_timeout /= 2),
         ("mtu", |settings| settings.max_datagram_bytes = 1200),
     ];
     for (expected_field, change_settings) in changes {

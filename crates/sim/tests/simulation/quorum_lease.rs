@@ -21,7 +21,7 @@ fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Durat
 }
 
 /// Connects a client to each of `hosts`, which sends every 10 ms for `duration`. Returns the connections.
-fn send_periodically(simulation: &mut Simulation, hosts: &[HostIndex], duration: Duration) -> Vec<ConnectionIndex> {
+pub fn send_periodically(simulation: &mut Simulation, hosts: &[HostIndex], duration: Duration) -> Vec<ConnectionIndex> {
     let senders = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
     for _ in 0..duration.as_millis() / 10 {
         // Messages for absent daemons would stop a ring by backpressure, so the group has no member.

@@ -23,6 +23,7 @@ fn build_sequencer(member_count: u64) -> Sequencer {
             first_connection_id: 0,
             is_leaf_only: false,
             offer_position: 0,
+            proposal: Default::default(),
         }));
     }
     let (members, reason) = (Vec::from_iter(1..=member_count), ReformationReason::Promotion);

@@ -37,6 +37,7 @@ fn import_equals_the_table_at_the_start_of_the_export() {
         is_leaf_only: false,
         first_origin_seq: 0,
         offer_position: 0,
+        proposal: Default::default(),
     });
     (0..GROUP_COUNT).for_each(|index| join_group(&mut sequencer, 1, index));
     let mut random = fastrand::Rng::with_seed(1);

@@ -32,6 +32,7 @@ fn stream_stops_waiting_for_a_payload_that_the_previous_upstream_has_acknowledge
         first_connection_id: 0,
         is_leaf_only: false,
         offer_position: 0,
+        proposal: Default::default(),
     }));
     let (position, later_time, mut store) = (sequencer.position, Time(1000), ItemStore::default());
     let id = PayloadId { incarnation: 1, origin_seq: 0, checksum: 0 };

@@ -1,0 +1,281 @@
+//! Changes of the timeouts by reload. The simulator checks P10.1 at every ordered request.
+
+use std::time::Duration;
+
+use ordercast_core::status::{RefusalReason, State};
+use ordercast_core::{Config, SettingsChangeError};
+use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
+use ordercast_wire::request::Service;
+
+use crate::quorum_lease::send_periodically;
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(100);
+const LONG_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Writes `suspicion_timeout_ms` and `previous_suspicion_timeout_ms`, and reloads.
+fn reload_timeout(
+    cluster: &mut Cluster,
+    host: HostIndex,
+    [timeout, previous_timeout]: [Duration; 2],
+) -> Result<(), SettingsChangeError> {
+    cluster.reload_settings(host, |config: &mut Config| {
+        (config.settings.suspicion_timeout, config.tuning.previous_suspicion_timeout) = (timeout, previous_timeout)
+    })
+}
+
+fn wait_for_adoption(simulation: &mut Simulation, hosts: &[HostIndex], timeout: Duration) -> Duration {
+    simulation.wait_until("the cluster adopts the timeout", 60 * SECOND, |cluster| {
+        let mut statuses = hosts.iter().map(|&host| cluster.get_status(host));
+        statuses.all(|status| status.has_current_settings && status.settings.suspicion_timeout == timeout)
+    })
+}
+
+/// Forms 9 daemons with a ring of 3, and returns the members and the leaves.
+fn form_small_ring(timeout: Duration) -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
+    let mut parameters = build_ring_parameters(9, 3);
+    (parameters.settings.commit_copies, parameters.settings.suspicion_timeout) = (2, timeout);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(15 * timeout);
+    let ring = simulation.cluster.list_ring_members();
+    let leaves = (0..9).filter(|host| !ring.contains(host)).collect();
+    (simulation, ring, leaves)
+}
+
+/// Lets the leaves found a generation while the ring is paused, and resumes the ring after `pause_duration`. Returns
+/// whether the leaves ordered messages in the end.
+fn restart_leaves_beside_paused_ring(
+    simulation: &mut Simulation,
+    [ring, leaves]: [&[HostIndex]; 2],
+    pause_duration: Duration,
+) -> bool {
+    simulation.cluster.inject_fault(Fault::Partition(ring.to_vec()));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(ring.to_vec()));
+    simulation.cluster.restart_daemons(leaves);
+    send_periodically(simulation, &leaves[..1], pause_duration);
+    simulation.cluster.heal_fault(pause);
+    send_periodically(simulation, ring, SECOND);
+    let sender = send_periodically(simulation, &leaves[1..2], 15 * LONG_TIMEOUT)[0];
+    simulation.cluster.get_unconfirmed_count(sender) < 10
+}
+
+#[test]
+fn reloads_under_load_suspend_and_disconnect_nobody() {
+    for (host_count, ring_size, replica_count) in [(5, 5, 5), (12, 3, 3), (20, 5, 12)] {
+        let mut parameters = build_ring_parameters(host_count, ring_size);
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (ring_size / 2 + 1, Some(replica_count));
+        let mut loaded = LoadedCluster::start_default(parameters);
+        change_timeouts_stepwise(&mut loaded.simulation);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&[]);
+        outcome.assert_max_reformations(0);
+        outcome.assert_max_wait(&[], 100 * MILLISECOND);
+    }
+}
+
+/// Timers of an idle cluster run for whole intervals of the earlier timeout.
+#[test]
+fn reloads_in_an_idle_cluster_suspend_nobody() {
+    for seed in 0..8 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(14, 5) };
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (3, Some(5 + 5 * (seed as usize % 2)));
+        let workload = WorkloadParameters { mean_interval: 5 * SECOND, ..WorkloadParameters::new(4) };
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        change_timeouts_stepwise(&mut loaded.simulation);
+        let outcome = loaded.finish_run();
+        outcome.assert_only_affected(&[]);
+        outcome.assert_max_reformations(0);
+    }
+}
+
+fn change_timeouts_stepwise(simulation: &mut Simulation) {
+    let hosts = simulation.cluster.list_running_hosts();
+    for [timeout, previous_timeout] in [[4000, 100], [50, 4000], [100, 0]].map(|pair| pair.map(Duration::from_millis)) {
+        for &host in &hosts {
+            assert_ne!(simulation.cluster.get_status(0).settings.suspicion_timeout, timeout);
+            simulation.cluster.get_config_mut(host).settings.removal_timeout = 100 * timeout;
+            reload_timeout(&mut simulation.cluster, host, [timeout, previous_timeout]).unwrap();
+            simulation.run_for(20 * MILLISECOND);
+        }
+        wait_for_adoption(simulation, &hosts, timeout);
+        assert_eq!(simulation.cluster.get_status(0).settings.removal_timeout, 100 * timeout);
+        hosts.iter().for_each(|&host| reload_timeout(&mut simulation.cluster, host, [timeout; 2]).unwrap());
+        simulation.run_for(SECOND + timeout / 3);
+    }
+}
+
+#[test]
+fn failure_detection_follows_the_new_timeout() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 5));
+    let (hosts, leaf) = (loaded.simulation.cluster.list_running_hosts(), loaded.leaves[0]);
+    for (timeouts, expected_count) in [([LONG_TIMEOUT; 2], 0), ([SHORT_TIMEOUT, LONG_TIMEOUT], 1)] {
+        hosts.iter().for_each(|&host| reload_timeout(&mut loaded.simulation.cluster, host, timeouts).unwrap());
+        wait_for_adoption(&mut loaded.simulation, &hosts, timeouts[0]);
+        loaded.run_fault(Fault::Pause(vec![leaf]), 300 * MILLISECOND);
+        loaded.simulation.run_for(SECOND);
+        let counters = loaded.simulation.cluster.get_node(loaded.ring[0]).unwrap().get_counters();
+        assert_eq!(counters.suspension_count, expected_count, "suspicion_timeout = {:?}", timeouts[0]);
+    }
+    loaded.finish_run().assert_no_disconnect();
+}
+
+#[test]
+fn decrease_needs_the_previous_timeout_until_the_cluster_has_completed_it() {
+    let (mut simulation, ..) = form_small_ring(LONG_TIMEOUT);
+    let hosts = simulation.cluster.list_running_hosts();
+    let expected = || Err(SettingsChangeError { suspicion_timeout: SHORT_TIMEOUT, required_timeout: LONG_TIMEOUT });
+    assert_eq!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT; 2]), expected());
+    assert_eq!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT, 2 * SHORT_TIMEOUT]), expected());
+    assert_eq!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT, LONG_TIMEOUT]), Ok(()));
+    simulation.run_for(SECOND);
+    assert!(!simulation.cluster.get_status(0).has_current_settings);
+    assert_eq!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT; 2]), expected());
+    hosts
+        .iter()
+        .for_each(|&host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap());
+    wait_for_adoption(&mut simulation, &hosts, SHORT_TIMEOUT);
+    assert_eq!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT; 2]), Ok(()));
+    simulation.finish_run();
+}
+
+/// The last proposal of the longer timeout is in flight, so the cluster adopts it after the revert.
+#[test]
+fn revert_of_a_pending_increase_is_a_decrease() {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    simulation.run_for(SECOND);
+    (0..3).for_each(|host| reload_timeout(&mut simulation.cluster, host, [LONG_TIMEOUT; 2]).unwrap());
+    assert!(reload_timeout(&mut simulation.cluster, 0, [SHORT_TIMEOUT; 2]).is_err());
+    wait_for_adoption(&mut simulation, &[1, 2], LONG_TIMEOUT);
+}
+
+/// The ring holds a lease of the longer timeout, and the restarted majority has only the shorter one in its files.
+#[test]
+fn majority_that_restarts_during_a_decrease_waits_for_the_longer_lease() {
+    for pause_duration in [2 * SECOND, 5 * SECOND] {
+        let (mut simulation, ring, leaves) = form_small_ring(LONG_TIMEOUT);
+        for &host in &leaves {
+            reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap();
+        }
+        assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], pause_duration));
+    }
+}
+
+/// An operator who saw the new generation report completion would delete the previous timeout, and could restart it.
+#[test]
+fn generation_that_is_founded_during_a_decrease_completes_it_after_the_longer_lease() {
+    let (mut simulation, ring, leaves) = form_small_ring(LONG_TIMEOUT);
+    simulation.cluster.inject_fault(Fault::Partition(ring.clone()));
+    simulation.cluster.inject_fault(Fault::Pause(ring.clone()));
+    leaves
+        .iter()
+        .for_each(|&host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap());
+    simulation.cluster.restart_daemons(&leaves);
+    let duration = wait_for_adoption(&mut simulation, &leaves[..1], SHORT_TIMEOUT);
+    assert!(duration > 12 * LONG_TIMEOUT, "the decrease was complete after {duration:?}");
+}
+
+#[test]
+fn completed_decrease_leaves_no_longer_lease() {
+    let (mut simulation, ring, leaves) = form_small_ring(LONG_TIMEOUT);
+    (0..9).for_each(|host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, LONG_TIMEOUT]).unwrap());
+    wait_for_adoption(&mut simulation, &leaves, SHORT_TIMEOUT);
+    leaves.iter().for_each(|&host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT; 2]).unwrap());
+    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND));
+}
+
+/// A generation that has missed an increase gets its quorum back from a host that another one counts for longer.
+#[test]
+fn generation_with_a_shorter_timeout_waits_for_the_lease_on_a_host_with_a_longer_one() {
+    let mut parameters = build_ring_parameters(3, 1);
+    parameters.settings.commit_copies = 1;
+    let mut simulation = Simulation::new(parameters);
+    [1, 2].into_iter().for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until_formed();
+    assert_eq!(simulation.cluster.list_ring_members(), [1]);
+    // Host 1 keeps that generation through a pause, while hosts 0 and 2 found one with the longer timeout.
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![1]));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![1]));
+    [0, 2].into_iter().for_each(|host| reload_timeout(&mut simulation.cluster, host, [LONG_TIMEOUT; 2]).unwrap());
+    simulation.cluster.restart_daemons(&[0, 2]);
+    simulation.run_for(20 * LONG_TIMEOUT);
+    assert_eq!(simulation.cluster.get_upstream(2), Some(0));
+    simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+    [partition, pause].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+    simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.restart_daemons(&[2]);
+    let sender = simulation.cluster.connect_client(1, "sender").unwrap();
+    simulation.wait_until("host 2 joins", SECOND, |cluster| cluster.get_upstream(2) == Some(1));
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    let delay = simulation.wait_until("the message is ordered", 20 * LONG_TIMEOUT, is_ordered);
+    assert!(delay > 11 * LONG_TIMEOUT, "the message was ordered {delay:?} after the admission");
+    assert_eq!(simulation.cluster.get_status(2).settings.suspicion_timeout, SHORT_TIMEOUT);
+}
+
+#[test]
+fn suspended_daemon_blocks_an_increase_and_an_absent_one_is_refused_until_it_reloads() {
+    let mut parameters = build_parameters(5);
+    parameters.settings.removal_timeout = 3 * SECOND;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let (simulation, hosts) = (&mut loaded.simulation, [0, 1, 2, 3]);
+    let crash = simulation.cluster.inject_fault(Fault::Crash(vec![4]));
+    hosts.iter().for_each(|&host| reload_timeout(&mut simulation.cluster, host, [2 * SHORT_TIMEOUT; 2]).unwrap());
+    simulation.run_for(2 * SECOND);
+    assert_eq!(simulation.cluster.get_status(0).settings.suspicion_timeout, SHORT_TIMEOUT);
+    wait_for_adoption(simulation, &hosts, 2 * SHORT_TIMEOUT);
+    simulation.cluster.heal_fault(crash);
+    simulation.run_for(SECOND);
+    let status = simulation.cluster.get_status(4);
+    assert_eq!((status.state, status.refusals[0].reason), (State::Searching, RefusalReason::OtherSettings));
+    reload_timeout(&mut simulation.cluster, 4, [2 * SHORT_TIMEOUT; 2]).unwrap();
+    wait_for_adoption(simulation, &[4], 2 * SHORT_TIMEOUT);
+    loaded.finish_run();
+}
+
+/// Deploys another timeout to one host after another, with partitions, pauses and restarts in between.
+fn change_timeout_under_faults(seed: u64) {
+    const HOST_COUNT: usize = 7;
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut draw_hosts = |counts: std::ops::Range<usize>| {
+        let mut hosts = Vec::from_iter(0..HOST_COUNT);
+        rng.shuffle(&mut hosts);
+        hosts.truncate(rng.usize(counts));
+        hosts
+    };
+    let timeouts = [[SHORT_TIMEOUT, LONG_TIMEOUT], [LONG_TIMEOUT, SHORT_TIMEOUT]][seed as usize % 2];
+    let mut parameters = Parameters { seed, ..build_ring_parameters(HOST_COUNT, 3) };
+    (parameters.settings.commit_copies, parameters.settings.suspicion_timeout) = (2, timeouts[1]);
+    let mut simulation = Simulation::form_cluster(parameters);
+    // The checker's limits must hold for both timeouts.
+    simulation.cluster.parameters.settings.suspicion_timeout = LONG_TIMEOUT;
+    simulation.start_workload(WorkloadParameters { mean_interval: 20 * MILLISECOND, ..WorkloadParameters::new(14) });
+    simulation.run_for(5 * timeouts[1]);
+    let (hosts, mut faults) = (draw_hosts(HOST_COUNT..HOST_COUNT + 1), Vec::new());
+    for (step, &host) in hosts.iter().enumerate() {
+        let cluster = &mut simulation.cluster;
+        reload_timeout(cluster, host, timeouts).unwrap();
+        if step % 3 == seed as usize % 3 {
+            faults.drain(..).for_each(|fault| cluster.heal_fault(fault));
+            // The ring's side must keep its lease, and the other side needs restarts to found a generation.
+            let isolated_hosts = if seed % 4 < 3 { hosts[step + 1..].to_vec() } else { draw_hosts(1..4) };
+            faults.push(cluster.inject_fault(Fault::Partition(isolated_hosts.clone())));
+            let pause = cluster.inject_fault(Fault::Pause(isolated_hosts));
+            cluster.restart_daemons(&hosts[..=step]);
+            simulation.run_for(draw_hosts(0..HOST_COUNT).len() as u32 * 600 * MILLISECOND);
+            simulation.cluster.heal_fault(pause);
+        }
+        simulation.cluster.restart_daemons(&draw_hosts(0..2));
+        simulation.run_for(draw_hosts(0..HOST_COUNT).len() as u32 * 200 * MILLISECOND);
+    }
+    simulation.cluster.heal_all_faults();
+    wait_for_adoption(&mut simulation, &hosts, timeouts[0]);
+    simulation.finish_run();
+}
+
+#[test]
+fn random_changes_under_partitions_and_restarts_let_one_generation_order() {
+    for seed in 0..12 {
+        println!("seed = {seed}");
+        change_timeout_under_faults(seed);
+    }
+}
