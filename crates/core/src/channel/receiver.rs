@@ -12,7 +12,7 @@ use crate::datagram::{Malformed, MissingRange};
 use crate::delay_estimator::{DelayEstimator, RequestMargin};
 
 /// No sender has more bytes in flight.
-const MAX_AHEAD_BYTES: u64 = 2 << 20;
+pub(super) const MAX_AHEAD_BYTES: u64 = 2 << 20;
 /// The sender's window plus the largest frame, a member list.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Data that would need more disjoint ranges is dropped and requested again.
@@ -136,6 +136,8 @@ impl Receiver {
             self.queue
                 .write_at((range.start - self.consumed_offset) as usize, &data[(range.start - offset) as usize..]);
             self.insert_range(range);
+            assert!(self.get_highest_offset() <= self.sent_offset);
+            assert_eq!(self.get_highest_offset() - self.consumed_offset, self.queue.get_size() as u64);
         }
         if self.received_offset >= self.requested_offset {
             (self.retry_at, self.retry_count) = (Time::NEVER, 0);
@@ -157,6 +159,8 @@ impl Receiver {
     }
 
     fn insert_range(&mut self, mut range: Range<u64>) {
+        assert!(self.received_offset <= range.start);
+        debug_assert!(self.ranges.is_sorted_by(|first, second| first.end < second.start));
         let first = self.ranges.partition_point(|other| other.end < range.start);
         let end = self.ranges.partition_point(|other| other.start <= range.end);
         for other in self.ranges.drain(first..end) {

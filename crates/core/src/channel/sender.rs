@@ -21,6 +21,12 @@ const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 /// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
 const MAX_QUEUEING_PROBE_BYTES: u64 = 2 << 10;
 
+const _: () = {
+    assert!(super::MAX_UNACKED_BYTES < MIN_CONGESTION_WINDOW_BYTES, "a full window must cause an acknowledgement");
+    assert!(MIN_WINDOW_OPENING_BYTES <= MIN_CONGESTION_WINDOW_BYTES, "an empty window must admit data");
+    assert!(MAX_CONGESTION_WINDOW_BYTES <= super::receiver::MAX_AHEAD_BYTES, "the receiver must accept a full window");
+};
+
 /// Offsets satisfy `consumed_offset <= acked_offset <= sent_offset <= get_end_offset()`.
 pub(crate) struct Sender {
     /// The bytes from `acked_offset`.
@@ -184,6 +190,9 @@ impl Sender {
     }
 
     fn restart_timer(&mut self, context: &Context) {
+        assert!(self.consumed_offset <= self.acked_offset);
+        assert!(self.acked_offset <= self.sent_offset);
+        assert!(self.sent_offset <= self.get_end_offset());
         let mut max_interval = context.get_max_retry_interval();
         // The probes of hundreds of leaves would keep an overloaded upstream from recovering. One that works again sends
         // heartbeats, whose answers show it what is missing.

@@ -218,6 +218,8 @@ impl Reformation {
     /// Accepts the pending proposal once the log holds its entries.
     pub fn poll_acceptance(&mut self, context: &mut Context, ring: &mut Ring, circulation: &Circulation) {
         if let Some((ballot, proposal)) = self.pending.take_if(|(_, proposal)| ring.log.aru >= proposal.cut_seq) {
+            assert_eq!(self.promised, Some(ballot));
+            assert!(self.accepted.as_ref().is_none_or(|(accepted_ballot, _)| *accepted_ballot <= ballot));
             self.accepted = Some((ballot, proposal));
             self.send_message(context, ring, circulation, ballot.1.into(), ReformationMessage::Accepted(ballot));
         }

@@ -232,6 +232,7 @@ impl Member {
     }
 
     fn visit_token(&mut self, context: &mut Context) {
+        assert!(!self.reformation.is_token_stopped(), "a member that has promised must commit no further entry");
         if !self.circulation.has_token() {
             return;
         }

@@ -80,6 +80,9 @@ impl ReplicatedState {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
             }
         }
+        if cfg!(debug_assertions) && !self.sequencer.effects.changes.is_empty() {
+            self.sequencer.assert_invariants();
+        }
         let is_releasing = self.store.release_items(&self.sequencer);
         for slot in std::mem::take(&mut self.sequencer.effects.new_voters) {
             self.new_voters.add_voter(context, &self.sequencer, slot);

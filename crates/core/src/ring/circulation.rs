@@ -358,6 +358,8 @@ impl Circulation {
         let ReceivedToken { mut token, received_at, is_held } =
             self.received.take().expect("begin_visit has found a token");
         let first_seq = token.seq + 1;
+        assert!(ring.is_caught_up());
+        assert_eq!(ring.index, Some(self.index));
         let visit_bytes = entries.iter().map(Vec::len).sum();
         let fragment_count = entries.iter().map(|entry| entry.len().div_ceil(get_fragment_bytes(context)) as u64).sum();
         for entry in entries {

@@ -144,6 +144,7 @@ impl Log {
         entry.missing &= !(1 << index);
         (entry.sender_index, entry.updated_at, entry.request_count) = (Some(sender_index), now, 0);
         if entry.missing == 0 {
+            assert_eq!(entry.buffer.len(), entry_bytes);
             let buffer = std::mem::take(&mut entry.buffer);
             self.insert_entry(now, seq, buffer.into());
         }
@@ -166,6 +167,8 @@ impl Log {
             self.subtract_entry(entry);
         }
         self.aru = self.aru.min(self.get_last_seq());
+        assert!(self.base_seq <= self.aru);
+        debug_assert_eq!(self.byte_count, self.count_bytes_after(self.base_seq));
     }
 
     /// Discards entries up to `seq`, oldest first, while the log is larger than `kept_bytes`.

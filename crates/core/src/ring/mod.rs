@@ -108,6 +108,9 @@ impl Ring {
 
     /// Enters a later epoch.
     pub fn install_config(&mut self, context: &Context, config: RingConfig, incarnation: u64) {
+        assert_eq!(config.generation, self.config.generation);
+        assert!(config.epoch > self.config.epoch);
+        assert!(config.cut_seq >= self.commit_seq, "the cut must keep every committed entry");
         let now = context.now;
         // After a missed decision, any entry that is not known to be committed may have been replaced.
         let is_next_epoch = config.epoch == self.config.epoch + 1;
@@ -157,6 +160,7 @@ impl Ring {
 
     /// Keeps only the committed entries of a learner, which gets the next ones from its feed.
     pub fn end_learning(&mut self) {
+        assert!(self.index.is_none());
         self.is_learner = false;
         self.log.truncate(self.get_deliverable_seq());
     }

@@ -12,6 +12,7 @@ mod divergence;
 mod export;
 mod fan_out;
 mod groups;
+mod invariants;
 mod quorum;
 mod replicas;
 mod safe;

@@ -90,6 +90,7 @@ impl Sequencer {
         }
         self.safe.waiting_records.entry((origin, connection_id)).or_default().push_back(Vec::new());
         let id = self.position + 1;
+        debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
         self.safe.unreleased.push_back(UnreleasedMessage {
             id,
             required_position: id,

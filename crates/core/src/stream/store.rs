@@ -21,6 +21,8 @@ pub(crate) struct ItemStore {
 impl ItemStore {
     #[inline]
     pub fn push_item(&mut self, item: Item) {
+        // `iterate_after` searches by position.
+        assert!(self.recent.back().is_none_or(|last| last.position < item.position));
         self.recent_bytes += item.get_memory_bytes();
         self.recent.push_back(item);
     }
@@ -60,6 +62,7 @@ impl ItemStore {
                 self.archive.record_freed_item(&item);
             }
         }
+        assert_eq!(self.recent.is_empty(), self.recent_bytes == 0);
         false
     }
 }

@@ -343,6 +343,8 @@ impl Clients {
     fn remove_connection(&mut self, connection_id: u64) {
         if let Some(connection) = self.connections.remove(&connection_id) {
             self.ids_by_name.remove(&connection.name);
+            assert!(!connection.has_unordered_requests());
+            assert_eq!(self.ids_by_name.len(), self.connections.len());
         }
     }
 
@@ -366,6 +368,9 @@ impl Clients {
         shrink_if_sparse(&mut connection.submitted);
         connection.change_count -= u32::from(request.record_type != RecordType::Message);
         self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
+        assert!(self.pending_join_count <= self.pending_request_count);
+        assert!(self.sender_count <= self.pending_request_count);
+        assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
         if let Some(client) = connection.client {
             output.confirm_request(client, request.cost_bytes as usize);
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {

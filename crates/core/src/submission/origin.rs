@@ -67,6 +67,7 @@ impl Origin {
 
     /// Frees the records up to `origin_seq`. The sequencer accepts records in order, so it has accepted all of them.
     pub fn release_records(&mut self, origin_seq: u64) {
+        assert!(origin_seq < self.next_seq);
         while self.first_seq <= origin_seq
             && let Some(record_bytes) = peek_frame(self.records.get_bytes()).map(<[u8]>::len)
         {
@@ -75,6 +76,8 @@ impl Origin {
             self.first_seq += 1;
             self.checksums.pop_front();
         }
+        assert_eq!(self.checksums.len() as u64, self.next_seq - self.first_seq + 1);
+        assert_eq!(self.first_seq == self.next_seq, self.records.get_size() == 0);
         if self.checksums.len() == 1 {
             self.checksums.shrink_to(MAX_IDLE_CHECKSUM_COUNT);
         }
