@@ -1,6 +1,7 @@
 //! Runs a scenario and checks its histories. See `README.md`.
 
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -10,6 +11,7 @@ use clap::{Parser, ValueEnum};
 use ordercast_audit::agent::Agent;
 use ordercast_audit::check::{ExternalFault, Run, find_violations};
 use ordercast_audit::history::read_histories;
+use ordercast_audit::link::{build_namespace_command, is_in_own_namespace};
 use ordercast_audit::report::Report;
 use ordercast_audit::scenario::Scenario;
 
@@ -73,6 +75,13 @@ fn main() -> Result<ExitCode> {
             let start = UNIX_EPOCH + Duration::from_secs(start_time);
             Agent { scenario, host_index, start, executable, key_file, directory }.run_scenario()?;
             return Ok(ExitCode::SUCCESS);
+        }
+        (Mode::Run, None)
+            if scenario.faults.iter().any(|class| class.action.needs_namespace()) && !is_in_own_namespace() =>
+        {
+            let error =
+                build_namespace_command().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+            return Err(error).context("cannot run unshare");
         }
         (Mode::Run, None) => run_all_agents(&arguments, scenario.hosts.len())?,
         (Mode::Check, _) => {}

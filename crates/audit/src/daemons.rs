@@ -14,8 +14,19 @@ use serde_json::{Value, json};
 
 use crate::agent::Agent;
 use crate::history::{Record, Recorder, Sample};
+use crate::scenario::parse_daemon_name;
 
 const SAMPLE_COUNT: u32 = 120;
+pub const RING_POLL_INTERVAL_MS: u32 = 500;
+
+#[derive(Default)]
+pub struct Roles {
+    pub generation: u64,
+    pub epoch: u64,
+    pub ring: Vec<u32>,
+    /// The replicas outside the ring.
+    pub replicas: Vec<u32>,
+}
 
 /// Dropping it kills the process.
 struct Process(Child);
@@ -75,6 +86,10 @@ impl<'a> Daemons<'a> {
         Ok(())
     }
 
+    pub fn get_process_id(&self, daemon: u32) -> Option<u32> {
+        self.lock_process(daemon).as_ref().map(|process| process.0.id())
+    }
+
     pub fn send_signal(&self, daemon: u32, signal: Signal) -> Result<()> {
         let process = self.lock_process(daemon);
         Ok(process.as_ref().map_or(Ok(()), |process| kill_process(Pid::from_child(&process.0), signal))?)
@@ -101,24 +116,31 @@ impl<'a> Daemons<'a> {
         Ok(reply)
     }
 
-    /// Returns the status of an active daemon of this host, if one of the first three answers.
-    pub fn query_status(&self) -> Option<Value> {
+    /// Returns what an active daemon of this host knows, if one of the first three answers.
+    pub fn query_roles(&self) -> Option<Roles> {
         let timeout = Duration::from_millis(200);
         let replies =
             self.processes.keys().take(3).flat_map(|&daemon| self.query_daemon(daemon, &json!("status"), timeout));
-        replies.map(|mut reply| reply["status"].take()).find(|status| status["state"] == "active")
+        let status = replies.map(|mut reply| reply["status"].take()).find(|status| status["state"] == "active")?;
+        let parse_name = |name: &Value| parse_daemon_name(name.as_str()?);
+        let replicas = status["daemons"].as_array()?.iter().filter(|daemon| daemon["role"] == "replica");
+        Some(Roles {
+            generation: status["generation"].as_u64()?,
+            epoch: status["ring_epoch"].as_u64()?,
+            ring: status["ring"].as_array()?.iter().filter_map(parse_name).collect(),
+            replicas: replicas.filter_map(|daemon| parse_name(&daemon["name"])).collect(),
+        })
     }
 
     pub fn watch_ring_until_end(&self) -> Result<()> {
         let mut previous = None;
         while self.recorder.get_time_ms() < self.agent.scenario.get_drain_end_ms() {
-            let current =
-                self.query_status().and_then(|status| status["generation"].as_u64().zip(status["ring_epoch"].as_u64()));
-            if let Some((generation, epoch)) = current.filter(|_| current != previous) {
-                self.recorder.append_record(Record::RingEpoch { generation, epoch });
-                previous = current;
+            if let Some(Roles { generation, epoch, ring, .. }) = self.query_roles()
+                && previous.replace((generation, epoch)) != Some((generation, epoch))
+            {
+                self.recorder.append_record(Record::RingEpoch { generation, epoch, members: ring });
             }
-            self.recorder.sleep_until(self.recorder.get_time_ms() + 500);
+            self.recorder.sleep_until(self.recorder.get_time_ms() + RING_POLL_INTERVAL_MS);
         }
         Ok(())
     }
@@ -134,8 +156,7 @@ impl<'a> Daemons<'a> {
         self.recorder.sleep_until(scenario.get_drain_end_ms() - 500);
         for &daemon in self.processes.keys() {
             self.sample_daemon(daemon)?;
-            let process_id = self.lock_process(daemon).as_ref().map(|process| process.0.id());
-            for path in process_id.map(list_writable_files).unwrap_or_default() {
+            for path in self.get_process_id(daemon).map(list_writable_files).unwrap_or_default() {
                 self.recorder.append_record(Record::WritableFile { daemon, path });
             }
         }

@@ -13,12 +13,14 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::agent::Agent;
-use crate::daemons::Daemons;
+use crate::cpu_quota::CpuQuota;
+use crate::daemons::{Daemons, Roles};
 use crate::history::{Fault, Record, Recorder};
-use crate::scenario::{Action, FaultClass, Scenario, Target, parse_daemon_name};
+use crate::link::impair_link;
+use crate::scenario::{Action, FaultClass, Scenario, Target};
 
 const LOSS_PERCENT: u32 = 15;
-/// How long before a fault the agents read the daemons' roles.
+/// How long before a fault the agents first read the daemons' roles.
 const PREPARATION_MS: u32 = 700;
 
 struct ScheduledFault<'a> {
@@ -45,8 +47,26 @@ fn build_schedule(scenario: &Scenario) -> Vec<ScheduledFault<'_>> {
     schedule
 }
 
-/// `replicas` are those outside the ring.
-fn select_targets(scenario: &Scenario, fault: &ScheduledFault, ring: &[u32], replicas: &[u32]) -> Vec<u32> {
+/// Returns the target of the fault that is scheduled for `start_ms`.
+pub fn find_scheduled_target(scenario: &Scenario, start_ms: u32) -> Option<Target> {
+    build_schedule(scenario).iter().find(|fault| fault.start_ms == start_ms).map(|fault| fault.class.target)
+}
+
+/// Selects by the `roles` at the fault's start. During a promotion the agents can read different roles, and their
+/// targets together could be the ring's majority. So a fault with several targets omits those that have just changed.
+fn select_stable_targets(
+    scenario: &Scenario,
+    fault: &ScheduledFault,
+    earlier_roles: &Roles,
+    roles: &Roles,
+) -> Vec<u32> {
+    let earlier_targets = select_targets(scenario, fault, earlier_roles);
+    let mut targets = select_targets(scenario, fault, roles);
+    targets.retain(|target| fault.class.count == 1 || earlier_targets.contains(target));
+    targets
+}
+
+fn select_targets(scenario: &Scenario, fault: &ScheduledFault, Roles { ring, replicas, .. }: &Roles) -> Vec<u32> {
     let (target, host_count) = (fault.class.target, scenario.hosts.len());
     let mut candidates: Vec<Vec<u32>> = match target {
         Target::Leaf | Target::Replica | Target::RingMember => {
@@ -91,19 +111,17 @@ pub fn run_schedule(agent: &Agent, recorder: &Recorder, daemons: &Daemons) -> Re
 impl Driver<'_> {
     fn run_fault(&self, fault: &ScheduledFault) -> Result<()> {
         let scenario = &self.agent.scenario;
-        let Some(status) = self.daemons.query_status() else { return Ok(()) };
-        let names = status["ring"].as_array().context("the status has no ring")?;
-        let ring: Vec<_> = names.iter().filter_map(|name| parse_daemon_name(name.as_str()?)).collect();
-        let daemons = status["daemons"].as_array().context("the status has no daemons")?;
-        let replicas = daemons.iter().filter(|daemon| daemon["role"] == "replica");
-        let replicas: Vec<_> = replicas.filter_map(|daemon| parse_daemon_name(daemon["name"].as_str()?)).collect();
-        let targets = &select_targets(scenario, fault, &ring, &replicas);
+        let Some(earlier_roles) = self.daemons.query_roles() else { return Ok(()) };
         self.recorder.sleep_until(fault.start_ms);
+        let is_by_role = !matches!(fault.class.target, Target::Host | Target::UpperHost);
+        let later_roles = is_by_role.then(|| self.daemons.query_roles()).flatten();
+        let roles = later_roles.as_ref().unwrap_or(&earlier_roles);
+        let targets = &select_stable_targets(scenario, fault, &earlier_roles, roles);
         thread::scope(|scope| {
             let mut threads = Vec::new();
             for &daemon in targets.iter().filter(|&&daemon| scenario.get_host_index(daemon) == self.agent.host_index) {
                 if self.busy_daemons.lock().expect("no holder panics").insert(daemon) {
-                    let is_ring_member = ring.contains(&daemon);
+                    let is_ring_member = roles.ring.contains(&daemon);
                     threads.push(scope.spawn(move || self.affect_daemon(fault, daemon, is_ring_member, targets)));
                 }
             }
@@ -139,6 +157,15 @@ impl Driver<'_> {
                 self.set_network_fault(daemon, Some((action, targets)))?;
                 hold_fault(targets);
                 self.set_network_fault(daemon, None)?;
+            }
+            Action::CpuQuota(percent) => {
+                let process_id = self.daemons.get_process_id(daemon);
+                let _quota = process_id.map(|id| CpuQuota::limit_process(id, percent)).transpose()?;
+                hold_fault(&[]);
+            }
+            Action::Throttle(_) | Action::Delay(_) | Action::Reorder(_) => {
+                let port = self.agent.scenario.get_daemon_address(daemon).port();
+                impair_link(port, action, fault.seed, || hold_fault(&[]))?;
             }
         }
         self.busy_daemons.lock().expect("no holder panics").remove(&daemon);
@@ -186,20 +213,43 @@ impl Driver<'_> {
 mod tests {
     use super::*;
 
-    fn select_sorted_targets(target: Target, replicas: &[u32]) -> Vec<u32> {
-        let class = &FaultClass { action: Action::Kill, target, count: 6, duration_ms: (0, 0), interval_ms: (1, 1) };
+    fn select_sorted_targets(target: Target, count: usize, earlier_roles: &Roles, roles: &Roles) -> Vec<u32> {
+        let class = &FaultClass { action: Action::Kill, target, count, duration_ms: (0, 0), interval_ms: (1, 1) };
         let scenario = Scenario { daemon_count: 6, ..Scenario::default() };
-        let mut targets =
-            select_targets(&scenario, &ScheduledFault { class, start_ms: 0, end_ms: 0, seed: 1 }, &[0, 1], replicas);
+        let fault = ScheduledFault { class, start_ms: 0, end_ms: 0, seed: 1 };
+        let mut targets = select_stable_targets(&scenario, &fault, earlier_roles, roles);
         targets.sort_unstable();
         targets
     }
 
+    fn build_roles(ring: &[u32], replicas: &[u32]) -> Roles {
+        Roles { ring: ring.to_vec(), replicas: replicas.to_vec(), ..Roles::default() }
+    }
+
     #[test]
     fn each_target_selects_its_role() {
-        assert_eq!(select_sorted_targets(Target::RingMember, &[2, 4]), [0, 1]);
-        assert_eq!(select_sorted_targets(Target::Replica, &[2, 4]), [2, 4]);
-        assert_eq!(select_sorted_targets(Target::Leaf, &[2, 4]), [3, 5]);
-        assert_eq!(select_sorted_targets(Target::Replica, &[]), [0, 1]);
+        let (roles, ring_only) = (&build_roles(&[0, 1], &[2, 4]), &build_roles(&[0, 1], &[]));
+        assert_eq!(select_sorted_targets(Target::RingMember, 6, roles, roles), [0, 1]);
+        assert_eq!(select_sorted_targets(Target::Replica, 6, roles, roles), [2, 4]);
+        assert_eq!(select_sorted_targets(Target::Leaf, 6, roles, roles), [3, 5]);
+        assert_eq!(select_sorted_targets(Target::Replica, 6, ring_only, ring_only), [0, 1]);
+    }
+
+    #[test]
+    fn daemon_that_has_just_been_promoted_is_no_target_in_its_former_role() {
+        let (earlier_roles, roles) = (&build_roles(&[0], &[2, 4]), &build_roles(&[0, 2, 3], &[4]));
+        assert_eq!(select_sorted_targets(Target::Replica, 2, earlier_roles, roles), [4]);
+        assert_eq!(select_sorted_targets(Target::Replica, 1, earlier_roles, roles), [4]);
+        assert_eq!(select_sorted_targets(Target::Leaf, 3, earlier_roles, roles), [1, 5]);
+    }
+
+    #[test]
+    fn agents_that_read_different_rings_together_exceed_no_count() {
+        for promoted in 0..6 {
+            let earlier_roles = &build_roles(&Vec::from_iter((0..6).filter(|&daemon| daemon != promoted)), &[]);
+            let targets = [earlier_roles, &build_roles(&[0, 1, 2, 3, 4, 5], &[])]
+                .map(|roles| select_sorted_targets(Target::RingMember, 2, earlier_roles, roles));
+            assert_eq!(BTreeSet::from_iter(targets.concat()).len(), 2, "promoted = {promoted}");
+        }
     }
 }

@@ -57,6 +57,7 @@ pub struct Fault {
     pub scheduled_ms: u32,
     pub action: Action,
     pub daemon: u32,
+    /// According to the agent, just before the fault. The check adds the promotions that the agent had not yet seen.
     pub is_ring_member: bool,
     /// For a network fault, the other targets, which the daemon still reaches.
     pub peers: Vec<u32>,
@@ -134,6 +135,7 @@ pub enum Record {
     RingEpoch {
         generation: u64,
         epoch: u64,
+        members: Vec<u32>,
     },
     Sample(Sample),
     /// A file that a daemon has open for writing, other than its log.

@@ -29,12 +29,20 @@ pub enum Promise {
     SuspensionViews,
     HealthyIsActive,
     ClockAgreement,
+    DegradationIsContained,
 }
 
 impl Promise {
     /// Whether a machine without free CPU time can break the promise.
     pub fn depends_on_speed(self) -> bool {
-        matches!(self, Self::Liveness | Self::PauseIsContained | Self::FailureIsReported | Self::HealthyIsActive)
+        matches!(
+            self,
+            Self::Liveness
+                | Self::PauseIsContained
+                | Self::FailureIsReported
+                | Self::HealthyIsActive
+                | Self::DegradationIsContained
+        )
     }
 }
 

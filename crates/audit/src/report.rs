@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
-use crate::check::Run;
 use crate::check::resources::{compute_median, list_long_lived_processes};
+use crate::check::{CONTAINMENT_TIMEOUT_MS, Run};
+use crate::faults::find_scheduled_target;
 use crate::history::{Ending, Sample, Totals};
 use crate::promise::Violation;
 
@@ -22,6 +23,12 @@ struct Latency {
     sent_ms: u32,
     latency_ms: u32,
     daemons: [u32; 2],
+}
+
+fn compute_p99_ms<'a>(latencies: impl Iterator<Item = &'a Latency>) -> u32 {
+    let mut sorted_ms = Vec::from_iter(latencies.map(|latency| latency.latency_ms));
+    sorted_ms.sort_unstable();
+    sorted_ms.get(sorted_ms.len() * 99 / 100).copied().unwrap_or(0)
 }
 
 impl Report<'_> {
@@ -103,10 +110,11 @@ impl Report<'_> {
     }
 
     /// The latencies are those between two daemons that no fault affects, of the sends around the fault.
+    /// `later_p99_ms` is that of the sends from [`CONTAINMENT_TIMEOUT_MS`] after its start until its end.
     fn write_faults(&self, output: &mut Formatter, latencies: &[Latency]) -> fmt::Result {
         writeln!(
             output,
-            "\nstart_s action       duration_ms daemons in_ring suspended others reformations disconnects p99_ms stall_ms alone"
+            "\nstart_s action        target     duration_ms daemons in_ring suspended others reformations disconnects p99_ms later_p99_ms stall_ms alone"
         )?;
         for (start_ms, parts) in self.run.group_faults() {
             let (fault, targets) = (parts[0], parts.iter().map(|part| part.daemon).collect::<BTreeSet<_>>());
@@ -122,8 +130,8 @@ impl Report<'_> {
                 .iter()
                 .take_while(|latency| latency.sent_ms < interval.end)
                 .filter(|latency| !latency.daemons.iter().any(|daemon| affected.contains(daemon)));
-            let mut sorted_ms: Vec<_> = unaffected.map(|latency| latency.latency_ms).collect();
-            sorted_ms.sort_unstable();
+            let later_interval = start_ms + CONTAINMENT_TIMEOUT_MS..fault.end_ms;
+            let later_latencies = unaffected.clone().filter(|latency| later_interval.contains(&latency.sent_ms));
             let disconnects = self.run.connections.values().filter(|connection| {
                 let is_own_doing =
                     connection.is_slow_reader || matches!(connection.ending, Some(Ending::Closed | Ending::Survived));
@@ -131,9 +139,11 @@ impl Report<'_> {
             });
             writeln!(
                 output,
-                "{:7.1} {:12} {:11} {:7} {:7} {:9} {:6} {:12} {:11} {:6} {:8} {}",
+                "{:7.1} {:13} {:10} {:11} {:7} {:7} {:9} {:6} {:12} {:11} {:6} {:12} {:8} {}",
                 f64::from(start_ms) / 1000.0,
                 format!("{:?}", fault.action),
+                find_scheduled_target(&self.run.scenario, start_ms)
+                    .map_or("External".into(), |target| format!("{target:?}")),
                 fault.end_ms.saturating_sub(start_ms),
                 parts.len(),
                 parts.iter().filter(|part| part.is_ring_member).count(),
@@ -141,8 +151,9 @@ impl Report<'_> {
                 consequences.suspended_daemons.iter().filter(|daemon| !affected.contains(daemon)).count(),
                 consequences.reformation_count,
                 disconnects.count(),
-                sorted_ms.get(sorted_ms.len() * 99 / 100).unwrap_or(&0),
-                sorted_ms.last().unwrap_or(&0),
+                compute_p99_ms(unaffected.clone()),
+                compute_p99_ms(later_latencies),
+                unaffected.map(|latency| latency.latency_ms).max().unwrap_or(0),
                 consequences.is_alone,
             )?;
         }

@@ -1,6 +1,7 @@
 //! The scenario file. Every agent derives the same groups and fault schedule from it.
 
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -87,6 +88,26 @@ pub enum Action {
     DropOutbound,
     /// The targets lose 15% of their datagrams in each direction.
     Loss,
+    /// The targets get this percentage of one core. It needs root and cgroup v1.
+    CpuQuota(u32),
+    /// The targets' links carry this many Mbit/s in each direction. This and the next two need root, and all `hosts`
+    /// must be IPv4 loopback addresses.
+    Throttle(NonZeroU32),
+    /// What the targets send arrives this many ms later.
+    Delay(u32),
+    /// This percentage of the targets' datagrams, in each direction, arrives 10 ms later.
+    Reorder(u32),
+}
+
+impl Action {
+    /// Whether the target keeps running and reaches every daemon.
+    pub fn is_degradation(self) -> bool {
+        matches!(self, Self::Loss | Self::CpuQuota(_)) || self.needs_namespace()
+    }
+
+    pub fn needs_namespace(self) -> bool {
+        matches!(self, Self::Throttle(_) | Self::Delay(_) | Self::Reorder(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +154,10 @@ impl Scenario {
                 "a group class has no group, or an empty member_count range"
             );
         }
-        for FaultClass { duration_ms, interval_ms, .. } in &self.faults {
+        let is_local = self.hosts.iter().all(|host| host.is_ipv4() && host.is_loopback());
+        for FaultClass { action, duration_ms, interval_ms, .. } in &self.faults {
+            ensure!(is_local || !action.needs_namespace(), "{action:?} needs IPv4 loopback addresses in hosts");
+            ensure!(!matches!(action, Action::CpuQuota(0 | 10_001..)), "cpu_quota is not between 1 and 10000");
             ensure!(duration_ms.0 <= duration_ms.1, "duration_ms {duration_ms:?} is an empty range");
             ensure!((1..=interval_ms.1).contains(&interval_ms.0), "interval_ms {interval_ms:?} is empty or includes 0");
         }

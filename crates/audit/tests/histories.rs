@@ -288,6 +288,57 @@ fn a_healthy_daemon_counts_as_failed_only_after_a_majority_was_cut_off_for_remov
 }
 
 #[test]
+fn promotion_that_the_agent_had_not_seen_counts_for_the_majority() {
+    for (members, expected) in [(vec![0, 1, 2], &[][..]), (vec![0, 2, 3], &[Promise::DisconnectCause])] {
+        let mut builder = Builder::new();
+        builder.add_fault(Action::Kill, 0, 2000).add_fault(Action::Pause, 1, 2000);
+        builder.add_record(Record::RingEpoch { generation: 1, epoch: 2, members }).advance_time(10_000);
+        builder.add_end(4, Ending::Notice(NoticeReason::NoQuorum), 0).assert_violations(expected);
+    }
+}
+
+fn list_degradations() -> [Action; 5] {
+    [
+        Action::Loss,
+        Action::CpuQuota(10),
+        Action::Throttle(100.try_into().unwrap()),
+        Action::Delay(80),
+        Action::Reorder(30),
+    ]
+}
+
+#[test]
+fn degradation_explains_no_disconnect() {
+    for action in list_degradations() {
+        let mut builder = Builder::new();
+        builder.add_fault(action, 4, 20_000).advance_time(15_000);
+        builder.assert_violations(&[]);
+        builder
+            .add_end(4, Ending::Notice(NoticeReason::DaemonRemoved), 0)
+            .assert_violations(&[Promise::DisconnectCause]);
+    }
+}
+
+#[test]
+fn degradation_affects_the_other_daemons_only_at_first() {
+    let violated = &[Promise::DegradationIsContained][..];
+    for action in list_degradations() {
+        for (sender, elapsed_ms, expected) in [(1, 500, &[][..]), (1, 1500, violated), (4, 1500, &[])] {
+            let mut builder = Builder::new();
+            builder.add_fault(action, 4, 5000).advance_time(elapsed_ms);
+            let id = MessageId { sender, index: 0 };
+            let refusal = Record::Send { id, groups: vec![0], is_safe: false, is_accepted: false };
+            builder.clone().add_record(refusal).assert_violations(expected);
+            builder
+                .add_send(sender, 0)
+                .advance_time(1100)
+                .add_deliveries(sender, 0, 4, ALL)
+                .assert_violations(expected);
+        }
+    }
+}
+
+#[test]
 fn a_reused_connection_id_fails() {
     Builder::new().add_end(4, Ending::Closed, 0).add_connection(4, 0).assert_violations(&[Promise::UniqueIds]);
 }
@@ -405,12 +456,18 @@ fn a_suspension_or_resumption_reaches_the_groups_before_the_next_message() {
 #[test]
 fn a_leaf_pause_suspends_only_that_leaf_once_and_reforms_nothing() {
     let mut builder = Builder::new();
-    builder.add_record(Record::RingEpoch { generation: 1, epoch: 1 }).add_fault(Action::Pause, 0, 2000);
+    builder.add_record(Record::RingEpoch { generation: 1, epoch: 1, members: Vec::new() }).add_fault(
+        Action::Pause,
+        0,
+        2000,
+    );
     builder.add_daemon_state(4, 0, ViewCause::Suspended).assert_violations(&[]);
     builder.clone().add_daemon_state(5, 0, ViewCause::Suspended).assert_violations(&[Promise::PauseIsContained]);
     let expected = [Promise::PauseIsContained, Promise::HealthyIsActive];
     builder.clone().add_daemon_state(5, 4, ViewCause::Suspended).assert_violations(&expected);
-    builder.add_record(Record::RingEpoch { generation: 1, epoch: 2 }).assert_violations(&[Promise::PauseIsContained]);
+    builder
+        .add_record(Record::RingEpoch { generation: 1, epoch: 2, members: Vec::new() })
+        .assert_violations(&[Promise::PauseIsContained]);
 }
 
 #[test]
@@ -451,7 +508,8 @@ fn a_missing_or_unfinished_history_fails() {
 fn a_file_gives_its_flushed_records() {
     let directory = tempfile::tempdir().unwrap();
     let recorder = Recorder::create_file(directory.path(), 0, SystemTime::now()).unwrap();
-    let records = [(900, Record::RingEpoch { generation: u64::MAX, epoch: 2 }), (800, Record::Finish)];
+    let records =
+        [(900, Record::RingEpoch { generation: u64::MAX, epoch: 2, members: Vec::new() }), (800, Record::Finish)];
     records.iter().for_each(|(time_ms, record)| recorder.append_timed_record(*time_ms, record.clone()));
     recorder.flush_records().unwrap();
     recorder.append_record(Record::Finish);

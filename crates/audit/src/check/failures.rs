@@ -13,13 +13,16 @@ use crate::scenario::Action;
 
 /// This long after the last fault, every connection and send is accepted, and completes within the same time.
 pub const LIVENESS_TIMEOUT_MS: u32 = 3000;
+/// This long after its start, the degradation of one daemon no longer affects the others.
+pub const CONTAINMENT_TIMEOUT_MS: u32 = 1000;
 /// The documented 13 s for a silent daemon, and 2 s for the agent's polling.
 const REPORT_TIMEOUT_MS: u32 = 15_000;
 
 /// Whether `daemon` can have been without a quorum for `removal_timeout` at `time_ms`.
 pub fn may_lack_quorum(run: &Run, daemon: u32, time_ms: u32) -> bool {
     let faults = run.list_daemon_faults(daemon, time_ms.saturating_sub(REPORT_TIMEOUT_MS), time_ms);
-    let isolating = faults.filter(|fault| !matches!(fault.action, Action::Kill | Action::Stop | Action::Loss));
+    let isolating =
+        faults.filter(|fault| !matches!(fault.action, Action::Kill | Action::Stop) && !fault.action.is_degradation());
     let isolated_ms: u32 = isolating.map(|fault| fault.end_ms.saturating_sub(fault.scheduled_ms)).sum();
     isolated_ms + 1000 >= REMOVAL_TIMEOUT_MS
         || (run.has_outage(time_ms, time_ms) && find_cluster_stop(run, time_ms).is_none())
@@ -60,7 +63,7 @@ pub fn check_endings(run: &Run, violations: &mut Vec<Violation>) {
             Action::Kill | Action::Stop => {
                 end_ms > fault.start_ms + REPORT_TIMEOUT_MS || ending == Some(Ending::Survived)
             }
-            Action::Loss => false,
+            action if action.is_degradation() => false,
             _ => end_ms.min(fault.end_ms) > fault.start_ms + REPORT_TIMEOUT_MS && run.is_complete(fault),
         });
         if let Some(fault) = unreported {
@@ -75,8 +78,10 @@ pub fn check_isolated_daemons(run: &Run, violations: &mut Vec<Violation>) {
         run.sends.iter().filter_map(|(id, send)| Some((id, send, run.deliveries.get(id)?))).collect();
     messages.sort_by_key(|(_, send, _)| send.time_ms);
     let error_ms = run.scenario.clock_error_ms;
-    for fault in
-        run.faults.iter().filter(|fault| !matches!(fault.action, Action::Stop | Action::Loss) && run.is_complete(fault))
+    for fault in run
+        .faults
+        .iter()
+        .filter(|fault| fault.action != Action::Stop && !fault.action.is_degradation() && run.is_complete(fault))
     {
         // The targets of a partition reach each other, so it is complete only while it is in force on all of them.
         let parts = || run.faults.iter().filter(|other| other.scheduled_ms == fault.scheduled_ms);
@@ -193,6 +198,32 @@ pub fn check_pauses(run: &Run, violations: &mut Vec<Violation>) {
             && consequences.reformation_count <= if fault.is_ring_member { 2 } else { 0 };
         if consequences.is_alone && !is_contained {
             violations.push(build_violation!(PauseIsContained, "{fault:?} caused {consequences:?}"));
+        }
+    }
+}
+
+/// From [`CONTAINMENT_TIMEOUT_MS`] into the degradation of one daemon, the others' sends are accepted, and reach the
+/// others within the same time.
+pub fn check_degradations(run: &Run, violations: &mut Vec<Violation>) {
+    for parts in run.group_faults().values() {
+        let [fault] = parts[..] else { continue };
+        if !fault.action.is_degradation() || !run.find_consequences(fault).is_alone {
+            continue;
+        }
+        let interval = fault.start_ms + CONTAINMENT_TIMEOUT_MS..fault.end_ms;
+        let is_other = |id: &u64| run.connections[id].daemon != fault.daemon && !run.connections[id].is_slow_reader;
+        let sends = run.sends.iter().filter(|(id, send)| interval.contains(&send.time_ms) && is_other(&id.sender));
+        let mut affected = sends.filter(|(id, send)| {
+            let mut recipients = run.deliveries.get(id).into_iter().flat_map(|delivered| &delivered.recipients);
+            !send.is_accepted
+                || recipients.any(|(id, time_ms)| *time_ms > send.time_ms + CONTAINMENT_TIMEOUT_MS && is_other(id))
+        });
+        if let Some((id, send)) = affected.next() {
+            let further_count = affected.count();
+            violations.push(build_violation!(
+                DegradationIsContained,
+                "{id:?}, {send:?}, and {further_count} further sends were refused or late during {fault:?}"
+            ));
         }
     }
 }

@@ -49,7 +49,10 @@ fn is_suffix_promised(run: &Run, connection: &Connection) -> bool {
     match connection.ending {
         Some(Ending::Survived | Ending::Notice(NoticeReason::DaemonStopped)) => true,
         _ if connection.is_flushed => true,
-        Some(Ending::Closed) => !run.has_outage(start_ms, end_ms) && faults.all(|fault| fault.action == Action::Stop),
+        Some(Ending::Closed) => {
+            !run.has_outage(start_ms, end_ms)
+                && faults.all(|fault| fault.action == Action::Stop || fault.action.is_degradation())
+        }
         _ => false,
     }
 }

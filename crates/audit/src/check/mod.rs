@@ -9,6 +9,7 @@ mod stops;
 mod suspensions;
 mod views;
 
+pub use failures::CONTAINMENT_TIMEOUT_MS;
 pub use run::{ExternalFault, Run};
 
 use crate::promise::Violation;
@@ -29,6 +30,7 @@ pub fn find_violations(run: &Run) -> Vec<Violation> {
         failures::check_isolated_daemons,
         failures::check_liveness,
         failures::check_pauses,
+        failures::check_degradations,
         stops::check_stops,
         resources::check_growth,
     ] {

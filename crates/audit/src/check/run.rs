@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use ordercast::ViewCause;
 use serde::Deserialize;
 
+use crate::daemons::RING_POLL_INTERVAL_MS;
 use crate::history::{Ending, Fault, History, MessageId, Record, Sample, Totals, View};
 use crate::promise::{Violation, build_violation};
 use crate::scenario::{Action, Scenario};
@@ -93,6 +94,7 @@ pub struct Run {
     pub state_changes: HashSet<(Slot, u32, ViewCause)>,
     /// The earliest report of each ring, by generation and epoch.
     pub ring_epochs: BTreeMap<(u64, u64), u32>,
+    ring_members: HashMap<(u64, u64), Vec<u32>>,
     /// The faults that the agents applied.
     pub faults: Vec<Fault>,
     /// The external faults. They explain disconnects and delays, but nothing is concluded from their times.
@@ -146,6 +148,7 @@ impl Run {
         }
         run.violations
             .extend(unfinished_hosts.iter().map(|host| build_violation!(Drain, "host {host} did not finish")));
+        run.add_promotions();
         run.find_outages();
         run
     }
@@ -193,7 +196,8 @@ impl Run {
             }
             // A restart of the whole host ends the fault early.
             Record::Fault(fault) => self.faults.push(Fault { end_ms: fault.end_ms.min(history_end_ms), ..fault }),
-            Record::RingEpoch { generation, epoch } => {
+            Record::RingEpoch { generation, epoch, members } => {
+                self.ring_members.insert((generation, epoch), members);
                 keep_earliest(self.ring_epochs.entry((generation, epoch)).or_insert(time_ms), time_ms);
             }
             Record::Sample(sample) => self.samples.push((time_ms, sample)),
@@ -248,10 +252,19 @@ impl Run {
         }
     }
 
+    /// Marks the targets that a ring lists which was first reported in the poll after their fault's start.
+    fn add_promotions(&mut self) {
+        for fault in &mut self.faults {
+            let interval = fault.start_ms..=fault.end_ms.min(fault.start_ms + RING_POLL_INTERVAL_MS);
+            let mut rings = self.ring_epochs.iter().filter(|(_, time_ms)| interval.contains(time_ms));
+            fault.is_ring_member |= rings.any(|(ring, _)| self.ring_members[ring].contains(&fault.daemon));
+        }
+    }
+
     /// A majority is lost if it fails before the ring has replaced the first members that failed.
     fn find_outages(&mut self) {
         const REPLACEMENT_MS: u32 = 2000;
-        let failures: Vec<_> = self.faults.iter().filter(|fault| fault.action != Action::Loss).collect();
+        let failures: Vec<_> = self.faults.iter().filter(|fault| !fault.action.is_degradation()).collect();
         for fault in &failures {
             let concurrent: Vec<_> =
                 failures.iter().filter(|other| (other.start_ms..=other.end_ms).contains(&fault.start_ms)).collect();

@@ -16,7 +16,7 @@ fn is_ring_cut_off(run: &Run, time_ms: u32) -> bool {
     const SLACK_MS: u32 = 500;
     let is_lasting = |fault: &&Fault| {
         let interval = fault.scheduled_ms + REMOVAL_TIMEOUT_MS - SLACK_MS..=fault.end_ms + SLACK_MS;
-        fault.action != Action::Loss && interval.contains(&time_ms)
+        !fault.action.is_degradation() && interval.contains(&time_ms)
     };
     let faults: Vec<_> = run.faults.iter().filter(is_lasting).collect();
     let member_count = faults.iter().filter(|fault| fault.is_ring_member).count() as u32;
