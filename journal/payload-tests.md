@@ -40,6 +40,8 @@ A change of the commit's timing once closed those windows in their scripts, whic
 
 ## How often a payload is lost
 
+These figures precede the changes in [payload-loss.md](payload-loss.md).
+
 `cargo run --profile simulation -p ordercast-sim --example payload_loss` crashes random hosts at once, of 100 without failure domains, under
 100,000 agreed messages per second. At most 4 of them are ring members. Each cell is the number of 100 runs in which a surviving daemon gave notices.
 

@@ -18,7 +18,7 @@ The network's tunnel takes about 1.2 cores of each host.
 | Question | Choice | Reason |
 | --- | --- | --- |
 | Safe payloads | Stay in the log | Nearly every replica needs them, so a push would save no bytes |
-| Loss of every holder | No record of its own. The daemon that needs the payload is suspended, and then removed | The existing notices apply. It can cost the quorum: see [payload-tests.md](payload-tests.md) |
+| Loss of every holder | No record of its own. The daemon that needs the payload is suspended, and then removed | The existing notices apply. It cost the quorum, and was replaced: see [payload-loss.md](payload-loss.md) |
 | The log's path to followers | A tree of two levels, with 4 feeds per member | A member that fed 10 followers would send the log 11 times |
 | Backups | Fixed groups of `commit_copies` | Few different sets make it unlikely that a large failure destroys one |
 | Transport | The existing channel | [transport.md](transport.md) |

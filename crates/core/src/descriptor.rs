@@ -15,8 +15,8 @@ pub(crate) const MAX_NAMES_BYTES: usize = 4 << 10;
 const RECORD_BYTES: usize = 8 << 10;
 
 /// Names the body of an origin's message record. It is the same through every upstream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct PayloadId {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PayloadId {
     #[serde(with = "postcard::fixint::le")]
     pub incarnation: u64,
     /// That of the message's last record.

@@ -130,7 +130,7 @@ impl Lifecycle {
                 context.counters.malformed_datagram_count += 1;
                 participant.is_removed = true;
             }
-            if participant.delivery.has_quorum() {
+            if participant.has_quorum() {
                 self.available_at = self.available_at.max(participant.heard_at);
                 self.is_available = context.now - participant.heard_at < 5 * suspicion_timeout;
             }

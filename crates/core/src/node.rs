@@ -22,7 +22,10 @@ use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, 
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
 use crate::timeouts::Timeouts;
-use crate::{ClientKey, Config, Corruption, Host, InputDeferral, Output, Settings, SettingsChangeError, Time};
+use crate::{
+    AwaitedPayload, ClientKey, Config, Corruption, Host, InputDeferral, Output, PayloadId, Settings,
+    SettingsChangeError, Time,
+};
 
 /// A longer delay is a pause or a step of the clock, and counts as this.
 const MAX_READ_DELAY: Duration = Duration::from_millis(5);
@@ -359,6 +362,31 @@ impl Node {
             stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
             ..self.counters.clone()
         }
+    }
+
+    /// Whether this daemon stores the payload `id`, or is its origin and still has its record.
+    pub fn has_payload(&self, id: PayloadId) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| {
+            participant.replica.has_payload(id)
+                || (participant.identity.incarnation == id.incarnation
+                    && self.lifecycle.clients.origin.first_seq <= id.origin_seq)
+        })
+    }
+
+    /// Iterates over the names of the daemons whose removal this replica requests, each with the payload that it lacks.
+    pub fn iterate_abandoned_payloads(&self) -> impl Iterator<Item = (&str, AwaitedPayload)> {
+        self.get_upstream().into_iter().flat_map(Upstream::iterate_abandoned_payloads)
+    }
+
+    /// Whether this daemon is a replica whose applied log lists a daemon called `name`.
+    pub fn has_admitted(&self, name: &str) -> bool {
+        let mut daemons =
+            self.get_upstream().into_iter().flat_map(|upstream| upstream.replicated.sequencer.iterate_daemons());
+        daemons.any(|(_, daemon)| daemon.identity.name == name)
+    }
+
+    fn get_upstream(&self) -> Option<&Upstream> {
+        self.lifecycle.get_participant()?.replica.get_upstream()
     }
 
     /// Equal on daemons whose `hosts` has the same names.

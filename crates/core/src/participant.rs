@@ -97,6 +97,11 @@ impl Participant {
         self.uplink.is_some()
     }
 
+    /// Whether the stream has stated a quorum, and the upstream knows of no later loss of it.
+    pub fn has_quorum(&self) -> bool {
+        self.delivery.has_quorum() && self.uplink.as_ref().is_some_and(|uplink| !uplink.is_quorum_lost)
+    }
+
     /// When to give up on a generation in which this incarnation has seen no quorum: the contact may have failed, and a
     /// generation that was founded at the same time as another stops growing before it has one.
     pub fn get_quorum_deadline(&self, context: &Context) -> Time {
@@ -311,7 +316,6 @@ impl Participant {
     fn exchange_locally(&mut self, context: &mut Context, clients: &mut Clients) {
         let is_working = self.replica.is_working(context);
         let Some(upstream) = self.replica.get_upstream_mut() else { return };
-        let is_working = is_working && !upstream.hides_quorum_loss_locally();
         let Some(number) = upstream.get_local_channel().map(|channel| channel.number) else { return };
         self.follow_attachment(context, clients, self.identity.address, number, true);
         let channel = self.replica.get_upstream_mut().and_then(|upstream| upstream.get_local_channel());

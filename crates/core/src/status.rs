@@ -249,6 +249,8 @@ pub enum RemovalReason {
     Diverged,
     /// Such a replica served this daemon.
     UpstreamDiverged,
+    /// No daemon can supply the payload of its next message.
+    PayloadLost,
 }
 
 /// An occurrence that an operator may need to know of. Every daemon reports the cluster-wide ones.

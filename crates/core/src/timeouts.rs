@@ -78,6 +78,15 @@ impl Timeouts {
     pub const REQUEST_BACKLOG_READ_INTERVAL: Timeout = Timeout::from_millis(10);
 }
 
+/// Payloads outside the log.
+impl Timeouts {
+    /// How long a push may take, and how long a replica that has been asked for a payload may be silent. With a shorter
+    /// delay, fetches would duplicate the pushes of every busy link. See `journal/replicas.md`.
+    pub const FETCH_DELAY: Timeout = Timeout::from_millis(25);
+    /// After this wait for a payload, a daemon that was suspended for another reason counts for quorum again.
+    pub const SUSPENDED_PAYLOAD_WAIT: Timeout = Timeout::from_millis(50);
+}
+
 /// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
 macro_rules! assert_shorter {
     ($($($count:literal *)? $term:ident),+ => $limit:ident) => {
@@ -94,5 +103,7 @@ assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);
 assert_shorter!(MAX_SILENCE_LIMIT, 2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => BASE_LEASE);
 assert_shorter!(2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => REDUCED_LEASE);
 assert_shorter!(REDUCED_LEASE => BASE_LEASE);
+// A suspended daemon is not moved before its upstream has noticed that it only waits for a payload.
+assert_shorter!(SUSPENDED_PAYLOAD_WAIT => MIN_SILENCE_LIMIT);
 assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);

@@ -13,6 +13,7 @@ use crate::faults::FaultRecord;
 use crate::limits::check_counters;
 use crate::network::{HostIndex, LinkUsage};
 use crate::parameters::build_host_list;
+use crate::payload_losses::PayloadLosses;
 use crate::process::Process;
 use crate::stalls::StallSchedule;
 use crate::trace::trace;
@@ -52,6 +53,7 @@ pub struct Cluster {
     pub(crate) transport: Transport,
     pub(crate) clients: Clients,
     pub(crate) faults: Vec<FaultRecord>,
+    pub(crate) payload_losses: PayloadLosses,
     pub(crate) rng: Rng,
     pub(crate) iteration_count: u64,
     /// The `wake_time` of each process that has one.
@@ -78,6 +80,7 @@ impl Cluster {
             transport: Transport::new(&parameters, rng.fork()),
             clients: Clients::new(&parameters, rng.fork()),
             faults: Vec::new(),
+            payload_losses: PayloadLosses::default(),
             rng,
             iteration_count: 0,
             wakeups: BTreeSet::new(),

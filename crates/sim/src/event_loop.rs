@@ -47,6 +47,7 @@ impl Cluster {
                 self.handle_arrival(arrival);
             } else if let Some((_, host)) = self.wakeups.pop_first() {
                 self.run_iteration(host);
+                self.check_payload_losses(host);
             }
         }
     }

@@ -197,6 +197,15 @@ impl Cluster {
         if let Some(end) = self.find_long_cold_start() {
             add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), Time(0), Some(end));
         }
+        // Like a restored daemon, such a daemon gives its notices without a timeout. A ring member is replaced first.
+        for (host, requested_at) in self.list_payload_removals() {
+            add_fault(
+                FaultKind::Restore,
+                &[host],
+                requested_at,
+                Some(requested_at + self.parameters.settings.removal_timeout),
+            );
+        }
         for (index, record) in self.faults.iter().enumerate() {
             let kind = match record.fault {
                 _ if record.is_restore || record.is_divergence => FaultKind::Restore,
@@ -217,9 +226,6 @@ impl Cluster {
             }
             if let Some((hosts, end)) = self.find_waiting_majority(record) {
                 add_fault(FaultKind::Degraded, &hosts, record.start, Some(end));
-            }
-            for (host, removed_at) in self.list_payload_removals(record) {
-                add_fault(FaultKind::Degraded, &[host], record.start, Some(removed_at));
             }
             if let Some(stall) = &record.stall {
                 let end = self.compute_stall_end(index, stall);

@@ -23,6 +23,7 @@ mod ordering_intervals;
 mod output;
 mod parameters;
 mod payload;
+mod payload_losses;
 mod process;
 mod quorum_faults;
 mod random;

@@ -1,7 +1,7 @@
 //! Random faults of followers, of their holder groups, and of their links and feeds, in a cluster whose ring keeps working.
 //!
-//! Such a run is stricter than the history check. It excuses a notice on another daemon only if `commit_copies` replicas
-//! have failed at once.
+//! Such a run is stricter than the history check. It excuses a notice on another daemon only if that daemon needed a
+//! payload of which no copy remained, after `commit_copies` replicas had failed at once.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,17 +48,19 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
     simulation.run_for(suspicion_timeout * draw_element(rng, &[4, 12, 12]));
     simulation.start_workload(workload);
     simulation.run_for(suspicion_timeout);
-    let exempt_hosts = run_schedule(rng, &mut simulation);
-    let cluster = &simulation.cluster;
-    let can_lose_payloads = cluster.faults.iter().any(|record| cluster.can_lose_payloads(record));
+    let exempt_hosts = match draw_chance(rng, 0.25) {
+        true => run_mass_failure(rng, &mut simulation),
+        false => run_schedule(rng, &mut simulation),
+    };
     let report = simulation.finish_run();
     for connection in report.analysis.get_connections() {
+        let host = parse_host_name(&connection.daemon_name);
         assert!(
             !matches!(connection.end, End::Notice(_))
                 || connection.is_slow_reader
-                || can_lose_payloads
-                || exempt_hosts.contains(&parse_host_name(&connection.daemon_name)),
-            "{connection} ended with {:?}, although fewer than commit_copies = {commit_copies} replicas failed at once",
+                || exempt_hosts.contains(&host)
+                || report.lost_payload_hosts.contains(&host),
+            "{connection} ended with {:?}, although its daemon had no fault and needed no lost payload",
             connection.end,
         );
     }
@@ -106,6 +108,22 @@ fn run_schedule(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<HostInde
         simulation.run_for(draw_duration(rng, 5 * suspicion_timeout, 10 * suspicion_timeout));
     }
     exempt_hosts
+}
+
+/// Pauses most followers at once, for less than `removal_timeout`, and can crash some of them instead. Returns those.
+fn run_mass_failure(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<HostIndex> {
+    let Settings { suspicion_timeout, removal_timeout, .. } = simulation.cluster.parameters.settings;
+    simulation.run_until_trigger(Trigger::Datagram("Link"), suspicion_timeout);
+    let followers = simulation.cluster.list_hosts_with_role(Role::Replica);
+    let failed_count = rng.usize(followers.len() / 2..=followers.len()).min((simulation.cluster.hosts.len() - 1) / 2);
+    let mut paused_hosts = draw_subset(rng, &followers, failed_count);
+    let crashed_hosts = paused_hosts.split_off(if rng.bool() { failed_count } else { rng.usize(..=failed_count) });
+    let pause = simulation.cluster.inject_fault(Fault::Pause(paused_hosts));
+    simulation.cluster.inject_fault(Fault::PowerLoss(crashed_hosts.clone()));
+    simulation.run_for(draw_duration(rng, suspicion_timeout, removal_timeout - 5 * suspicion_timeout));
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(draw_duration(rng, Duration::ZERO, removal_timeout));
+    BTreeSet::from_iter(crashed_hosts)
 }
 
 /// Draws up to `count` followers, often consecutive ones in the order of admission, as a holder group has.

@@ -1,12 +1,12 @@
 //! Queries about the replicas outside the ring, and about the payloads that replicas store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ordercast_core::Time;
-use ordercast_core::status::{Event, RemovalReason, Role};
+use ordercast_core::status::Role;
 
 use crate::faults::FaultRecord;
-use crate::{Cluster, Fault, HostIndex, Simulation, parse_host_name};
+use crate::{Cluster, Fault, HostIndex, Simulation};
 
 /// In suspicion timeouts: how long after the end of its fault a replica's payloads may still lack a new holder.
 const REPLACEMENT_TIMEOUT_COUNT: u32 = 5;
@@ -32,7 +32,7 @@ impl Cluster {
     }
 
     /// Whether `commit_copies` replicas have failed at once when `record` starts, so that a payload can be lost.
-    pub(crate) fn can_lose_payloads(&self, record: &FaultRecord) -> bool {
+    fn can_lose_payloads(&self, record: &FaultRecord) -> bool {
         let settings = &self.parameters.settings;
         let is_concurrent = |other: &&FaultRecord| {
             other.start <= record.start
@@ -44,21 +44,11 @@ impl Cluster {
         !record.failed_replicas.is_empty() && BTreeSet::from_iter(replicas).len() >= settings.commit_copies
     }
 
-    /// Returns the daemons whose removal a payload that was lost with `record` can explain, each with its time.
-    pub(crate) fn list_payload_removals(&self, record: &FaultRecord) -> BTreeMap<HostIndex, Time> {
-        if !self.can_lose_payloads(record) {
-            return BTreeMap::new();
-        }
-        // A daemon can reach the item of that payload only after its own fault.
-        let period = record.start..record.start + 4 * self.parameters.settings.removal_timeout;
-        let events = self.events.iter().filter(|reported| period.contains(&reported.time));
-        let removals = events.filter_map(|reported| match &reported.event {
-            Event::Removal { daemon, reason: RemovalReason::RemovalTimeout } => {
-                Some((parse_host_name(daemon), reported.time))
-            }
-            _ => None,
-        });
-        removals.filter(|(host, _)| !record.hosts.contains(host)).collect()
+    /// Returns the daemons that were removed for a payload that enough concurrent faults have destroyed, each with its time.
+    pub(crate) fn list_payload_removals(&self) -> Vec<(HostIndex, Time)> {
+        let first_loss = self.faults.iter().find(|record| self.can_lose_payloads(record));
+        let removals = self.payload_losses.removals.iter().copied();
+        removals.filter(|&(_, removed_at)| first_loss.is_some_and(|record| record.start <= removed_at)).collect()
     }
 }
 

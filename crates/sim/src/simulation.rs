@@ -1,6 +1,6 @@
 //! A cluster under a workload, and the check of its history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -21,6 +21,8 @@ const PROMOTION_TIMEOUT_COUNT: u32 = 5;
 pub struct Report {
     pub analysis: Analysis,
     pub events: Vec<ReportedEvent>,
+    /// The daemons that were removed because they needed a payload of which no copy remained.
+    pub lost_payload_hosts: BTreeSet<HostIndex>,
     /// Datagrams sent, by kind.
     pub datagram_counts: BTreeMap<&'static str, u64>,
     /// Equal for two runs with the same seed.
@@ -164,13 +166,22 @@ impl Simulation {
         self.drain_connections();
         self.cluster.check_divergences();
         let scenario = self.build_scenario();
+        let lost_payload_hosts = self.cluster.list_payload_removals().into_iter().map(|(host, _)| host).collect();
         let Cluster { clients, events, transport, now, iteration_count, .. } = self.cluster;
         let log = clients.recorder.finish_log().expect("the log is in memory");
         let analysis = check_history(vec![log], &scenario).expect("the history is well-formed");
         let violations = Vec::from_iter(analysis.summary.violations.iter().map(ToString::to_string));
         assert!(violations.is_empty(), "{}", violations.join("\n"));
         let datagram_counts = transport.count_datagrams();
-        Report { analysis, events, datagram_counts, digest: transport.digest, end_time: now, iteration_count }
+        Report {
+            analysis,
+            events,
+            lost_payload_hosts,
+            datagram_counts,
+            digest: transport.digest,
+            end_time: now,
+            iteration_count,
+        }
     }
 
     fn build_scenario(&self) -> Scenario {

@@ -51,6 +51,8 @@ pub(crate) struct Channel {
     pub received_pacing_us: u16,
     /// See [`ChannelHeader::is_delivery_behind`]. A leaf sends this value, and an upstream holds the last received one.
     pub is_delivery_behind: bool,
+    /// See [`ChannelHeader::is_quorum_lost`]. An upstream sends this value, and a leaf holds the last received one.
+    pub is_quorum_lost: bool,
     /// The value to send. Its `consumed_position` is at least the highest received one.
     pub watermark: Watermark,
     pub sender: Sender,
@@ -77,6 +79,7 @@ impl Channel {
             pacing_us: 0,
             received_pacing_us: 0,
             is_delivery_behind: false,
+            is_quorum_lost: false,
             watermark: Watermark::default(),
             sender: Sender::new(window_bytes, kind),
             receiver: Receiver::default(),
@@ -108,7 +111,7 @@ impl Channel {
         self.heard_at = Some(now);
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
-            self.lease_round = header.lease_round.get();
+            (self.lease_round, self.is_quorum_lost) = (header.lease_round.get(), header.is_quorum_lost);
         } else if header.lease_round == self.lease_round {
             self.echoed_round = Some(self.lease_round);
         }
@@ -226,7 +229,7 @@ impl Channel {
     pub fn exchange_locally(&mut self, now: Time, other: &mut Channel) {
         self.sender.move_to_receiver(&mut other.receiver);
         other.sender.move_to_receiver(&mut self.receiver);
-        other.is_delivery_behind = self.is_delivery_behind;
+        (other.is_delivery_behind, self.is_quorum_lost) = (self.is_delivery_behind, other.is_quorum_lost);
         other.watermark.raise_consumed_position(self.watermark.consumed_position.get());
         (self.heard_at, other.heard_at) = (Some(now), Some(now));
     }
@@ -288,6 +291,7 @@ impl Channel {
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),
             pacing_us: self.pacing_us.into(),
             is_delivery_behind: self.is_delivery_behind,
+            is_quorum_lost: self.is_quorum_lost,
             watermark: self.watermark,
         }
     }

@@ -7,8 +7,8 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::leaf_verdict::{
     LeafVerdict, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
-    is_payload_overdue,
 };
+use super::payload_wait::{assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
 use crate::Time;
 use crate::context::Context;
@@ -18,7 +18,7 @@ use crate::record::{ControlRecord, StateChange, StopReport};
 use crate::replica::ReplicatedState;
 use crate::ring::{ChangeRequests, Load, RingConditions};
 use crate::sequencer::Sequencer;
-use crate::status::{RemovalReason, SuspensionReason};
+use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
 
 /// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
@@ -100,6 +100,7 @@ impl LeafFailureDetector {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_suspicion_timeout() + conditions.get_token_timeout();
         if self.progress_tracker.needs_other_upstream(context, slot, timeout)
+            && !sequencer.waiting_daemons.contains(slot)
             && sequencer.get_daemon(slot).upstream != upstream
             && self.requests.len() < MAX_DAEMON_COUNT
         {
@@ -151,9 +152,7 @@ impl LeafFailureDetector {
         if !is_needed || !context.check_interval(&mut self.tick_at, suspicion_timeout / 10) {
             return;
         }
-        for stream in
-            streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local && !stream.hides_quorum_loss(sequencer))
-        {
+        for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.is_delivery_behind
                 || stream.channel.heard_at.is_none()
@@ -282,37 +281,30 @@ impl LeafFailureDetector {
             }
             let slot = stream.attachment.slot;
             stream.are_records_lost = are_records_lost(context, conditions, stream);
-            let assessment = if sequencer.suspended_daemons.contains(slot) {
-                // The daemon hears this upstream, and the item that suspends it is behind the missing payload, so it
-                // does not ask for another upstream itself.
-                // A move also restarts a fetch that is only slow, so it comes late.
-                if !stream.is_local && stream.get_payload_wait(now) > context.config.settings.removal_timeout / 4 {
-                    let upstream = sequencer.select_next_upstream(slot);
-                    self.queue_request(ControlRecord::Reattach(stream.attachment, upstream));
-                }
-                assess_suspended_daemon(
-                    context,
-                    sequencer,
-                    conditions,
-                    stream,
-                    self.progress_tracker.get_stall_time(context, slot),
-                )
-            } else if is_payload_overdue(context, conditions, stream) {
-                LeafVerdict::Due(StateChange::Suspend(SuspensionReason::PayloadUnavailable))
-            } else {
-                stream.healthy_since = None;
-                if stream.is_local {
-                    continue;
-                }
-                assess_active_leaf(
-                    context,
-                    sequencer,
-                    conditions,
-                    stream,
-                    lossy_stream_count,
-                    self.get_burst_delay(context),
-                )
-            };
+            if let Some(record) = plan_move(context, sequencer, stream) {
+                self.queue_request(record);
+            }
+            let stall_time = self.progress_tracker.get_stall_time(context, slot);
+            let assessment =
+                if let Some(verdict) = assess_payload_wait(context, sequencer, conditions, stream, stall_time) {
+                    stream.healthy_since = None;
+                    verdict
+                } else if sequencer.suspended_daemons.contains(slot) {
+                    assess_suspended_daemon(context, sequencer, conditions, stream, stall_time)
+                } else {
+                    stream.healthy_since = None;
+                    if stream.is_local {
+                        continue;
+                    }
+                    assess_active_leaf(
+                        context,
+                        sequencer,
+                        conditions,
+                        stream,
+                        lossy_stream_count,
+                        self.get_burst_delay(context),
+                    )
+                };
             match assessment {
                 LeafVerdict::Unchanged => {}
                 LeafVerdict::Imminent(kind) => requests.is_imminent[kind as usize] = true,

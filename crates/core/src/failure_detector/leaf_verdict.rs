@@ -9,8 +9,6 @@ use crate::sequencer::Sequencer;
 use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::DaemonStream;
 
-/// In silence limits: how long a stream may wait for a payload. Failed holders are replaced well within it.
-const PAYLOAD_LIMIT_COUNT: u32 = 5;
 /// In suspicion timeouts: how long the failure that caused an attachment can explain a degraded link.
 const SUSPECT_TIMEOUT_COUNT: u32 = 10;
 
@@ -44,10 +42,6 @@ fn measure_unanswered_time(context: &Context, stream: &DaemonStream) -> Duration
     // Data waits in a queue, which can be this member's own, about as long as it did before the last answer.
     let queueing_time = stream.get_lag(context.now).saturating_sub(unanswered_time);
     unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout()))
-}
-
-pub(super) fn is_payload_overdue(context: &Context, conditions: &RingConditions, stream: &DaemonStream) -> bool {
-    stream.get_payload_wait(context.now) > PAYLOAD_LIMIT_COUNT * conditions.silence_limit
 }
 
 /// Whether the daemon answers, but the records that it sends again and again do not arrive.
@@ -121,7 +115,7 @@ pub(super) fn assess_suspended_daemon(
     stream.healthy_since = None;
     let removal_timeout = context.config.settings.removal_timeout;
     match () {
-        _ if stream.is_local && stream.get_payload_wait(now).is_zero() => LeafVerdict::Unchanged,
+        _ if stream.is_local || sequencer.waiting_daemons.contains(stream.attachment.slot) => LeafVerdict::Unchanged,
         _ if stall_time > removal_timeout => LeafVerdict::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
         _ if stall_time + suspicion_timeout / 2 > removal_timeout => LeafVerdict::Imminent(ChangeKind::Remove),
         _ if is_answering && stall_time < suspicion_timeout => LeafVerdict::Imminent(ChangeKind::Resume),

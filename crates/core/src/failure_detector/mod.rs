@@ -5,6 +5,7 @@ mod lateness;
 mod leaf_detector;
 mod leaf_verdict;
 mod link_check;
+mod payload_wait;
 mod progress_tracker;
 mod state_change_batcher;
 

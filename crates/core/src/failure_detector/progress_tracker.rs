@@ -28,6 +28,8 @@ impl Observation {
 
 struct Progress {
     incarnation: u64,
+    /// A wait for a payload has its own timeout, and does not count toward that of an earlier or later failure.
+    is_waiting: bool,
     first_attachment_number: u64,
     attachment_number: Observation,
     /// It also grows while the daemon is current, or receives bytes that do not yet advance `position`.
@@ -47,11 +49,13 @@ impl ProgressTracker {
         self.0.retain(|&slot, progress| {
             sequencer.suspended_daemons.contains(slot)
                 && sequencer.get_daemon(slot).identity.incarnation == progress.incarnation
+                && sequencer.waiting_daemons.contains(slot) == progress.is_waiting
         });
         for slot in sequencer.suspended_daemons.iterate_slots() {
             let (daemon, position) = (sequencer.get_daemon(slot), sequencer.acked_positions[usize::from(slot)]);
             let progress = self.0.entry(slot).or_insert_with(|| Progress {
                 incarnation: daemon.identity.incarnation,
+                is_waiting: sequencer.waiting_daemons.contains(slot),
                 first_attachment_number: daemon.attachment_number,
                 attachment_number: Observation { value: daemon.attachment_number, since: now },
                 ack_count: Observation { value: daemon.ack_count, since: now },

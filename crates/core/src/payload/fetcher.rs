@@ -1,29 +1,34 @@
-//! Asks the holders for the payloads that an item needs and no push has brought.
+//! Fetches the payloads that an item needs and no push has brought, and finds out which of them are lost.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use hashbrown::HashMap;
 
 use super::links::{LinkMessage, Links, get_max_transfer_time};
+use super::search::Search;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
-use crate::descriptor::{Holders, PayloadId, PayloadRef};
+use crate::descriptor::{PayloadId, PayloadRef};
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 /// Further fetches wait while the requested payloads add up to this, or are this many.
 const MAX_REQUESTED_BYTES: usize = 2 << 20;
 const MAX_REQUESTED_COUNT: usize = 1024;
-/// After the holders, each series of attempts asks this many other replicas, which may have had a push.
-const OTHER_REPLICA_COUNT: usize = 4;
+/// The delay between two searches for one payload doubles this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 
 struct Awaited {
     payload: PayloadRef,
     is_duty: bool,
-    /// The index of the next candidate, and the number of series that have found none with the payload.
-    attempt: (usize, usize),
+    search: Option<Search>,
+    failed_search_count: u32,
+    /// Whether the last search has shown that no daemon of the generation has a copy.
+    is_lost: bool,
     /// The replica that has been asked and has not answered, and when it was asked.
     request: Option<(SocketAddr, Time)>,
 }
@@ -32,47 +37,34 @@ struct Awaited {
 pub(super) struct Fetcher {
     /// Each has an item, so the item store bounds this table. Each is in one of the three lists below.
     awaited: HashMap<PayloadId, Awaited>,
-    /// In the order of the times at which they become `ready`.
-    delayed: VecDeque<(Time, PayloadId)>,
+    /// With the times at which they become `ready`.
+    delayed: BinaryHeap<Reverse<(Time, PayloadId)>>,
     ready: VecDeque<PayloadId>,
     requested: Vec<PayloadId>,
     requested_bytes: usize,
     check_at: Time,
 }
 
-/// How long a push may take, and how long a replica that has been asked may be silent. With a shorter delay, fetches
-/// would duplicate the pushes of every busy link. See `journal/replicas.md`.
 fn get_fetch_delay(context: &Context) -> Duration {
-    context.get_suspicion_timeout() / 4
-}
-
-/// Lists the replicas to ask in the series with index `series_index`, the likeliest first.
-fn list_candidates(sequencer: &Sequencer, holders: &Holders, own_slot: Slot, series_index: usize) -> Vec<Slot> {
-    let mut candidates = Vec::from_iter(holders.slots.iter().copied());
-    // The upstream, which sends the most copies, comes last. Different replicas start with different backups.
-    if let [_, backups @ ..] = &mut candidates[..] {
-        backups.rotate_left(usize::from(own_slot) % backups.len().max(1));
-    }
-    candidates.reverse();
-    candidates.retain(|&slot| sequencer.find_daemon_at(slot, holders.position).is_some());
-    candidates.extend(sequencer.iterate_replacements(holders));
-    let replica_count = sequencer.replicas.all.count_slots() as usize;
-    let others = sequencer.replicas.all.iterate_slots().chain(sequencer.replicas.all.iterate_slots());
-    candidates.extend(others.skip(series_index * OTHER_REPLICA_COUNT % replica_count.max(1)).take(OTHER_REPLICA_COUNT));
-    candidates.retain(|&slot| slot != own_slot);
-    candidates.sort_by_key(|&slot| sequencer.suspended_daemons.contains(slot));
-    candidates
+    context.get_duration(Timeouts::FETCH_DELAY)
 }
 
 impl Fetcher {
-    fn is_awaited(&self, id: PayloadId) -> bool {
-        self.awaited.contains_key(&id)
+    pub fn is_lost(&self, id: PayloadId) -> bool {
+        self.awaited.get(&id).is_some_and(|awaited| awaited.is_lost)
     }
 
     /// Returns whether `payload` was not yet awaited.
     fn insert_payload(&mut self, payload: &PayloadRef, is_duty: bool) -> bool {
         let previous_count = self.awaited.len();
-        let create_awaited = || Awaited { payload: payload.clone(), is_duty, attempt: (0, 0), request: None };
+        let create_awaited = || Awaited {
+            payload: payload.clone(),
+            is_duty,
+            search: None,
+            failed_search_count: 0,
+            is_lost: false,
+            request: None,
+        };
         self.awaited.entry(payload.id).or_insert_with(create_awaited).is_duty |= is_duty;
         self.awaited.len() > previous_count
     }
@@ -91,7 +83,7 @@ impl Fetcher {
         if !payload.holders.slots.first().is_some_and(|&slot| sequencer.replicas.all.contains(slot)) {
             self.request_payload(payload, false);
         } else if self.insert_payload(payload, false) {
-            self.delayed.push_back((context.now + get_fetch_delay(context), payload.id));
+            self.delayed.push(Reverse((context.now + get_fetch_delay(context), payload.id)));
         }
     }
 
@@ -105,23 +97,30 @@ impl Fetcher {
         Some(awaited.is_duty)
     }
 
-    /// Ends the request for `id` that `peer` has refused or left unanswered.
-    pub fn handle_refusal(&mut self, context: &mut Context, peer: SocketAddr, id: PayloadId) {
-        if let Some(awaited) = self.awaited.get_mut(&id)
-            && awaited.request.take_if(|(asked, _)| *asked == peer).is_some()
+    /// A copy can have moved from a daemon that has just been removed to one that a search has already asked.
+    pub fn handle_replica_change(&mut self) {
+        let searches = self.awaited.values_mut().filter_map(|awaited| awaited.search.as_mut());
+        searches.for_each(|search| search.is_conclusive = false);
+    }
+
+    /// Ends the request for `id` that `peer` has not fulfilled. `is_absent` is whether it has stated that it has no copy.
+    pub fn handle_refusal(&mut self, context: &mut Context, peer: SocketAddr, id: PayloadId, is_absent: bool) {
+        if let Some(Awaited { payload, search: Some(search), request, .. }) = self.awaited.get_mut(&id)
+            && request.take_if(|(asked, _)| *asked == peer).is_some()
         {
-            self.requested_bytes -= awaited.payload.byte_count as usize;
+            search.is_conclusive &= is_absent;
+            self.requested_bytes -= payload.byte_count as usize;
             self.ready.push_front(id);
             context.wake_now();
         }
     }
 
     pub fn poll_fetches(&mut self, context: &mut Context, sequencer: &Sequencer, own_slot: Slot, links: &mut Links) {
-        while let Some(&(due_at, id)) = self.delayed.front() {
-            if self.is_awaited(id) && !context.check_deadline(due_at) {
+        while let Some(&Reverse((due_at, id))) = self.delayed.peek() {
+            if self.awaited.contains_key(&id) && !context.check_deadline(due_at) {
                 break;
             }
-            self.delayed.pop_front();
+            self.delayed.pop();
             self.ready.push_back(id);
         }
         self.requested.retain(|id| self.awaited.get(id).is_some_and(|awaited| awaited.request.is_some()));
@@ -144,15 +143,16 @@ impl Fetcher {
         let (now, timeout) = (context.now, 8 * get_fetch_delay(context) + get_max_transfer_time(self.requested_bytes));
         for id in std::mem::take(&mut self.requested) {
             let Some((peer, asked_at)) = self.awaited[&id].request else { continue };
-            let silence = links.find_link(peer).map_or(Duration::MAX, |link| link.get_silence(now));
-            if silence.min(now - asked_at) > get_fetch_delay(context) || now - asked_at > timeout {
-                self.handle_refusal(context, peer, id);
+            let silence = links.find_link(peer).map_or(Duration::MAX, |link| link.measure_silence(now, asked_at));
+            if silence > get_fetch_delay(context) || now - asked_at > timeout {
+                self.handle_refusal(context, peer, id, false);
             } else {
                 self.requested.push(id);
             }
         }
     }
 
+    /// Asks the next candidate for `id`, or ends its search.
     fn send_request(
         &mut self,
         context: &mut Context,
@@ -161,20 +161,27 @@ impl Fetcher {
         links: &mut Links,
         id: PayloadId,
     ) {
-        let Some(awaited) = self.awaited.get_mut(&id) else { return };
-        let (index, series_index) = awaited.attempt;
-        let Some(&slot) = list_candidates(sequencer, &awaited.payload.holders, own_slot, series_index).get(index)
-        else {
-            awaited.attempt = (0, series_index + 1);
-            self.delayed.push_back((context.now + get_fetch_delay(context), id));
+        let Some(awaited) = self.awaited.get_mut(&id).filter(|awaited| awaited.request.is_none()) else { return };
+        let search = awaited.search.get_or_insert_with(|| Search::new(sequencer, &awaited.payload, own_slot));
+        while let Some(slot) = search.take_candidate(sequencer, &awaited.payload) {
+            let link = links.get_link(sequencer, slot);
+            // The link repeats its earlier data. Further requests would only make a paused peer send many copies later.
+            if link.measure_unanswered_time(context.now) > get_fetch_delay(context) {
+                search.is_conclusive = false;
+                continue;
+            }
+            link.send_now(&LinkMessage::Fetch(id));
+            awaited.request = Some((link.get_peer(), context.now));
+            self.requested.push(id);
+            self.requested_bytes += awaited.payload.byte_count as usize;
+            context.counters.payload_fetch_count += 1;
             return context.wake_at(context.now + get_fetch_delay(context));
-        };
-        let link = links.get_link(sequencer, slot);
-        link.send_now(&LinkMessage::Fetch(id));
-        (awaited.attempt.0, awaited.request) = (index + 1, Some((link.get_peer(), context.now)));
-        self.requested.push(id);
-        self.requested_bytes += awaited.payload.byte_count as usize;
-        context.counters.payload_fetch_count += 1;
-        context.wake_at(context.now + get_fetch_delay(context));
+        }
+        awaited.is_lost = awaited.search.take().is_some_and(|search| search.is_conclusive);
+        let due_at =
+            context.now + get_fetch_delay(context) * (1 << awaited.failed_search_count.min(MAX_BACKOFF_EXPONENT));
+        awaited.failed_search_count += 1;
+        self.delayed.push(Reverse((due_at, id)));
+        context.wake_at(due_at);
     }
 }

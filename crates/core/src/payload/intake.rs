@@ -160,9 +160,7 @@ impl Intake {
 
     pub(super) fn poll_records(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, load: Load) {
         self.remove_ordered_batches(context, peers.sequencer);
-        self.splitter.retain_origins(|incarnation| {
-            peers.sequencer.find_slot(incarnation).is_some_and(|slot| streams.served.contains(slot))
-        });
+        self.splitter.retain_served_origins(peers.sequencer, &streams.served);
         // Without followers, records go from the streams to the log once the intake has drained.
         let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
         if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {

@@ -47,8 +47,10 @@ pub(super) enum LinkMessage<'a> {
     /// The backup has dropped a payload of that batch.
     BackupRefusal(u64),
     Fetch(PayloadId),
-    /// Answers a fetch.
-    Unavailable(PayloadId),
+    /// Answers a fetch: the sender has no copy.
+    Absent(PayloadId),
+    /// Answers a fetch: the link's window has no room for the payload.
+    Deferred(PayloadId),
 }
 
 pub(super) struct Link {
@@ -69,8 +71,15 @@ impl Link {
         self.channel.sender.is_window_full()
     }
 
-    pub fn get_silence(&self, now: Time) -> Duration {
-        now - self.channel.heard_at.unwrap_or_default()
+    /// How long the peer has sent nothing after `since`, beyond a round trip.
+    pub fn measure_silence(&self, now: Time, since: Time) -> Duration {
+        (now - self.channel.heard_at.unwrap_or_default().max(since))
+            .saturating_sub(self.channel.sender.round_trip.get_min())
+    }
+
+    /// Likewise after the oldest data that it has not acknowledged.
+    pub fn measure_unanswered_time(&self, now: Time) -> Duration {
+        self.measure_silence(now, self.channel.sender.get_unanswered_since().unwrap_or(now))
     }
 
     /// Queues `message` regardless of the window. The caller has checked that before a payload.
@@ -115,10 +124,6 @@ impl Links {
         if former.generation == self.generation {
             *self = Self { min_number: None, ..former };
         }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.links.is_empty()
     }
 
     /// Closes the links to removed daemons, and those of an earlier term of either end.

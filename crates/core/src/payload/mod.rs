@@ -8,11 +8,14 @@ mod backups;
 mod fetcher;
 mod intake;
 mod links;
+mod search;
 mod splitter;
 mod store;
 mod window;
 
 use std::net::SocketAddr;
+
+use ordercast_wire::frame::peek_frame;
 
 use crate::Time;
 use crate::context::Context;
@@ -26,6 +29,7 @@ use crate::stream::{ItemStore, PayloadSource, Streams};
 use fetcher::Fetcher;
 pub(crate) use intake::Intake;
 use links::{LinkMessage, Links, Recipients};
+use splitter::Splitter;
 use store::PayloadStore;
 
 /// Stored items that one step of the search for missing holders examines.
@@ -38,6 +42,8 @@ pub(crate) struct PayloadExchange {
     pub intake: Intake,
     links: Links,
     fetcher: Fetcher,
+    /// Joins the fragments of messages that their origins submit again although they are ordered.
+    duplicate_splitter: Splitter,
     /// The payloads that have just arrived for a backup, each with its position and the replicas to push it to.
     forwarded: Vec<(PayloadId, u64, Recipients)>,
     /// This daemon's slot, once the applied log lists it as a replica.
@@ -70,6 +76,7 @@ impl PayloadExchange {
             intake: Intake::default(),
             links: Links::new(generation),
             fetcher: Fetcher::default(),
+            duplicate_splitter: Splitter::default(),
             forwarded: Vec::new(),
             slot: None,
             scan_at: Time::NEVER,
@@ -95,17 +102,13 @@ impl PayloadExchange {
                 self.stop_position.get_or_insert(sequencer.position);
             }
         }
+        self.fetcher.handle_replica_change();
         self.schedule_scan(context);
     }
 
     /// Whether the log counts on this replica for a payload that some daemon needs, or a descriptor on its way may.
     pub fn is_holding_payloads(&self) -> bool {
         self.store.duty_count > 0 || self.store.has_unordered_payloads(self.stop_position.unwrap_or(u64::MAX))
-    }
-
-    /// Whether it has ever exchanged a payload.
-    pub fn has_links(&self) -> bool {
-        !self.links.is_empty()
     }
 
     /// Most items are acknowledged within this delay, and then need no new holder.
@@ -149,13 +152,15 @@ impl PayloadExchange {
             }
             LinkMessage::BackupRefusal(number) => intake.handle_backup_refusal(context, link.get_peer(), number),
             LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
-            LinkMessage::Fetch(id) => match store.get_payload(id).filter(|_| !link.is_window_full()) {
+            LinkMessage::Fetch(id) => match store.get_payload(id) {
+                Some(_) if link.is_window_full() => link.send_now(&LinkMessage::Deferred(id)),
                 Some(bytes) => {
                     link.send_now(&LinkMessage::Payload { id, position: 0, recipients: Recipients::new(), bytes })
                 }
-                None => link.send_now(&LinkMessage::Unavailable(id)),
+                None => link.send_now(&LinkMessage::Absent(id)),
             },
-            LinkMessage::Unavailable(id) => fetcher.handle_refusal(context, link.get_peer(), id),
+            LinkMessage::Absent(id) => fetcher.handle_refusal(context, link.get_peer(), id, true),
+            LinkMessage::Deferred(id) => fetcher.handle_refusal(context, link.get_peer(), id, false),
         });
         for (id, position, recipients) in forwarded.drain(..) {
             if let (Some(sequencer), Some(bytes)) = (sequencer, store.get_payload(id)) {
@@ -208,6 +213,22 @@ impl PayloadExchange {
         }
     }
 
+    /// Keeps the payloads in `streams.duplicate_records`. An origin that has not seen its message's position submits it
+    /// to its next upstream, and has the only copy if the holders have failed before their pushes.
+    pub fn recover_payloads(&mut self, context: &Context, sequencer: &Sequencer, streams: &mut Streams) {
+        let mut records = &std::mem::take(&mut streams.duplicate_records)[..];
+        while let Some(record) = peek_frame(records) {
+            records = &records[record.len()..];
+            let submission = self.duplicate_splitter.add_record(sequencer, record).ok().flatten();
+            let Some(message) = submission.and_then(|submission| submission.message) else { continue };
+            match self.fetcher.finish_fetch(message.id) {
+                Some(is_duty) => self.store.insert_ordered(message.id, &message.payload, is_duty),
+                None => self.store.insert_recovered(context, message.id, message.payload),
+            }
+        }
+        self.duplicate_splitter.retain_served_origins(sequencer, &streams.served);
+    }
+
     /// Fetches missing payloads, and frees those that the log will never order.
     pub fn poll_timers(&mut self, context: &mut Context, sequencer: &Sequencer, items: &ItemStore) {
         let Some(slot) = self.slot else { return };
@@ -251,5 +272,9 @@ impl PayloadSource for PayloadExchange {
 
     fn request_payload(&mut self, payload: &PayloadRef) -> bool {
         self.store.get_payload(payload.id).is_none() && self.fetcher.request_payload(payload, false)
+    }
+
+    fn is_lost(&self, id: PayloadId) -> bool {
+        self.fetcher.is_lost(id)
     }
 }

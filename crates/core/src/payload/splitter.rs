@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ordercast_wire::frame::split_frame;
 
 use super::links::Recipients;
-use crate::daemon_set::Slot;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
 use crate::descriptor::{Descriptor, MAX_NAMES_BYTES, PayloadId};
 use crate::record::{RecordType, read_checksums, split_origin_record};
@@ -61,9 +61,10 @@ impl Splitter {
         self.partial_messages.is_empty()
     }
 
-    /// Forgets the fragments of the daemons that `is_served` rejects by their incarnation.
-    pub fn retain_origins(&mut self, is_served: impl Fn(u64) -> bool) {
-        self.partial_messages.retain(|partial| is_served(partial.incarnation));
+    /// Forgets the fragments of the daemons outside `served`.
+    pub fn retain_served_origins(&mut self, sequencer: &Sequencer, served: &DaemonSet) {
+        self.partial_messages
+            .retain(|partial| sequencer.find_slot(partial.incarnation).is_some_and(|slot| served.contains(slot)));
     }
 
     /// Returns the submission that `record` completes.

@@ -4,12 +4,15 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 
 use crate::Time;
+use crate::context::Context;
 use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadId;
 use crate::sequencer::Sequencer;
 
 /// The tables keep this capacity when they are nearly empty.
 const RETAINED_ENTRY_COUNT: usize = 4096;
+/// Recovered payloads take at most `retention_bytes` divided by this.
+const RECOVERED_DIVISOR: usize = 8;
 
 enum State {
     /// `recipients` are the replicas that this one has sent the payload, if it is the origin's upstream.
@@ -33,13 +36,17 @@ pub(crate) struct PayloadStore {
     pub duty_count: usize,
     /// The entries of this daemon's earlier terms as a replica, each table with the time at which it is freed.
     inherited: Vec<(HashMap<PayloadId, Entry>, Time)>,
+    /// Payloads from resubmissions, each with the time at which it is freed. This replica cannot tell whether an item
+    /// still refers to one, and the replacements of the holders copy it long before that time.
+    recovered: HashMap<PayloadId, (Bytes, Time)>,
+    recovered_bytes: usize,
 }
 
 impl PayloadStore {
     #[inline]
     pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
         let entry = self.entries.get(&id).or_else(|| self.inherited.iter().find_map(|(entries, _)| entries.get(&id)));
-        entry.map(|entry| &entry.bytes[..])
+        entry.map(|entry| &entry.bytes[..]).or_else(|| self.recovered.get(&id).map(|(bytes, _)| &bytes[..]))
     }
 
     pub fn count_payloads(&self) -> usize {
@@ -75,6 +82,15 @@ impl PayloadStore {
         self.mark_ordered(id, is_duty);
     }
 
+    pub(super) fn insert_recovered(&mut self, context: &Context, id: PayloadId, bytes: Bytes) {
+        if self.get_payload(id).is_none()
+            && self.recovered_bytes < context.config.tuning.retention_bytes / RECOVERED_DIVISOR
+        {
+            self.recovered_bytes += bytes.len();
+            self.recovered.insert(id, (bytes, context.now + context.config.settings.removal_timeout));
+        }
+    }
+
     /// Keeps the payload until [`Self::remove_payload`]. Returns its bytes, and its `recipients` at the first call.
     #[inline]
     pub(super) fn mark_ordered(&mut self, id: PayloadId, is_duty: bool) -> Option<(&[u8], Option<Box<DaemonSet>>)> {
@@ -106,7 +122,10 @@ impl PayloadStore {
     }
 
     pub(super) fn needs_sweep(&self) -> bool {
-        !self.unordered.is_empty() || !self.inherited.is_empty() || self.entries.capacity() > 4 * RETAINED_ENTRY_COUNT
+        !self.unordered.is_empty()
+            || !self.inherited.is_empty()
+            || !self.recovered.is_empty()
+            || self.entries.capacity() > 4 * RETAINED_ENTRY_COUNT
     }
 
     /// Frees the unordered payloads that no item can refer to.
@@ -122,6 +141,9 @@ impl PayloadStore {
         });
         self.unordered = unordered;
         self.inherited.retain(|&(_, expires_at)| now < expires_at);
+        let expired = self.recovered.extract_if(|_, (_, expires_at)| *expires_at <= now);
+        self.recovered_bytes -= expired.map(|(_, (bytes, _))| bytes.len()).sum::<usize>();
+        self.recovered.shrink_to(2 * self.recovered.len());
         if self.entries.capacity() > 8 * self.entries.len() {
             self.entries.shrink_to(RETAINED_ENTRY_COUNT.max(2 * self.entries.len()));
             self.unordered.shrink_to(RETAINED_ENTRY_COUNT);
@@ -130,8 +152,11 @@ impl PayloadStore {
 
     /// Keeps the payloads of `former` for fetches until `expires_at`.
     pub fn inherit_payloads(&mut self, former: PayloadStore, expires_at: Time) {
+        (self.recovered, self.recovered_bytes) = (former.recovered, former.recovered_bytes);
         self.inherited = former.inherited;
-        self.inherited.push((former.entries, expires_at));
+        if !former.entries.is_empty() {
+            self.inherited.push((former.entries, expires_at));
+        }
     }
 
     /// Each element frees one payload.

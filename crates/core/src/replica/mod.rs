@@ -15,6 +15,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, RingMessage};
+use crate::descriptor::PayloadId;
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::payload::PayloadExchange;
@@ -178,9 +179,13 @@ impl Replica {
 
     fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
-        if upstream.exchange.has_links() {
-            self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
-        }
+        self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
+    }
+
+    pub fn has_payload(&self, id: PayloadId) -> bool {
+        let exchange = self.get_upstream().map(|upstream| &upstream.exchange);
+        let exchange = exchange.or(self.former_exchange.as_ref().map(|(exchange, _)| exchange));
+        exchange.is_some_and(|exchange| exchange.store.get_payload(id).is_some())
     }
 
     /// Whether this incarnation has done something as a replica that this process has not.

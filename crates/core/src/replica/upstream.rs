@@ -18,7 +18,7 @@ use crate::payload::PayloadExchange;
 use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::Change;
-use crate::stream::{DaemonStream, Streams};
+use crate::stream::{AwaitedPayload, DaemonStream, Streams};
 
 /// The records and items that one poll handles, so that the token waits little.
 const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
@@ -78,7 +78,7 @@ impl Upstream {
     ) -> Result<(), Malformed> {
         let sequencer = &self.replicated.sequencer;
         match sequencer.find_slot(header.incarnation.get()).and_then(|slot| self.streams.find_stream(slot)) {
-            Some(stream) if stream.channel.is_addressed_by(header) && !stream.hides_quorum_loss(sequencer) => {
+            Some(stream) if stream.channel.is_addressed_by(header) => {
                 self.has_ack_of_unsent_data |= stream.channel.acknowledges_unsent_data(header);
                 if self.has_ack_of_unsent_data { Ok(()) } else { stream.channel.handle_datagram(context, header, body) }
             }
@@ -103,6 +103,14 @@ impl Upstream {
         self.exchange.is_holding_payloads()
     }
 
+    /// See [`DaemonStream::abandoned_payload`].
+    pub fn iterate_abandoned_payloads(&self) -> impl Iterator<Item = (&str, AwaitedPayload)> {
+        self.streams.as_slice().iter().filter_map(|stream| {
+            let payload = stream.abandoned_payload?;
+            Some((self.replicated.sequencer.get_daemon(stream.attachment.slot).identity.name.as_str(), payload))
+        })
+    }
+
     pub fn count_payloads(&self) -> usize {
         self.exchange.store.count_payloads()
     }
@@ -118,13 +126,6 @@ impl Upstream {
         if self.replicated.sequencer.is_new_stop_report(report) {
             self.leaf_detector.queue_stop_report(report);
         }
-    }
-
-    /// See [`DaemonStream::hides_quorum_loss`].
-    pub fn hides_quorum_loss_locally(&self) -> bool {
-        let sequencer = &self.replicated.sequencer;
-        !sequencer.has_quorum
-            && self.streams.as_slice().iter().any(|stream| stream.is_local && stream.hides_quorum_loss(sequencer))
     }
 
     /// The upstream's end of this daemon's own stream.
@@ -217,6 +218,7 @@ impl Upstream {
     }
 
     pub(super) fn poll_intake(&mut self, context: &mut Context, conditions: &RingConditions) {
+        self.exchange.recover_payloads(context, &self.replicated.sequencer, &mut self.streams);
         self.streams.dense_pacer.update_share(context, &self.replicated.sequencer, conditions);
         if self.uses_intake() {
             let load = conditions.load.unwrap_or_default();

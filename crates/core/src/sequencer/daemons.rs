@@ -28,11 +28,15 @@ pub(crate) struct Daemon {
     /// Whether it has had the generation's host list, or the generation has ordered its proposal of another.
     pub(super) is_host_list_checked: bool,
     pub is_stopping: bool,
+    /// Whether that is the reason for `is_stopping`. Only a ring member remains in the table with it.
+    pub(super) needs_lost_payload: bool,
     /// The incarnation and the slot of the replica that serves it. A replica serves itself.
     pub upstream: u64,
     pub upstream_slot: Slot,
     /// The first position of its present or last term as a replica.
     pub replica_position: u64,
+    /// The position at which its last term ended.
+    pub(super) replica_end_position: Option<u64>,
     /// Present for a follower.
     pub feed: Option<Feed>,
     pub attachment_number: u64,
@@ -45,6 +49,8 @@ pub(crate) struct Daemon {
     /// Acknowledgements while it was suspended. Each shows that it is catching up, or is current.
     pub ack_count: u64,
     pub next_origin_seq: u64,
+    /// What that was after its last descriptor.
+    pub descriptor_end_seq: u64,
     /// See [`Watermark`].
     pub origin_checksum: u32,
     pub consumed_position: u64,
@@ -158,9 +164,11 @@ impl Sequencer {
             is_configured: self.hosts.contains(&identity.name),
             is_host_list_checked: identity.hosts_digest == self.hosts.digest,
             is_stopping: false,
+            needs_lost_payload: false,
             upstream: incarnation,
             upstream_slot: slot,
             replica_position: 0,
+            replica_end_position: None,
             feed: None,
             attachment_number: 0,
             is_suspect: false,
@@ -168,6 +176,7 @@ impl Sequencer {
             failure_count: 0,
             ack_count: 0,
             next_origin_seq: identity.first_origin_seq,
+            descriptor_end_seq: 0,
             origin_checksum: 0,
             consumed_position: 0,
             partial_body: Vec::new(),
@@ -239,6 +248,9 @@ impl Sequencer {
                 return self.demote_followers(slots, DemotionReason::SlowHost, min_replica_count);
             }
         };
+        if let StateChange::Suspend(reason) = change {
+            self.update_waiting_daemons(reason, slots);
+        }
         let is_suspension = matches!(change, StateChange::Suspend(_));
         let slots: DaemonSet =
             slots.iterate_slots().filter(|&slot| !(is_suspension && self.suspended_daemons.contains(slot))).collect();
@@ -254,11 +266,15 @@ impl Sequencer {
                     Event::Suspension { daemon, reason }
                 }
                 StateChange::Resume => {
-                    self.record_new_voter(slot);
+                    if !self.waiting_daemons.contains(slot) {
+                        self.record_new_voter(slot);
+                    }
+                    self.waiting_daemons.remove(slot);
                     Event::Resumption { daemon }
                 }
                 StateChange::Remove(reason) => {
                     self.all_daemons.remove(slot);
+                    self.waiting_daemons.remove(slot);
                     Event::Removal { daemon, reason }
                 }
                 StateChange::Demote(_) | StateChange::DemoteSlow { .. } => unreachable!("a demotion causes no view"),

@@ -36,6 +36,7 @@ impl Sequencer {
         }
         let origin_seq = first_seq.wrapping_add(fragment_count.into());
         (daemon.next_origin_seq, daemon.origin_checksum) = (origin_seq.wrapping_add(1), checksum);
+        daemon.descriptor_end_seq = daemon.next_origin_seq;
         if daemon.partial_start.take().is_some() {
             daemon.partial_body = Vec::new();
         }

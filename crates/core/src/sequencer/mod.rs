@@ -13,6 +13,7 @@ mod export;
 mod fan_out;
 mod groups;
 mod invariants;
+mod payload_waits;
 mod quorum;
 mod replicas;
 mod safe;
@@ -38,7 +39,7 @@ use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
-use crate::status::ReformationReason;
+use crate::status::{ReformationReason, RemovalReason};
 pub use corruption::Corruption;
 pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
@@ -108,6 +109,8 @@ pub(crate) struct Sequencer {
     slots_by_name: HashMap<String, Slot>,
     all_daemons: DaemonSet,
     pub suspended_daemons: DaemonSet,
+    /// Those of them that answer their upstreams, and are suspended only because a payload is or was missing.
+    pub waiting_daemons: DaemonSet,
     /// For each slot, the position that its daemon has acknowledged, or `u64::MAX` if it is empty.
     pub acked_positions: Vec<u64>,
     /// The lowest position that an active daemon has acknowledged.
@@ -160,6 +163,7 @@ impl Sequencer {
             slots_by_name: HashMap::new(),
             all_daemons: DaemonSet::default(),
             suspended_daemons: DaemonSet::default(),
+            waiting_daemons: DaemonSet::default(),
             acked_positions: Vec::new(),
             acked_floor: position,
             attachment_count: 0,
@@ -254,10 +258,11 @@ impl Sequencer {
                     .into_iter()
                     .filter(|&attachment| self.is_current(attachment))
                     .map(|attachment| attachment.slot);
-                self.change_state(
-                    change,
-                    &slots.filter(|&slot| is_for_active || self.suspended_daemons.contains(slot)).collect(),
-                );
+                let slots = slots.filter(|&slot| is_for_active || self.suspended_daemons.contains(slot)).collect();
+                match change {
+                    StateChange::Remove(RemovalReason::PayloadLost) => self.remove_waiting_daemons(&slots),
+                    _ => self.change_state(change, &slots),
+                }
             }
             ControlRecord::Reattach(attachment, upstream) if self.is_current(attachment) => {
                 self.reattach_daemon(attachment.slot, upstream)

@@ -25,7 +25,7 @@ impl Sequencer {
     /// only once its proposal is ordered, which proves that this generation has a quorum without it.
     pub fn is_voter(&self, slot: Slot) -> bool {
         let can_vote = |daemon: &Daemon| daemon.is_confirmed && daemon.is_configured && daemon.is_host_list_checked;
-        !self.suspended_daemons.contains(slot) && self.find_daemon(slot).is_some_and(can_vote)
+        self.is_responsive(slot) && self.find_daemon(slot).is_some_and(can_vote)
     }
 
     pub fn set_previous_hosts(&mut self, hosts: &[Host]) {
@@ -47,7 +47,7 @@ impl Sequencer {
         let can_vote = |daemon: &Daemon| {
             daemon.is_confirmed && daemon.is_host_list_checked && previous_hosts.contains(&daemon.identity.name)
         };
-        !self.suspended_daemons.contains(slot) && self.find_daemon(slot).is_some_and(can_vote)
+        self.is_responsive(slot) && self.find_daemon(slot).is_some_and(can_vote)
     }
 
     /// Returns the index in `slots` up to which their daemons are a quorum.
@@ -86,7 +86,8 @@ impl Sequencer {
     }
 
     fn iterate_voting_daemons(&self) -> impl Iterator<Item = &Daemon> {
-        self.iterate_active_daemons().map(|(_, daemon)| daemon).filter(|daemon| daemon.is_confirmed)
+        let responsive = self.iterate_daemons().filter(|&(slot, _)| self.is_responsive(slot));
+        responsive.map(|(_, daemon)| daemon).filter(|daemon| daemon.is_confirmed)
     }
 
     /// Returns the host list that every active daemon has, if they are a majority of it as well as of the present one.

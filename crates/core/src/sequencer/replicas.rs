@@ -68,6 +68,7 @@ impl Sequencer {
     /// Whether the daemon in `slot` is a leaf that may become a replica.
     pub fn is_promotable_leaf(&self, slot: Slot) -> bool {
         self.is_voter(slot)
+            && !self.suspended_daemons.contains(slot)
             && !self.replicas.all.contains(slot)
             && !self.stops.is_stopping(slot)
             && !self.get_daemon(slot).identity.is_leaf_only
@@ -101,7 +102,7 @@ impl Sequencer {
     pub(super) fn remove_follower(&mut self, slot: Slot) {
         if self.replicas.followers.contains(slot) {
             self.replicas.followers.remove(slot);
-            self.replicas.all.remove(slot);
+            self.end_replication(slot);
             self.get_daemon_mut(slot).feed = None;
             self.is_topology_stale = true;
         }

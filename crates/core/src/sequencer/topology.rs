@@ -152,15 +152,17 @@ impl Sequencer {
         self.ring = RingState { epoch: change.epoch, reason: change.reason, members };
         // This item also makes each origin submit again the records that the previous epoch may have lost.
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), None);
-        let [mut stopped, mut silent, mut demoted] = <[DaemonSet; 3]>::default();
+        let [mut stopped, mut blocked, mut silent, mut demoted] = <[DaemonSet; 4]>::default();
         for incarnation in previous_members {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
-            self.replicas.all.remove(slot);
+            self.end_replication(slot);
             self.record_domain_share(slot);
             self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
-            if self.get_daemon(slot).is_stopping {
+            if self.get_daemon(slot).needs_lost_payload {
+                blocked.insert(slot);
+            } else if self.get_daemon(slot).is_stopping {
                 stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
                 silent.insert(slot);
@@ -170,6 +172,7 @@ impl Sequencer {
             }
         }
         self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
+        self.change_state(StateChange::Remove(RemovalReason::PayloadLost), &blocked);
         self.change_state(StateChange::Suspend(SuspensionReason::ExcludedFromRing), &silent);
         for incarnation in self.ring_members.clone() {
             if let Some(slot) = self.find_slot(incarnation) {

@@ -9,6 +9,7 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::Kind;
+use crate::descriptor::PayloadId;
 use crate::peak_delay::PeakDelay;
 use crate::record::Attachment;
 use crate::sequencer::Sequencer;
@@ -30,6 +31,15 @@ struct Checkpoint {
     created_at: Time,
 }
 
+/// The missing payload of a stream's next item.
+#[derive(Clone, Copy, Debug)]
+pub struct AwaitedPayload {
+    pub id: PayloadId,
+    /// Whether every daemon that could have a copy has answered that it has none.
+    pub is_lost: bool,
+    since: Time,
+}
+
 /// A stream that takes its items from the store, because it is new, its window was full or a payload was missing.
 #[derive(Clone, Copy)]
 pub(super) struct Backlog {
@@ -39,13 +49,13 @@ pub(super) struct Backlog {
     pub since: Time,
     /// A position of the sequencer and its time, which becomes `since` once the stream has passed it.
     mark: Option<(u64, Time)>,
-    /// Since when the next item has lacked its payload.
-    pub blocked_since: Option<Time>,
+    /// Present while the next item lacks its payload.
+    awaited_payload: Option<AwaitedPayload>,
 }
 
 impl Backlog {
     pub fn new(now: Time, position: u64) -> Self {
-        Self { position, since: now, mark: None, blocked_since: None }
+        Self { position, since: now, mark: None, awaited_payload: None }
     }
 
     /// A stream that keeps waiting briefly for payloads may never leave its backlog, although it keeps up.
@@ -73,6 +83,8 @@ pub(crate) struct DaemonStream {
     /// When `acked_position` last passed an item, or the timers restarted.
     pub progress_at: Time,
     pub opened_at: Time,
+    /// When it last lacked a payload, or was opened.
+    blocked_at: Time,
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
     peak_delay: PeakDelay,
@@ -80,6 +92,8 @@ pub(crate) struct DaemonStream {
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested without an answer.
     pub are_records_lost: bool,
+    /// The payload for which this upstream has requested the daemon's removal.
+    pub abandoned_payload: Option<AwaitedPayload>,
 }
 
 impl DaemonStream {
@@ -102,18 +116,25 @@ impl DaemonStream {
             reported_offset: 0,
             progress_at: now,
             opened_at: now,
+            blocked_at: now,
             timers_started_at: now,
             peak_delay: PeakDelay::default(),
             healthy_since: None,
             are_records_lost: false,
+            abandoned_payload: None,
         }
     }
 
-    /// The previous upstream's last acknowledgement can follow the move, and the holders then free those payloads.
+    /// Skips the items that the previous upstream has delivered, whose payloads may be freed or lost. Its last
+    /// acknowledgement can follow the move, or never reach the log.
     pub(super) fn skip_acked_items(&mut self, sequencer: &Sequencer) {
-        let acked_position = sequencer.acked_positions[usize::from(self.attachment.slot)];
-        if let Some(backlog) = self.backlog.as_mut().filter(|backlog| backlog.position < acked_position) {
-            (backlog.position, backlog.blocked_since) = (acked_position, None);
+        let Some(backlog) = &mut self.backlog else { return };
+        // A higher value is either ahead of this replica's log, or that of `Watermark::invalidate_incarnation`.
+        let consumed_position =
+            Some(self.channel.watermark.consumed_position.get()).filter(|&each| each <= sequencer.position);
+        let position = sequencer.acked_positions[usize::from(self.attachment.slot)].max(consumed_position.unwrap_or(0));
+        if backlog.position < position {
+            (backlog.position, backlog.awaited_payload) = (position, None);
         }
     }
 
@@ -126,14 +147,16 @@ impl DaemonStream {
             }
             if item.destinations.contains(self.attachment.slot) {
                 let Some(output) = self.channel.sender.reserve_frame() else { return false };
-                let Some(payload) = item.get_payload_ref().map_or(Some(&[][..]), |each| payloads.get_payload(each.id))
-                else {
-                    backlog.blocked_since.get_or_insert(now);
+                let id = item.get_payload_ref().map(|payload| payload.id);
+                let Some(payload) = id.map_or(Some(&[][..]), |id| payloads.get_payload(id)) else {
+                    let since = backlog.awaited_payload.map_or(now, |awaited| awaited.since);
+                    backlog.awaited_payload = id.map(|id| AwaitedPayload { id, is_lost: payloads.is_lost(id), since });
+                    self.blocked_at = now;
                     request_payloads(store, backlog.position, self.attachment.slot, payloads);
                     return false;
                 };
                 item.write(output, payload);
-                backlog.blocked_since = None;
+                backlog.awaited_payload = None;
             }
             backlog.position = item.position;
         }
@@ -178,18 +201,18 @@ impl DaemonStream {
         self.acked_position
     }
 
-    /// How long the next item has lacked its payload.
-    pub fn get_payload_wait(&self, now: Time) -> Duration {
-        let blocked_since = self.backlog.and_then(|backlog| backlog.blocked_since);
-        blocked_since.map_or(Duration::ZERO, |since| now - since.max(self.timers_started_at))
+    pub fn get_awaited_payload(&self) -> Option<AwaitedPayload> {
+        self.backlog?.awaited_payload
     }
 
-    /// Whether the item that reports the loss of the quorum may wait behind a missing payload indefinitely. The upstream
-    /// then stays silent, so that the daemon's `removal_timeout` runs.
-    pub fn hides_quorum_loss(&self, sequencer: &Sequencer) -> bool {
-        !sequencer.has_quorum
-            && self.backlog.is_some_and(|backlog| backlog.blocked_since.is_some())
-            && sequencer.suspended_daemons.contains(self.attachment.slot)
+    /// How long the next item has lacked its payload.
+    pub fn get_payload_wait(&self, now: Time) -> Duration {
+        self.get_awaited_payload().map_or(Duration::ZERO, |awaited| now - awaited.since.max(self.timers_started_at))
+    }
+
+    /// How long the daemon has acknowledged nothing, although no payload was missing.
+    pub fn measure_stall_time(&self, now: Time) -> Duration {
+        now - self.progress_at.max(self.blocked_at)
     }
 
     /// The age of the oldest item that the daemon has not acknowledged.

@@ -16,8 +16,9 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
-use crate::sequencer::{JoinRun, Sequencer};
+use crate::sequencer::{Daemon, JoinRun, Sequencer};
 pub(crate) use archive::Archive;
+pub use daemon_stream::AwaitedPayload;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
 use dense_pacer::DensePacer;
@@ -58,6 +59,9 @@ pub(crate) trait PayloadSource {
 
     /// Starts to fetch `payload`, and returns whether it was neither present nor awaited.
     fn request_payload(&mut self, payload: &PayloadRef) -> bool;
+
+    /// See [`AwaitedPayload::is_lost`].
+    fn is_lost(&self, id: PayloadId) -> bool;
 }
 
 #[derive(Default)]
@@ -72,6 +76,8 @@ pub(crate) struct Streams {
     /// The time up to which the batches sent so far have used their `stream_batch_spacing`.
     batch_clock: Time,
     pub dense_pacer: DensePacer,
+    /// Records that may have been ordered as descriptors, and were submitted again. The caller takes them in each poll.
+    pub duplicate_records: Vec<u8>,
     /// The streams that lost a quantum at a record of a dense group, each at most once. They get it before the round-robin
     /// continues, which could otherwise reach the same few streams first at every visit.
     deferred_indexes: VecDeque<usize>,
@@ -145,6 +151,7 @@ impl Streams {
             if stream.catch_up(context.now, store, payloads) {
                 context.wake_now();
             }
+            stream.channel.is_quorum_lost = !sequencer.has_quorum;
             stream.update_acked_position(context.now, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
         }
@@ -260,7 +267,7 @@ impl Streams {
         while cost_bytes < budget_bytes && empty_count < self.streams.len() {
             let index = self.select_next_stream(!is_bulk_paused && self.dense_pacer.can_admit(context));
             let DaemonStream { channel, attachment, .. } = &mut self.streams[index];
-            let next_origin_seq = sequencer.get_daemon(attachment.slot).next_origin_seq;
+            let &Daemon { next_origin_seq, descriptor_end_seq, .. } = sequencer.get_daemon(attachment.slot);
             // Quanta in proportion to the backlogs drain all of them in the same time, as one FIFO would.
             let share_bytes = budget_bytes * channel.receiver.get_readable().len() / backlog_bytes;
             let mut quantum_bytes = share_bytes.clamp(1, MAX_RECORD_BYTES);
@@ -283,7 +290,10 @@ impl Streams {
                 offset += record.len();
                 // After a ring change, an origin submits its whole backlog again. The sequencer would drop these copies,
                 // but only after they had used the ring's window.
-                if read_origin_seq(record).is_some_and(|origin_seq| origin_seq < next_origin_seq) {
+                if let Some(origin_seq) = read_origin_seq(record).filter(|&origin_seq| origin_seq < next_origin_seq) {
+                    if origin_seq < descriptor_end_seq && is_checksum_valid(record) {
+                        self.duplicate_records.extend_from_slice(record);
+                    }
                     continue;
                 }
                 let delivery_bytes = DELIVERY_COST_BYTES * fan_out.delivery_count;

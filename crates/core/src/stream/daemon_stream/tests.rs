@@ -16,6 +16,10 @@ impl PayloadSource for FreedPayloads {
     fn request_payload(&mut self, _: &PayloadRef) -> bool {
         false
     }
+
+    fn is_lost(&self, _: PayloadId) -> bool {
+        false
+    }
 }
 
 #[test]

@@ -2,19 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use ordercast_checker::End;
-use ordercast_core::status::{Event, Role, SuspensionReason};
-use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, WorkloadParameters, get_host_name};
-use ordercast_wire::event::NoticeReason;
+use ordercast_core::status::Role;
+use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use super::setup::{Client, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay, list_waits};
+use super::setup::{Client, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay};
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
-const MESSAGE_COUNT: usize = 20;
+pub const MESSAGE_COUNT: usize = 20;
 
 /// Orders messages for a paused leaf of the sender's upstream, so that only the holders have their payloads.
-fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
+pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     let mut cluster = ReplicaCluster::start_default();
     let recipient = add_local_recipient(&mut cluster);
     let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
@@ -30,13 +28,13 @@ fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
 }
 
 /// Connects a recipient on another leaf of one of the holders.
-fn add_local_recipient(cluster: &mut ReplicaCluster) -> Client {
+pub fn add_local_recipient(cluster: &mut ReplicaCluster) -> Client {
     let remote_leaves = cluster.list_remote_leaves();
     let leaf = cluster.leaves[1..].iter().find(|leaf| !remote_leaves.contains(leaf)).unwrap();
     cluster.add_recipient(*leaf)
 }
 
-fn expect_retained_messages(
+pub fn expect_retained_messages(
     mut cluster: ReplicaCluster,
     recipient: Client,
     pause: FaultId,
@@ -122,69 +120,6 @@ fn holders_that_are_demoted_together_still_answer_fetches() {
     expect_retained_messages(cluster, recipient, pause, &holders);
 }
 
-/// The recipient needs a message of which no copy remains, and gets a notice instead of the later messages.
-fn lose_every_holder(select_host: impl Fn(&ReplicaCluster) -> HostIndex) {
-    let mut cluster = ReplicaCluster::start_default();
-    let (sender, recipient) = (cluster.sender, cluster.add_recipient(select_host(&cluster)));
-    cluster.send_agreed_messages(1, 1000);
-    cluster.run_for(50 * MILLISECOND);
-    let payload_loss = cluster.block_payloads(&[recipient.upstream]);
-    cluster.send_agreed_messages(1, 1000);
-    cluster.wait_until_ordered(sender);
-    let holders = cluster.holders.clone();
-    cluster.inject_fault(Fault::PowerLoss(holders.clone()));
-    cluster.heal_fault(payload_loss);
-    let other_host = *cluster.list_remote_leaves().iter().rfind(|&&leaf| leaf != recipient.host).unwrap();
-    let other_recipient = cluster.add_recipient(other_host);
-    for _ in 0..12 {
-        cluster.send_message(Service::Safe, 1000);
-        cluster.send_agreed_messages(1, 1000);
-        cluster.run_for(SECOND);
-    }
-    assert!(!cluster.simulation.cluster.is_open(recipient.connection), "the recipient has no notice");
-    let outcome = cluster.finish_without_healing();
-    outcome.assert_only_affected(&[&holders[..], &[recipient.host]].concat());
-    let suspension =
-        Event::Suspension { daemon: get_host_name(recipient.host), reason: SuspensionReason::PayloadUnavailable };
-    assert_eq!(outcome.count_events(|event| *event == suspension), 1);
-    let connections = outcome.report.analysis.get_connections();
-    let connection = connections.iter().find(|connection| connection.client_name == "recipient").unwrap();
-    assert_eq!(connection.end, End::Notice(NoticeReason::DaemonRemoved));
-    assert_delivery_count(&outcome, sender, recipient, 1);
-    let waits = list_waits(&outcome, sender, other_recipient);
-    assert!(waits.len() == 24 && waits.iter().all(|&wait| wait < 2 * SECOND), "waits = {waits:?}");
-}
-
-#[test]
-fn loss_of_every_holder_removes_only_the_leaf_that_needs_the_payload() {
-    lose_every_holder(|cluster| cluster.list_remote_leaves()[0]);
-}
-
-#[test]
-fn loss_of_every_holder_removes_only_the_follower_that_needs_the_payload() {
-    lose_every_holder(|cluster| *cluster.followers.iter().find(|host| !cluster.holders.contains(host)).unwrap());
-}
-
-#[test]
-fn loss_of_every_holder_removes_only_the_ring_member_that_needs_the_payload() {
-    (0..3).for_each(|index| lose_every_holder(|cluster| cluster.ring[index]));
-}
-
-/// The upstream of another recipient has had a push.
-#[test]
-fn loss_of_every_holder_removes_no_daemon_while_another_replica_has_a_copy() {
-    let mut cluster = ReplicaCluster::start_default();
-    let recipient = add_local_recipient(&mut cluster);
-    cluster.add_recipient(*cluster.list_remote_leaves().last().unwrap());
-    let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
-    cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
-    cluster.run_for(SUSPENSION_TIME);
-    let holders = cluster.holders.clone();
-    cluster.inject_fault(Fault::PowerLoss(holders.clone()));
-    cluster.run_for(SECOND);
-    expect_retained_messages(cluster, recipient, pause, &holders);
-}
-
 /// A stop under load must not take the whole timeout of the handover.
 #[test]
 fn follower_under_load_stops_quickly() {
@@ -196,26 +131,4 @@ fn follower_under_load_stops_quickly() {
     cluster.inject_fault(Fault::Stop(vec![follower]));
     cluster.simulation.wait_until("it has exited", 500 * MILLISECOND, |cluster| cluster.get_node(follower).is_none());
     cluster.finish_run().assert_only_affected(&[follower]);
-}
-
-/// The suspensions end the quorum, so no record can remove those daemons.
-#[test]
-fn loss_of_a_payload_that_most_daemons_need_starts_a_new_generation() {
-    let mut cluster = ReplicaCluster::start_default();
-    let (sender, holders) = (cluster.sender, cluster.holders.clone());
-    let hosts = (0..24).filter(|host| !holders.contains(host) && *host != sender.host);
-    let hosts = Vec::from_iter(hosts.filter(|&host| {
-        cluster.simulation.cluster.get_upstream(host).is_none_or(|upstream| !holders.contains(&upstream))
-    }));
-    let recipients = Vec::from_iter(hosts.iter().map(|&host| cluster.add_recipient(host)));
-    let payload_loss = cluster.block_payloads(&hosts);
-    cluster.send_agreed_messages(1, 1000);
-    cluster.wait_until_ordered(sender);
-    cluster.inject_fault(Fault::PowerLoss(holders));
-    cluster.heal_fault(payload_loss);
-    cluster.send_agreed_messages(1, 1000);
-    cluster.run_for(22 * SECOND);
-    assert!(recipients.iter().all(|recipient| !cluster.simulation.cluster.is_open(recipient.connection)));
-    let outcome = cluster.finish_without_healing();
-    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 0));
 }

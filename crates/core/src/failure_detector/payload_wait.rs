@@ -1,0 +1,70 @@
+//! An upstream's rules for a daemon whose next item lacks its payload. See `journal/payload-loss.md`.
+
+use std::time::Duration;
+
+use super::leaf_verdict::{LeafVerdict, get_heartbeat_delay};
+use crate::context::Context;
+use crate::record::{ControlRecord, StateChange};
+use crate::ring::RingConditions;
+use crate::sequencer::Sequencer;
+use crate::status::{RemovalReason, SuspensionReason};
+use crate::stream::DaemonStream;
+use crate::timeouts::Timeouts;
+
+/// In silence limits: how long an active daemon may wait for a payload. Failed holders are replaced well within it.
+const MAX_ACTIVE_WAIT_COUNT: u32 = 5;
+/// In silence limits: how long a daemon that has its payload may make no progress, and still count for quorum.
+const MAX_STALL_COUNT: u32 = 8;
+/// In removal timeouts: how long a daemon waits for a payload whose search is never conclusive. Holders that pause are
+/// back or removed within one.
+const MAX_WAIT_COUNT: u32 = 2;
+
+/// Returns the verdict on a daemon that waits for a payload, or `None` if the rules for other daemons apply.
+/// `stall_time` is the time since the last progress of a suspended daemon.
+pub(super) fn assess_payload_wait(
+    context: &Context,
+    sequencer: &Sequencer,
+    conditions: &RingConditions,
+    stream: &mut DaemonStream,
+    stall_time: Duration,
+) -> Option<LeafVerdict> {
+    let (now, slot) = (context.now, stream.attachment.slot);
+    let suspend = |reason| Some(LeafVerdict::Due(StateChange::Suspend(reason)));
+    let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, false);
+    let is_silent = !stream.is_local && stream.get_silence(now) > get_heartbeat_delay(context) + silence_limit;
+    // Until the daemon answers, the stream can wait for a payload that an earlier upstream has delivered.
+    let wait = stream.get_awaited_payload().filter(|_| stream.channel.heard_at.is_some() && !is_silent);
+    if !sequencer.waiting_daemons.contains(slot) {
+        let is_suspended = sequencer.suspended_daemons.contains(slot);
+        let max_wait = match is_suspended {
+            true => context.get_duration(Timeouts::SUSPENDED_PAYLOAD_WAIT),
+            false => MAX_ACTIVE_WAIT_COUNT * conditions.silence_limit,
+        };
+        return match wait? {
+            _ if stream.get_payload_wait(now) > max_wait => suspend(SuspensionReason::PayloadUnavailable),
+            _ => is_suspended.then_some(LeafVerdict::Unchanged),
+        };
+    }
+    let is_expired = stall_time > MAX_WAIT_COUNT * context.config.settings.removal_timeout;
+    let is_stalled =
+        stream.get_lag(now).min(stream.measure_stall_time(now)) > MAX_STALL_COUNT * conditions.silence_limit;
+    match wait {
+        _ if is_silent => suspend(SuspensionReason::Silent),
+        Some(wait) if wait.is_lost || is_expired => {
+            stream.abandoned_payload = Some(wait);
+            Some(LeafVerdict::Due(StateChange::Remove(RemovalReason::PayloadLost)))
+        }
+        None if is_stalled || stream.are_records_lost => suspend(SuspensionReason::Lagging),
+        None if stream.is_current(now, conditions.silence_limit) => None,
+        _ => Some(LeafVerdict::Unchanged),
+    }
+}
+
+/// Returns the record that moves a waiting leaf, in case its upstream's links are the cause. A move also restarts a fetch
+/// that is only slow, so it comes late.
+pub(super) fn plan_move(context: &Context, sequencer: &Sequencer, stream: &DaemonStream) -> Option<ControlRecord> {
+    let is_due = !stream.is_local
+        && sequencer.waiting_daemons.contains(stream.attachment.slot)
+        && stream.get_payload_wait(context.now) > context.config.settings.removal_timeout / 4;
+    is_due.then(|| ControlRecord::Reattach(stream.attachment, sequencer.select_next_upstream(stream.attachment.slot)))
+}

@@ -1,0 +1,39 @@
+//! Checks each request to remove a daemon for a lost payload against the memory of every process.
+
+use std::collections::BTreeSet;
+
+use ordercast_core::{PayloadId, Time};
+
+use crate::{Cluster, HostIndex, get_host_name, parse_host_name};
+
+#[derive(Default)]
+pub(crate) struct PayloadLosses {
+    /// An upstream repeats its request, and only the first is checked.
+    checked: BTreeSet<(HostIndex, PayloadId)>,
+    /// The daemons that needed a payload of which no copy existed, each with the time of that request.
+    pub removals: Vec<(HostIndex, Time)>,
+}
+
+impl Cluster {
+    /// Follows an iteration of `upstream`.
+    pub(crate) fn check_payload_losses(&mut self, upstream: HostIndex) {
+        let Some(process) = &self.hosts[upstream].process else { return };
+        for (name, payload) in process.node.iterate_abandoned_payloads() {
+            if !self.payload_losses.checked.insert((parse_host_name(name), payload.id)) {
+                continue;
+            }
+            // A daemon that the generation has removed discards its copy when it learns that.
+            let has_copy = |&host: &HostIndex| {
+                self.get_node(host).is_some_and(|node| node.has_payload(payload.id))
+                    && process.node.has_admitted(&get_host_name(host))
+            };
+            match (0..self.hosts.len()).find(has_copy) {
+                None => self.payload_losses.removals.push((parse_host_name(name), self.now)),
+                // After a timeout, the history check requires a fault that explains the removal.
+                Some(holder) => {
+                    assert!(!payload.is_lost, "d{upstream} has declared {payload:?} lost, but d{holder} has it")
+                }
+            }
+        }
+    }
+}
