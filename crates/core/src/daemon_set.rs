@@ -61,6 +61,12 @@ impl DaemonSet {
         self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
     }
 
+    /// Removes the slots that `other` lacks.
+    pub fn retain_all(&mut self, other: &DaemonSet) {
+        self.0.truncate(other.0.len());
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= other);
+    }
+
     #[inline]
     pub fn iterate_intersection<'a>(&'a self, other: &'a DaemonSet) -> impl Iterator<Item = Slot> + 'a {
         self.0.iter().zip(&other.0).zip((0..).step_by(64)).flat_map(|((word, other), base): (_, Slot)| {

@@ -18,7 +18,7 @@ use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::status::{Event, ReformationReason};
 
-/// A group's name and its members. It precedes the first join on a daemon.
+/// A group's index, its name and its members. It precedes the first join on a daemon.
 pub(crate) const MEMBER_LIST_ITEM: u8 = 0x80;
 /// A connection id. The connection's oldest unordered request now has a position.
 pub(crate) const ORDERED_ITEM: u8 = 0x81;
@@ -102,6 +102,19 @@ pub(crate) enum ClusterItem {
     Settings(SettingsState),
     /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::record::RecordType::SettingsProposal).
     ProposalOrdered,
+    MemberStateChange(MemberStateChange),
+}
+
+/// Stands for one `suspended` or `resumed` view in each group with an affected member. Each daemon derives those of its
+/// own groups, and their positions precede this item's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MemberStateChange {
+    pub is_suspended: bool,
+    pub generation: u64,
+    /// The position of a group's view is this plus the group's index.
+    pub first_position: u64,
+    /// Sorted, disjoint and inclusive. They contain the connection ids of the affected members, and of no others.
+    pub id_ranges: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ mod dynamic_settings;
 mod failure_detector;
 mod failure_domains;
 mod feed;
+mod group_table;
 mod host_change;
 mod host_list;
 mod item;
@@ -56,9 +57,9 @@ mod version;
 
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
-pub use delivery::GroupCursor;
 pub use descriptor::PayloadId;
 pub use dynamic_settings::DynamicSettings;
+pub use group_table::GroupCursor;
 pub use host_change::HostChangeError;
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};

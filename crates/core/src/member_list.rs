@@ -18,7 +18,7 @@ fn locate_member(members: &[u8], start: usize) -> Option<(u64, Range<usize>)> {
 
 /// Iterates over the connection ids and ranges of concatenated members, without validating their names.
 #[inline]
-pub(crate) fn locate_members(members: &[u8]) -> impl Iterator<Item = (u64, Range<usize>)> {
+pub(crate) fn locate_members(members: &[u8]) -> impl Iterator<Item = (u64, Range<usize>)> + Clone {
     std::iter::successors(locate_member(members, 0), |(_, range)| locate_member(members, range.end))
 }
 
@@ -27,7 +27,7 @@ impl MemberList {
         Members(&self.0)
     }
 
-    /// Applies a view. Unless they join, the `changed` members are in the order of this list.
+    /// Applies the view of a join or a removal. Unless they join, the `changed` members are in the order of this list.
     pub fn apply_change(&mut self, cause: ViewCause, changed: &[u8]) {
         if cause == ViewCause::Join {
             return self.0.extend_from_slice(changed);
@@ -40,15 +40,11 @@ impl MemberList {
                 if connection_id != changed_id {
                     continue;
                 }
-                if cause.is_removal() {
-                    if write_offset < kept_start {
-                        self.0.copy_within(kept_start..range.start, write_offset);
-                    }
-                    write_offset += range.start - kept_start;
-                    kept_start = range.end;
-                } else {
-                    self.0[range.start + Member::SUSPENDED_OFFSET] = (cause == ViewCause::Suspended).into();
+                if write_offset < kept_start {
+                    self.0.copy_within(kept_start..range.start, write_offset);
                 }
+                write_offset += range.start - kept_start;
+                kept_start = range.end;
                 break;
             }
         }

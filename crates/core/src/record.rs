@@ -185,6 +185,8 @@ pub(crate) enum ControlRecord {
     /// Makes every replica store its digest under this number, and report it.
     Checkpoint(u64),
     ReportDigest(DigestReport),
+    /// Removes ended connections from some more of their groups.
+    ContinueDepartures,
 }
 
 impl ControlRecord {

@@ -2,10 +2,6 @@
 //!
 //! The origin has validated the message, so every sequencer and every recipient daemon only locate the fields.
 
-use std::hash::BuildHasher;
-use std::hint::black_box;
-
-use hashbrown::HashMap;
 use ordercast_wire::Reader;
 use ordercast_wire::event::parse_direct_address;
 use ordercast_wire::frame::{peek_frame_size, split_frame};
@@ -16,20 +12,6 @@ use crate::datagram::Malformed;
 
 /// A group's name as a map key. Short names are inline, which saves a cache miss in each lookup.
 pub(crate) type GroupName = SmallVec<[u8; 16]>;
-
-/// Loads the buckets of `names` in `groups`, so that their cache misses overlap. `read_field` reads any inline field of
-/// a group. See `journal/cache-misses.md`.
-#[inline]
-pub(crate) fn prefetch_buckets<'a, G>(
-    groups: &HashMap<GroupName, G>,
-    names: impl Iterator<Item = &'a [u8]>,
-    read_field: impl Fn(&G) -> usize,
-) {
-    // Without a comparison of the name, finding the bucket reads only the table's control bytes.
-    let find_bucket = |name| groups.raw_entry().from_hash(groups.hasher().hash_one(name), |_| true);
-    let buckets: SmallVec<[_; 128]> = names.filter_map(find_bucket).collect();
-    black_box(buckets.iter().fold(0, |sum, (name, group)| sum ^ name.len() ^ read_field(group)));
-}
 
 /// Splits a client record's body, which starts with a member, into the connection id and the rest.
 #[inline]
@@ -82,26 +64,4 @@ pub(crate) fn parse_direct_name(name: &[u8]) -> Option<(u64, &str)> {
 #[inline]
 pub(crate) fn iterate_frames(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     std::iter::from_fn(move || split_frame(bytes.split_off(..peek_frame_size(bytes)?)?).ok())
-}
-
-/// Group names in one allocation, each followed by its length. A walk over a changing table starts with this copy.
-#[derive(Debug, Default)]
-pub(crate) struct NameStack(Vec<u8>);
-
-impl NameStack {
-    pub fn pop_name(&mut self) -> Option<GroupName> {
-        let name_bytes = usize::from(self.0.pop()?);
-        Some(self.0.drain(self.0.len() - name_bytes..).collect())
-    }
-}
-
-impl<'a> FromIterator<&'a GroupName> for NameStack {
-    fn from_iter<I: IntoIterator<Item = &'a GroupName>>(names: I) -> Self {
-        let mut bytes = Vec::new();
-        for name in names {
-            bytes.extend_from_slice(name);
-            bytes.push(name.len() as u8);
-        }
-        Self(bytes)
-    }
 }

@@ -213,10 +213,9 @@ impl<'a> Answer<'a> {
     }
 }
 
-/// Encodes [`Answer::Reply`] in the allocation of `body`, which can be large.
-pub fn convert_to_reply_frame(mut body: Vec<u8>) -> Vec<u8> {
+/// Returns what precedes the body of an [`Answer::Reply`], which can be too large to copy.
+pub fn encode_reply_header(body_bytes: usize) -> Vec<u8> {
     let mut header = Vec::new();
-    crate::frame::write_header(&mut header, REPLY_FRAME, body.len());
-    body.splice(..0, header);
-    body
+    crate::frame::write_header(&mut header, REPLY_FRAME, body_bytes);
+    header
 }

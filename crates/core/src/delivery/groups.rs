@@ -1,15 +1,20 @@
 //! The groups that have a member on this daemon, and the delivery of their messages and views.
 
-use hashbrown::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashbrown::HashMap;
 use ordercast_wire::event::{Members, View, ViewCause};
 use ordercast_wire::frame::{HEADER_BYTES, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use smallvec::SmallVec;
 
-use super::MAX_PREFETCH_COUNT;
+use super::state_views::StateViews;
+use super::{BYTES_PER_WORK_UNIT, MAX_PREFETCH_COUNT};
 use crate::datagram::Malformed;
+use crate::group_table::{GroupCursor, GroupTable};
+use crate::item::MemberStateChange;
 use crate::member_list::{MemberList, locate_members};
-use crate::routing::{GroupName, NameStack, Route, parse_direct_name, prefetch_buckets};
+use crate::routing::{GroupName, Route, parse_direct_name};
 use crate::status::GroupStatus;
 use crate::submission::Clients;
 use crate::{ClientKey, Output};
@@ -18,26 +23,25 @@ use crate::{ClientKey, Output};
 const MESSAGE_BODY_OFFSET: usize = HEADER_BYTES + size_of::<u64>();
 
 /// A local member. It repeats what delivery needs of the connection, so that delivery touches only the group.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Recipient {
     connection_id: u64,
-    /// Meaningful while `is_open`.
+    /// Meaningful unless [`Groups::closed_counts`] lists the connection.
     client: u32,
-    is_open: bool,
     receives_own_messages: bool,
 }
 
 impl Recipient {
+    /// Returns `None` unless the connection is open.
     fn new(clients: &Clients, connection_id: u64) -> Option<Self> {
         let connection = clients.find_connection(connection_id)?;
-        let (client, is_open) = (connection.client.unwrap_or(0) as u32, connection.client.is_some());
-        Some(Self { connection_id, client, is_open, receives_own_messages: connection.receives_own_messages })
+        let client = connection.client? as u32;
+        Some(Self { connection_id, client, receives_own_messages: connection.receives_own_messages })
     }
 
     #[inline]
     fn select_client(&self, sender_id: u64) -> Option<ClientKey> {
-        (self.is_open && (self.receives_own_messages || self.connection_id != sender_id))
-            .then_some(self.client as ClientKey)
+        (self.receives_own_messages || self.connection_id != sender_id).then_some(self.client as ClientKey)
     }
 }
 
@@ -46,43 +50,72 @@ struct Group {
     recipients: SmallVec<[Recipient; 1]>,
     message_count: u64,
     /// Boxed, so that a bucket of the group table fills one cache line.
-    members: Box<MemberList>,
+    membership: Box<Membership>,
+}
+
+#[derive(Default)]
+struct Membership {
+    /// The sequencer's index of the group.
+    index: u32,
+    members: MemberList,
+}
+
+/// The number of groups of each local connection that has any.
+type MembershipCounts = HashMap<u64, usize>;
+
+impl Group {
+    #[inline]
+    fn iterate_open_recipients(&self, closed_counts: &MembershipCounts) -> impl Iterator<Item = &Recipient> {
+        self.recipients
+            .iter()
+            .filter(|each| closed_counts.is_empty() || !closed_counts.contains_key(&each.connection_id))
+    }
+
+    fn deliver_view(&self, output: &mut dyn Output, closed_counts: &MembershipCounts, frame: &[u8]) {
+        self.iterate_open_recipients(closed_counts)
+            .for_each(|each| output.deliver_frame(each.client as ClientKey, frame));
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Groups {
-    groups: HashMap<GroupName, Group>,
-    names_by_connection: HashMap<u64, HashSet<GroupName>>,
+    groups: GroupTable<Group>,
+    names_by_index: BTreeMap<u32, GroupName>,
+    /// The connection id and the group index of every member of `groups`, on any daemon.
+    memberships: BTreeSet<(u64, u32)>,
+    open_counts: MembershipCounts,
+    /// An ended connection stays a member until its views arrive.
+    closed_counts: MembershipCounts,
+    /// The sum of `open_counts`.
     pub membership_count: usize,
+    /// They precede every further item.
+    state_views: Option<StateViews>,
 }
 
 impl Groups {
-    /// Stops the delivery to a connection that has ended. It stays a member until its disconnect is ordered.
+    /// Stops the delivery to a connection that has ended.
     pub fn close_connection(&mut self, connection_id: u64) {
-        for name in self.names_by_connection.get(&connection_id).into_iter().flatten() {
-            let recipients = self.groups.get_mut(name).into_iter().flat_map(|group| &mut group.recipients);
-            recipients
-                .filter(|recipient| recipient.connection_id == connection_id)
-                .for_each(|recipient| recipient.is_open = false);
+        if let Some(group_count) = self.open_counts.remove(&connection_id) {
+            self.membership_count -= group_count;
+            self.closed_counts.insert(connection_id, group_count);
         }
     }
 
-    pub(super) fn insert_group(&mut self, name: &str, members: &[u8]) {
-        self.groups.insert(
-            name.as_bytes().into(),
-            Group { members: Box::new(MemberList(members.to_vec())), ..Group::default() },
-        );
+    pub(super) fn insert_group(&mut self, index: u32, name: &str, members: &[u8]) {
+        self.names_by_index.insert(index, name.as_bytes().into());
+        self.memberships.extend(locate_members(members).map(|(id, _)| (id, index)));
+        *self.groups.find_or_insert_group(name.as_bytes(), Group::default).membership =
+            Membership { index, members: MemberList(members.to_vec()) };
     }
 
     /// Loads the groups in `names` and announces their clients, so that the cache misses of the coming deliveries
     /// overlap. See `journal/cache-misses.md`.
     pub(super) fn prefetch_recipients(&self, output: &mut dyn Output, names: &[&[u8]]) {
-        prefetch_buckets(&self.groups, names.iter().copied(), |group| group.recipients.len());
-        let groups = names.iter().filter_map(|&name| self.groups.get(name));
-        let recipients = groups.flat_map(|group| &group.recipients).take(MAX_PREFETCH_COUNT);
-        let open_recipients = recipients.filter(|recipient| recipient.is_open);
+        self.groups.prefetch_buckets(names.iter().copied(), |group| group.recipients.len());
+        let groups = names.iter().filter_map(|&name| self.groups.find_group(name));
+        let recipients = groups.flat_map(|group| group.iterate_open_recipients(&self.closed_counts));
         let clients: SmallVec<[_; MAX_PREFETCH_COUNT]> =
-            open_recipients.map(|recipient| recipient.client as ClientKey).collect();
+            recipients.take(MAX_PREFETCH_COUNT).map(|recipient| recipient.client as ClientKey).collect();
         output.prefetch_clients(&clients);
     }
 
@@ -97,13 +130,13 @@ impl Groups {
         let mut selected = SmallVec::<[ClientKey; 32]>::new();
         let mut source_count = 0;
         for name in route.iterate_names() {
-            if let Some(group) = self.groups.get_mut(name) {
+            if let Some(group) = self.groups.find_group_mut(name) {
                 group.message_count += 1;
                 if let Some(traffic) = &mut clients.traffic {
                     traffic.count_delivery(clients.caller_time, name);
                 }
-                selected
-                    .extend(group.recipients.iter().filter_map(|recipient| recipient.select_client(route.sender_id)));
+                let recipients = group.iterate_open_recipients(&self.closed_counts);
+                selected.extend(recipients.filter_map(|recipient| recipient.select_client(route.sender_id)));
             } else if let Some(recipient) =
                 parse_direct_name(name).and_then(|(connection_id, _)| Recipient::new(clients, connection_id))
             {
@@ -124,7 +157,7 @@ impl Groups {
         Ok(selected.len())
     }
 
-    /// Applies and delivers a view frame, and returns the number of recipients.
+    /// Applies and delivers the view of a join or a removal, and returns the number of recipients.
     pub(super) fn deliver_view(
         &mut self,
         output: &mut dyn Output,
@@ -132,15 +165,30 @@ impl Groups {
         frame: &[u8],
     ) -> Result<usize, Malformed> {
         let view = View::decode(split_frame(frame)?.1)?;
-        let group = self.groups.get_mut(view.group.as_bytes()).ok_or(Malformed)?;
-        group.members.apply_change(view.cause, view.changed.0);
-        let recipient_count = group.recipients.len();
-        for recipient in group.recipients.iter().filter(|recipient| recipient.is_open) {
-            output.deliver_frame(recipient.client as ClientKey, frame);
+        let group = self.groups.find_group_mut(view.group.as_bytes()).ok_or(Malformed)?;
+        group.membership.members.apply_change(view.cause, view.changed.0);
+        group.deliver_view(output, &self.closed_counts, frame);
+        let (recipient_count, index) = (group.recipients.len(), group.membership.index);
+        let changed_ids = locate_members(view.changed.0).map(|(id, _)| id);
+        let local_ids: SmallVec<[_; 1]> = changed_ids.clone().filter(|&id| clients.is_local(id)).collect();
+        if view.cause == ViewCause::Join {
+            self.memberships.extend(changed_ids.map(|id| (id, index)));
+            for connection_id in local_ids {
+                let recipient = Recipient::new(clients, connection_id);
+                let counts = if recipient.is_some() { &mut self.open_counts } else { &mut self.closed_counts };
+                *counts.entry(connection_id).or_default() += 1;
+                if let Some(Recipient { client, .. }) = recipient {
+                    self.membership_count += 1;
+                    let mut frame = Vec::with_capacity(frame.len() + group.membership.members.0.len());
+                    View { snapshot: group.membership.members.get_members(), ..view }.write(&mut frame);
+                    output.deliver_frame(client as ClientKey, &frame);
+                }
+                group.recipients.push(recipient.unwrap_or(Recipient { connection_id, ..Recipient::default() }));
+            }
+            return Ok(recipient_count);
         }
-        let local_ids: SmallVec<[_; 1]> =
-            locate_members(view.changed.0).map(|(id, _)| id).filter(|&id| clients.is_local(id)).collect();
-        if view.cause.is_removal() && !local_ids.is_empty() {
+        changed_ids.for_each(|id| _ = self.memberships.remove(&(id, index)));
+        if !local_ids.is_empty() {
             // Both lists are in join order.
             let mut removed_ids = local_ids.iter().peekable();
             group.recipients.retain(|recipient| removed_ids.next_if_eq(&&recipient.connection_id).is_none());
@@ -149,54 +197,73 @@ impl Groups {
             }
         }
         for connection_id in local_ids {
-            if view.cause == ViewCause::Join {
-                let recipient = Recipient::new(clients, connection_id).ok_or(Malformed)?;
-                if recipient.is_open {
-                    let mut frame = Vec::with_capacity(frame.len() + group.members.0.len());
-                    View { snapshot: group.members.get_members(), ..view }.write(&mut frame);
-                    output.deliver_frame(recipient.client as ClientKey, &frame);
-                }
-                group.recipients.push(recipient);
-                self.names_by_connection.entry(connection_id).or_default().insert(view.group.as_bytes().into());
-                self.membership_count += 1;
-            } else if view.cause.is_removal() {
-                let names = self.names_by_connection.get_mut(&connection_id).ok_or(Malformed)?;
-                self.membership_count -= usize::from(names.remove(view.group.as_bytes()));
-                if names.is_empty() {
-                    self.names_by_connection.remove(&connection_id);
-                } else if names.len() < names.capacity() / 8 {
-                    names.shrink_to_fit();
-                }
-            }
+            self.membership_count -= usize::from(decrement_count(&mut self.open_counts, connection_id));
+            decrement_count(&mut self.closed_counts, connection_id);
         }
         if group.recipients.is_empty() && view.group != DAEMON_GROUP {
-            self.groups.remove(view.group.as_bytes());
+            locate_members(&group.membership.members.0).for_each(|(id, _)| _ = self.memberships.remove(&(id, index)));
+            self.names_by_index.remove(&index);
+            self.groups.remove_group(view.group.as_bytes());
         }
         Ok(recipient_count)
     }
 
+    pub(super) fn begin_state_views(&mut self, change: MemberStateChange) {
+        self.state_views = Some(StateViews::new(change, &self.memberships));
+    }
+
+    #[inline]
+    pub(super) fn has_state_views(&self) -> bool {
+        self.state_views.is_some()
+    }
+
+    /// Delivers the next view of a suspension or a resumption through the buffer `frame`, and returns its work.
+    pub(super) fn deliver_state_view(
+        &mut self,
+        output: &mut dyn Output,
+        frame: &mut Vec<u8>,
+    ) -> Result<usize, Malformed> {
+        let Some((index, views)) = self.state_views.as_mut().and_then(|views| Some((views.pop_group_index()?, views)))
+        else {
+            self.state_views = None;
+            return Ok(0);
+        };
+        let name = self.names_by_index.get(&index).ok_or(Malformed)?;
+        let group = self.groups.find_group_mut(name).ok_or(Malformed)?;
+        views.apply_view(index, str::from_utf8(name).map_err(|_| Malformed)?, &mut group.membership.members, frame);
+        group.deliver_view(output, &self.closed_counts, frame);
+        let scanned_bytes = group.membership.members.0.len();
+        Ok(group.recipients.len() * (1 + frame.len() / BYTES_PER_WORK_UNIT) + scanned_bytes / BYTES_PER_WORK_UNIT)
+    }
+
     /// Iterates over the name of each daemon, and whether it is suspended.
     pub fn iterate_daemons(&self) -> impl Iterator<Item = (&str, bool)> {
-        let members =
-            self.groups.get(DAEMON_GROUP.as_bytes()).map_or(Members::default(), |group| group.members.get_members());
+        let group = self.groups.find_group(DAEMON_GROUP.as_bytes());
+        let members = group.map_or(Members::default(), |group| group.membership.members.get_members());
         members.flatten().filter_map(|member| Some((member.name.strip_prefix('@')?, member.is_suspended)))
     }
 
     pub fn count_local_members(&self, name: &str) -> usize {
-        self.groups.get(name.as_bytes()).map_or(0, |group| group.recipients.len())
+        self.groups.find_group(name.as_bytes()).map_or(0, |group| group.recipients.len())
     }
 
     pub fn begin_listing(&self) -> GroupCursor {
-        GroupCursor(self.groups.keys().collect())
+        self.groups.create_cursor()
     }
 
-    pub fn describe_next_group(&self, GroupCursor(names): &mut GroupCursor) -> Option<GroupStatus> {
+    pub fn describe_next_group(&self, cursor: &mut GroupCursor) -> Option<GroupStatus> {
         loop {
-            let name = names.pop_name()?;
-            if let Some(group) = self.groups.get(&name).filter(|group| !group.recipients.is_empty()) {
+            let name = self.groups.advance_cursor(cursor)?;
+            if let Some(group) = self.groups.find_group(&name).filter(|group| !group.recipients.is_empty()) {
                 return Some(GroupStatus {
                     name: String::from_utf8_lossy(&name).into(),
-                    members: group.members.get_members().flatten().map(|member| member.name.into()).collect(),
+                    members: group
+                        .membership
+                        .members
+                        .get_members()
+                        .flatten()
+                        .map(|member| member.name.into())
+                        .collect(),
                     local_member_count: group.recipients.len(),
                     message_count: group.message_count,
                 });
@@ -205,6 +272,12 @@ impl Groups {
     }
 }
 
-/// The groups that a listing has yet to describe.
-#[derive(Debug, Default)]
-pub struct GroupCursor(NameStack);
+/// Returns whether `counts` had the connection.
+fn decrement_count(counts: &mut MembershipCounts, connection_id: u64) -> bool {
+    let Some(count) = counts.get_mut(&connection_id) else { return false };
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(&connection_id);
+    }
+    true
+}

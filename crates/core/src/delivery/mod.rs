@@ -2,11 +2,13 @@
 
 mod groups;
 mod safe_payloads;
+mod state_views;
 mod traffic;
 
 use std::net::SocketAddr;
 
 use ordercast_wire::Reader;
+use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
 use ordercast_wire::frame::{peek_frame, split_frame};
 use smallvec::SmallVec;
@@ -28,7 +30,6 @@ use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
 use crate::{CopyBacklog, Time};
-pub use groups::GroupCursor;
 use groups::Groups;
 use safe_payloads::SafePayloads;
 pub(crate) use traffic::Traffic;
@@ -42,6 +43,8 @@ const ITEM_WORK: usize = 8;
 const BYTES_PER_WORK_UNIT: usize = 256;
 /// Groups and clients that one poll loads ahead of their deliveries.
 const MAX_PREFETCH_COUNT: usize = 64;
+/// The limit of [`Delivery::deferred_items`]. Beyond it, the daemon lags like any other.
+const MAX_DEFERRED_BYTES: usize = 64 << 20;
 
 /// What one incarnation has learned from its stream.
 #[derive(Default)]
@@ -62,6 +65,11 @@ pub(crate) struct Delivery {
     pub dense_groups: DenseGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
+    /// Items that are acknowledged but not handled. One suspension can cause a million views here, and the safe messages
+    /// of other daemons must not wait for those.
+    deferred_items: ByteQueue,
+    /// The highest position that has been in `deferred_items`.
+    deferred_position: u64,
     /// Since when every poll has left complete items.
     backlog_since: Option<Time>,
 }
@@ -77,7 +85,51 @@ impl Delivery {
 
     /// Whether the cluster has seen this incarnation consume an item or create a record, and this process has not.
     pub fn is_behind_watermark(&self, clients: &Clients, watermark: &Watermark) -> bool {
-        watermark.consumed_position.get() > self.position || !clients.origin.has_created_records(watermark)
+        watermark.consumed_position.get() > self.get_consumed_position()
+            || !clients.origin.has_created_records(watermark)
+    }
+
+    fn get_consumed_position(&self) -> u64 {
+        self.position.max(self.deferred_position)
+    }
+
+    /// Moves the complete items in `uplink` to `deferred_items`.
+    fn defer_items(&mut self, now: Time, uplink: &mut Channel) -> Result<(), Malformed> {
+        let mut offset = 0;
+        while let Some(frame) = peek_frame(&uplink.receiver.get_readable()[offset..])
+            && self.deferred_items.get_size() < MAX_DEFERRED_BYTES
+        {
+            self.deferred_position = self.deferred_position.max(Reader(split_frame(frame)?.1).read_u64()?);
+            self.deferred_items.get_tail().extend_from_slice(frame);
+            offset += frame.len();
+        }
+        uplink.consume(now, offset);
+        Ok(())
+    }
+
+    /// Handles a bounded prefix of `items`, and returns its size.
+    fn handle_items(&mut self, context: &mut Context, clients: &mut Clients, items: &[u8]) -> Result<usize, Malformed> {
+        let (mut offset, mut work) = (0, 0);
+        self.prefetch_recipients(context, items);
+        loop {
+            let frame = peek_frame(&items[offset..]).filter(|_| !self.groups.has_state_views());
+            if (frame.is_none() && !self.groups.has_state_views())
+                || context.output.get_copy_backlog() == CopyBacklog::Full
+            {
+                return Ok(offset);
+            } else if work >= MAX_WORK_PER_POLL {
+                context.wake_now();
+                return Ok(offset);
+            }
+            offset += frame.map_or(0, <[u8]>::len);
+            work += ITEM_WORK
+                + match frame {
+                    Some(frame) => {
+                        (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT)
+                    }
+                    None => self.groups.deliver_state_view(context.output, &mut self.frame_buffer)?,
+                };
+        }
     }
 
     /// Handles the complete items in `uplink`. After an error, the incarnation cannot continue without a gap.
@@ -87,21 +139,23 @@ impl Delivery {
         clients: &mut Clients,
         uplink: &mut Channel,
     ) -> Result<(), Malformed> {
-        let (mut offset, mut work) = (0, 0);
-        self.prefetch_recipients(context, uplink.receiver.get_readable());
-        while let Some(frame) = peek_frame(&uplink.receiver.get_readable()[offset..]) {
-            if context.output.get_copy_backlog() == CopyBacklog::Full {
-                break;
-            } else if work >= MAX_WORK_PER_POLL {
-                context.wake_now();
-                break;
-            }
-            work +=
-                ITEM_WORK + (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
-            offset += frame.len();
+        if self.groups.has_state_views() {
+            self.defer_items(context.now, uplink)?;
         }
-        uplink.consume(context.now, offset);
-        uplink.watermark.raise_consumed_position(self.position);
+        if self.deferred_items.get_size() == 0 {
+            let handled_bytes = self.handle_items(context, clients, uplink.receiver.get_readable())?;
+            uplink.consume(context.now, handled_bytes);
+        } else {
+            let mut items = std::mem::take(&mut self.deferred_items);
+            let handled_bytes = self.handle_items(context, clients, items.get_bytes())?;
+            items.discard(handled_bytes);
+            if items.get_size() == 0 {
+                context.wake_now();
+            } else {
+                self.deferred_items = items;
+            }
+        }
+        uplink.watermark.raise_consumed_position(self.get_consumed_position());
         clients.release_due_charges(context);
         self.backlog_since =
             peek_frame(uplink.receiver.get_readable()).map(|_| self.backlog_since.unwrap_or(context.now));
@@ -160,7 +214,9 @@ impl Delivery {
             SAFE_PAYLOAD_ITEM => self.safe_payloads.store_payload(reader.read_u64()?, reader.read_u64()?, reader.0),
             ORDERED_ITEM => clients.confirm_request(context.output, reader.read_u64()?),
             JOIN_REFUSED_ITEM => clients.refuse_join(context, reader.read_u64()?, reader.read_text("group name")?),
-            MEMBER_LIST_ITEM => self.groups.insert_group(reader.read_name("group name")?, reader.0),
+            MEMBER_LIST_ITEM => {
+                self.groups.insert_group(reader.read_u64()? as u32, reader.read_name("group name")?, reader.0)
+            }
             CLUSTER_ITEM => self.handle_cluster_item(context, clients, postcard::from_bytes(reader.0)?),
             _ => return Err(Malformed),
         }
@@ -199,6 +255,7 @@ impl Delivery {
             }
             ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
             ClusterItem::Followers(followers) => self.followers = followers,
+            ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::Resubmit => clients.origin.restart_submission(),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {

@@ -17,7 +17,7 @@ use crate::feed::{FeedStatus, Feeds};
 use crate::payload::PayloadExchange;
 use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
-use crate::sequencer::Change;
+use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
 use crate::stream::{AwaitedPayload, DaemonStream, Streams};
 
 /// The records and items that one poll handles, so that the token waits little.
@@ -41,6 +41,8 @@ pub(crate) struct Upstream {
     pub(super) has_ack_of_unsent_data: bool,
     /// `(seq, time)`: the unapplied entries up to `seq` were deliverable at that time. At most one for each entry.
     deliverable_times: VecDeque<(u64, Time)>,
+    /// When the leader next requests [`ControlRecord::ContinueDepartures`].
+    departure_step_at: Time,
 }
 
 impl Upstream {
@@ -63,6 +65,7 @@ impl Upstream {
             leaf_detector: LeafFailureDetector::new(context.now),
             has_ack_of_unsent_data: false,
             deliverable_times: VecDeque::new(),
+            departure_step_at: context.now,
         };
         let attachments =
             Vec::from_iter(upstream.replicated.sequencer.iterate_daemons().map(|(slot, _)| Change::Attached(slot)));
@@ -164,6 +167,12 @@ impl Upstream {
         }
         let ReplicatedState { sequencer, store, .. } = &mut self.replicated;
         self.digest_check.update_records(context, sequencer, self.incarnation, ring.index == Some(0));
+        if ring.index == Some(0)
+            && sequencer.has_departures()
+            && context.check_interval(&mut self.departure_step_at, DEPARTURE_STEP_INTERVAL)
+        {
+            self.leaf_detector.queue_request(ControlRecord::ContinueDepartures);
+        }
         store.archive.freed_payloads.drain(..).for_each(|id| self.exchange.free_payload(id));
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
         self.exchange.poll_timers(context, sequencer, store);

@@ -18,10 +18,10 @@ impl Sequencer {
         match corruption {
             Corruption::LostMemberships(name) => {
                 let (slot, position, table_bytes) = (self.slots_by_name[name], self.position, self.group_table_bytes);
-                let daemon = self.get_daemon(slot);
-                let connections = daemon.connections.iter().filter(|(id, _)| **id != daemon.identity.incarnation);
+                let incarnation = self.get_daemon(slot).identity.incarnation;
+                let ids = self.iterate_connection_ids(slot).filter(|&id| id != incarnation);
                 let memberships = Vec::from_iter(
-                    connections.flat_map(|(&id, each)| each.groups.iter().map(move |group| (id, group.clone()))),
+                    ids.flat_map(|id| self.connections[&(slot, id)].iter().map(move |group| (id, group.clone()))),
                 );
                 memberships.into_iter().for_each(|(id, group)| self.leave_group(slot, id, &group));
                 self.effects.items.clear();

@@ -1,12 +1,9 @@
 //! The daemon table: admission, suspension, removal and acknowledgements.
 
-use std::collections::BTreeMap;
-
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::groups::Connection;
 use super::{Change, FULL_LEAF_SHARE, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Identity;
@@ -59,9 +56,6 @@ pub(crate) struct Daemon {
     pub(super) partial_body: Vec<u8>,
     /// The `origin_seq` of the first of those, and the checksum before it.
     pub(super) partial_start: Option<(u64, u32)>,
-    /// The connections that are in a group, by id. A learner derives them from the groups.
-    #[serde(skip)]
-    pub(super) connections: BTreeMap<u64, Connection>,
     /// The last host list that this daemon proposed, while the cluster uses another.
     pub(super) proposed_hosts: Option<HostList>,
 }
@@ -145,7 +139,11 @@ impl Sequencer {
         if let Some(&slot) = self.slots_by_name.get(&identity.name) {
             self.change_state(StateChange::Remove(RemovalReason::Restart), &DaemonSet::from_slot(slot));
         }
-        let index = self.daemons.iter().position(Option::is_none).unwrap_or_else(|| {
+        // A slot is not reused while a group lists a connection of its previous daemon.
+        let is_free = |&index: &usize| {
+            self.daemons[index].is_none() && self.iterate_connection_ids(index as Slot).next().is_none()
+        };
+        let index = (0..self.daemons.len()).find(is_free).unwrap_or_else(|| {
             self.daemons.push(None);
             self.acked_positions.push(u64::MAX);
             self.daemons.len() - 1
@@ -157,6 +155,7 @@ impl Sequencer {
         self.slots_by_incarnation.insert(incarnation, slot);
         self.slots_by_name.insert(identity.name.clone(), slot);
         self.all_daemons.insert(slot);
+        self.suspended_member_slots.remove(slot);
         self.acked_positions[index] = self.position;
         self.daemons[index] = Some(Daemon {
             admitted_position: self.position + 1,
@@ -181,7 +180,6 @@ impl Sequencer {
             consumed_position: 0,
             partial_body: Vec::new(),
             partial_start: None,
-            connections: BTreeMap::new(),
             proposed_hosts: None,
             identity,
         });
@@ -281,9 +279,11 @@ impl Sequencer {
             });
         }
         events.into_iter().for_each(|event| self.emit_cluster_item(ClusterItem::Event(event), None));
-        self.change_daemon_members(&slots, cause);
         if cause.is_removal() {
+            self.remove_daemon_members(&slots, cause);
             slots.iterate_slots().for_each(|slot| self.free_slot(slot));
+        } else {
+            self.change_member_states(&slots, is_suspension);
         }
         self.update_acked_floor();
         self.update_quorum();

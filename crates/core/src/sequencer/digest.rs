@@ -21,7 +21,7 @@ impl Sequencer {
     pub(super) fn update_digest(&mut self) -> Digest {
         let mut digest = self.digest;
         digest.add_words([self.position, self.attachment_count, self.acked_floor, self.group_table_bytes]);
-        digest.add_words([self.groups.len() as u64, self.voter_count as u64, self.has_quorum.into()]);
+        digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
         digest.add_words(self.suspended_daemons.iterate_words().chain(self.replicas.all.iterate_words()));
         digest.add_words(self.waiting_daemons.iterate_words());
         digest.add_words(self.replicas.holder_order.iter().map(|&slot| slot.into()));

@@ -1,6 +1,6 @@
 //! The group table: joins, leaves, views and the routing of messages.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use compact_str::CompactString;
@@ -11,12 +11,12 @@ use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
+use super::departures::FIRST_STEP_COST;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
-use crate::item::{Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM};
+use crate::item::{ClusterItem, Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, MemberStateChange};
 use crate::member_list::{MemberList, locate_members};
-use crate::record::decode_disconnects;
-use crate::routing::{GroupName, Route, parse_direct_name};
+use crate::routing::{Route, parse_direct_name};
 
 /// The memory of a group with one member besides its names, just after the hash table has grown.
 const MEMBERSHIP_OVERHEAD_BYTES: usize = 384;
@@ -25,6 +25,11 @@ pub const MAX_MEMBERSHIP_COST_BYTES: u64 =
     get_membership_cost(MAX_GROUP_NAME_BYTES, Member::FIXED_BYTES + MAX_CLIENT_NAME_BYTES + 1 + MAX_DAEMON_NAME_BYTES);
 /// The limit of a join record that states none.
 pub(crate) const DEFAULT_GROUP_TABLE_BYTES: u64 = 1_000_000 * MAX_MEMBERSHIP_COST_BYTES;
+
+/// Scanning this many members takes as long as removing a group with one member.
+const SCANNED_MEMBERS_PER_COST_UNIT: usize = 64;
+/// A process counts its connection ids up from a random value, so no other process has an id in a smaller gap.
+const MAX_ID_GAP: u64 = 1 << 32;
 
 /// Both the table and the member's connection store the group's name.
 const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
@@ -47,6 +52,9 @@ impl Group {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Membership {
+    /// See [`GroupIndexes`].
+    index: u32,
+    /// Their `is_suspended` flags are not maintained here, so a suspension changes no group.
     pub members: MemberList,
     /// The daemon of each of `members`.
     pub member_slots: Vec<Slot>,
@@ -55,9 +63,26 @@ pub(super) struct Membership {
     pub export_number: u64,
 }
 
-#[derive(Default)]
-pub(super) struct Connection {
-    pub groups: BTreeSet<CompactString>,
+/// A daemon's slot and a connection id.
+pub(super) type ConnectionKey = (Slot, u64);
+/// The groups of each connection that has any.
+pub(super) type Connections = BTreeMap<ConnectionKey, BTreeSet<CompactString>>;
+
+/// Gives each group a small number that no other group has at the same time. See [`MemberStateChange`].
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct GroupIndexes {
+    /// Exceeds every index.
+    end_index: u32,
+    free_indexes: Vec<u32>,
+}
+
+impl GroupIndexes {
+    fn allocate_index(&mut self) -> u32 {
+        self.free_indexes.pop().unwrap_or_else(|| {
+            self.end_index += 1;
+            self.end_index - 1
+        })
+    }
 }
 
 impl Sequencer {
@@ -65,7 +90,7 @@ impl Sequencer {
     pub fn route_message(&self, route: Route) -> DaemonSet {
         let mut destinations = DaemonSet::default();
         for name in route.iterate_names() {
-            if let Some(group) = self.groups.get(name) {
+            if let Some(group) = self.groups.find_group(name) {
                 destinations.insert_all(&group.daemons);
             } else if let Some(&slot) =
                 parse_direct_name(name).and_then(|(_, daemon_name)| self.slots_by_name.get(daemon_name))
@@ -73,22 +98,30 @@ impl Sequencer {
                 destinations.insert(slot);
             }
         }
+        if self.has_departures() {
+            destinations.retain_all(&self.all_daemons);
+        }
         destinations
     }
 
     /// Whether a client has joined a group. The table always has the group of the daemons.
     pub fn has_client_groups(&self) -> bool {
-        self.groups.len() > 1
+        self.groups.count_groups() > 1
     }
 
     pub(super) fn count_members(&self, name: &[u8]) -> usize {
-        self.groups.get(name).map_or(0, |group| group.membership.member_slots.len())
+        self.groups.find_group(name).map_or(0, |group| group.membership.member_slots.len())
     }
 
-    /// Returns the names of the connections' groups.
+    /// Returns the names of the connections' groups, but no more than their disconnect record can change.
     pub(super) fn collect_group_names(&self, slot: Slot, connection_ids: &[u64]) -> HashSet<&[u8]> {
-        let connections = connection_ids.iter().filter_map(|id| self.get_daemon(slot).connections.get(id));
-        connections.flat_map(|connection| &connection.groups).map(|name| name.as_bytes()).collect()
+        let names = connection_ids.iter().filter_map(|&id| self.connections.get(&(slot, id))).flatten();
+        names.take(FIRST_STEP_COST).map(|name| name.as_bytes()).collect()
+    }
+
+    /// Iterates in ascending order over the connections on `slot` that are in a group.
+    pub(super) fn iterate_connection_ids(&self, slot: Slot) -> impl Iterator<Item = u64> {
+        self.connections.range((slot, 0)..=(slot, u64::MAX)).map(|(&(_, id), _)| id)
     }
 
     /// Applies a join record, whose `fields` follow the `member`, or refuses it.
@@ -105,8 +138,7 @@ impl Sequencer {
         let limit_bytes = if fields.0.is_empty() { DEFAULT_GROUP_TABLE_BYTES } else { fields.read_u64()? };
         if self.group_table_bytes + get_membership_cost(name.len(), member.len()) <= limit_bytes {
             self.join_group(slot, connection_id, member, name);
-        } else if !self.get_daemon(slot).connections.get(&connection_id).is_some_and(|each| each.groups.contains(name))
-        {
+        } else if !self.connections.get(&(slot, connection_id)).is_some_and(|groups| groups.contains(name)) {
             let name = Bytes::copy_from_slice(name.as_bytes());
             self.emit_item(JOIN_REFUSED_ITEM, &[connection_id], name, DaemonSet::from_slot(slot));
         }
@@ -114,103 +146,118 @@ impl Sequencer {
     }
 
     pub(super) fn join_group(&mut self, slot: Slot, connection_id: u64, member: &[u8], name: &str) {
-        if !self.get_daemon_mut(slot).connections.entry(connection_id).or_default().groups.insert(name.into()) {
+        if !self.connections.entry((slot, connection_id)).or_default().insert(name.into()) {
             return;
         }
+        self.complete_departures(name);
         self.group_table_bytes += get_membership_cost(name.len(), member.len());
         let mut member = member.to_vec();
-        member[Member::SUSPENDED_OFFSET] = self.suspended_daemons.contains(slot).into();
-        let group = self.groups.entry(GroupName::from_slice(name.as_bytes())).or_insert_with(|| {
-            let membership = Membership { export_number: self.export.number, ..Membership::default() };
+        member[Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
+        let group = self.groups.find_or_insert_group(name.as_bytes(), || {
+            let (index, export_number) = (self.group_indexes.allocate_index(), self.export.number);
+            let membership = Membership { index, export_number, ..Membership::default() };
             Group { daemons: DaemonSet::default(), membership: Box::new(membership) }
         });
         self.export.preserve_group(name.as_bytes(), group);
+        let Membership { index, members, member_slots, .. } = &mut *group.membership;
         let member_list = (!group.daemons.contains(slot)).then(|| {
-            let mut body = Vec::with_capacity(1 + name.len() + group.membership.members.0.len());
+            let mut body = Vec::with_capacity(1 + name.len() + members.0.len());
             write_name(&mut body, name);
-            body.extend_from_slice(&group.membership.members.0);
-            body
+            let offset = body.len() + Member::SUSPENDED_OFFSET;
+            body.extend_from_slice(&members.0);
+            for ((_, range), &member_slot) in locate_members(&members.0).zip(&*member_slots) {
+                body[offset + range.start] = self.suspended_member_slots.contains(member_slot).into();
+            }
+            (u64::from(*index), body)
         });
         group.daemons.insert(slot);
-        group.membership.members.apply_change(ViewCause::Join, &member);
-        group.membership.member_slots.push(slot);
-        let local_count = group.membership.member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
+        members.apply_change(ViewCause::Join, &member);
+        member_slots.push(slot);
+        let local_count = member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
         let destinations = group.daemons.clone();
-        if let Some(body) = member_list {
-            self.emit_item(MEMBER_LIST_ITEM, &[], body.into(), DaemonSet::from_slot(slot));
+        if let Some((index, body)) = member_list {
+            self.emit_item(MEMBER_LIST_ITEM, &[index], body.into(), DaemonSet::from_slot(slot));
         }
         self.emit_view(name, ViewCause::Join, &member, destinations);
         self.raise_density(name, local_count);
     }
 
     pub(super) fn leave_group(&mut self, slot: Slot, connection_id: u64, name: &str) {
-        if self
-            .get_daemon_mut(slot)
-            .connections
-            .get_mut(&connection_id)
-            .is_some_and(|connection| connection.groups.remove(name))
-        {
-            self.change_members(name, &DaemonSet::from_slot(slot), |id| id == connection_id, ViewCause::Leave);
+        if self.connections.get(&(slot, connection_id)).is_some_and(|groups| groups.contains(name)) {
+            self.remove_members(name, ViewCause::Leave, |key| key == (slot, connection_id));
         }
     }
 
-    /// Applies a disconnect record: one view for each group, and then a confirmation for each connection.
-    pub(super) fn remove_connections(&mut self, slot: Slot, body: &[u8]) -> Result<(), Malformed> {
-        let ((cause, mut ids), origin) = (decode_disconnects(body)?, DaemonSet::from_slot(slot));
-        ids.sort_unstable();
-        let connections = ids.iter().filter_map(|id| self.get_daemon_mut(slot).connections.remove(id));
-        for name in connections.flat_map(|connection| connection.groups).collect::<BTreeSet<_>>() {
-            self.change_members(&name, &origin, |id| ids.binary_search(&id).is_ok(), cause);
-        }
-        ids.iter().for_each(|&id| self.emit_item(ORDERED_ITEM, &[id], Bytes::new(), origin.clone()));
-        Ok(())
-    }
-
-    /// Emits one view for each group that has members on the daemons in `slots`.
-    pub(super) fn change_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
-        let connections = slots.iterate_slots().flat_map(|slot| self.get_daemon(slot).connections.values());
-        for name in connections.flat_map(|connection| &connection.groups).cloned().collect::<BTreeSet<_>>() {
-            self.change_members(&name, slots, |_| true, cause);
-        }
-    }
-
-    /// Applies `cause` to the members on the daemons in `slots` whose connection id `is_selected`.
-    fn change_members(&mut self, name: &str, slots: &DaemonSet, is_selected: impl Fn(u64) -> bool, cause: ViewCause) {
-        let Some(group) = self.groups.get_mut(name.as_bytes()) else { return };
-        self.export.preserve_group(name.as_bytes(), group);
-        let mut changed = Vec::new();
-        let mut has_other_member = false;
-        let Membership { members: member_list, member_slots, .. } = &mut *group.membership;
-        let mut members = locate_members(&member_list.0);
-        member_slots.retain(|&member_slot| {
-            let Some((member_id, range)) = members.next().filter(|_| slots.contains(member_slot)) else { return true };
-            if !is_selected(member_id) {
-                has_other_member = true;
-                return true;
-            }
-            let start = changed.len();
-            changed.extend_from_slice(&member_list.0[range]);
-            if cause.is_removal() {
-                self.group_table_bytes -= get_membership_cost(name.len(), changed.len() - start);
+    /// Suspends or resumes the members on the daemons in `slots`. The time does not depend on the number of their groups.
+    pub(super) fn change_member_states(&mut self, slots: &DaemonSet, is_suspended: bool) {
+        let mut id_ranges = Vec::new();
+        for slot in slots.iterate_slots() {
+            let ids = Vec::from_iter(self.iterate_connection_ids(slot));
+            id_ranges.extend(ids.chunk_by(|id, next| next - id < MAX_ID_GAP).map(|run| (run[0], run[run.len() - 1])));
+            if is_suspended {
+                self.suspended_member_slots.insert(slot);
             } else {
-                changed[start + Member::SUSPENDED_OFFSET] = (cause == ViewCause::Suspended).into();
+                self.suspended_member_slots.remove(slot);
             }
-            !cause.is_removal()
+        }
+        if id_ranges.is_empty() {
+            return;
+        }
+        id_ranges.sort_unstable();
+        let (generation, first_position) = (self.generation, self.position + 1);
+        self.position += u64::from(self.group_indexes.end_index);
+        let change = MemberStateChange { is_suspended, generation, first_position, id_ranges };
+        self.emit_cluster_item(ClusterItem::MemberStateChange(change), None);
+    }
+
+    /// Removes the members of the group `name` whose key `is_selected`, in one view. Returns the cost of that, in the
+    /// unit of [`FIRST_STEP_COST`].
+    pub(super) fn remove_members(
+        &mut self,
+        name: &str,
+        cause: ViewCause,
+        is_selected: impl Fn(ConnectionKey) -> bool,
+    ) -> usize {
+        let Some(group) = self.groups.find_group_mut(name.as_bytes()) else { return 0 };
+        self.export.preserve_group(name.as_bytes(), group);
+        let (mut changed, mut changed_slots) = (Vec::new(), DaemonSet::default());
+        let Membership { index, members: member_list, member_slots, .. } = &mut *group.membership;
+        let previous_count = member_slots.len();
+        let mut members = locate_members(&member_list.0);
+        member_slots.retain(|&slot| {
+            let Some((id, range)) = members.next().filter(|&(id, _)| is_selected((slot, id))) else { return true };
+            let start = changed.len();
+            self.group_table_bytes -= get_membership_cost(name.len(), range.len());
+            changed.extend_from_slice(&member_list.0[range]);
+            changed[start + Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
+            changed_slots.insert(slot);
+            let groups = self.connections.get_mut(&(slot, id)).expect("connections lists every member");
+            groups.remove(name);
+            if groups.is_empty() {
+                self.connections.remove(&(slot, id));
+            }
+            false
         });
         drop(members);
         let member_count = member_slots.len();
         if (1..member_slots.capacity() / 4).contains(&member_count) {
             member_slots.shrink_to_fit();
         }
-        group.membership.members.apply_change(cause, &changed);
-        let destinations = group.daemons.clone();
+        member_list.apply_change(cause, &changed);
+        let mut destinations = group.daemons.clone();
+        destinations.retain_all(&self.all_daemons);
         if member_count == 0 {
-            self.groups.remove(name.as_bytes());
-        } else if cause.is_removal() && !has_other_member {
-            slots.iterate_slots().for_each(|slot| group.daemons.remove(slot));
+            self.group_indexes.free_indexes.push(*index);
+            self.groups.remove_group(name.as_bytes());
+        } else {
+            let unused_slots = changed_slots.iterate_slots().filter(|slot| !member_slots.contains(slot));
+            unused_slots.for_each(|slot| group.daemons.remove(slot));
         }
-        self.emit_view(name, cause, &changed, destinations);
+        if !changed.is_empty() && !destinations.is_empty() {
+            self.emit_view(name, cause, &changed, destinations);
+        }
         self.lower_density(name, member_count);
+        previous_count - member_count + previous_count / SCANNED_MEMBERS_PER_COST_UNIT
     }
 
     fn emit_view(&mut self, group: &str, cause: ViewCause, changed: &[u8], destinations: DaemonSet) {

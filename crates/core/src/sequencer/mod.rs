@@ -6,6 +6,7 @@
 mod corruption;
 mod daemons;
 mod dense_groups;
+mod departures;
 mod descriptors;
 mod digest;
 mod divergence;
@@ -35,21 +36,24 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{Malformed, append_encoded};
 use crate::descriptor::decode_descriptors;
 use crate::digest::Digest;
+use crate::group_table::GroupTable;
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
-use crate::routing::{GroupName, Route, iterate_frames, prefetch_buckets, split_member};
+use crate::routing::{Route, iterate_frames, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 pub use corruption::Corruption;
 pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
+pub(crate) use departures::DEPARTURE_STEP_INTERVAL;
+use departures::Departures;
 use divergence::Checkpoints;
 pub(crate) use divergence::Divergence;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
-use groups::Group;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
+use groups::{Connections, Group, GroupIndexes};
 pub(crate) use quorum::NonVotingMembers;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
@@ -129,7 +133,14 @@ pub(crate) struct Sequencer {
     forgotten_removal_position: u64,
     /// A snapshot has them separately; see [`Export`].
     #[serde(skip)]
-    groups: HashMap<GroupName, Group>,
+    groups: GroupTable<Group>,
+    /// A learner derives them from the groups.
+    #[serde(skip)]
+    connections: Connections,
+    group_indexes: GroupIndexes,
+    departures: Departures,
+    /// The slots whose members count as suspended. A removed daemon stays in it until its slot is reused.
+    suspended_member_slots: DaemonSet,
     /// The cost of all memberships in `groups`.
     pub group_table_bytes: u64,
     #[serde(skip)]
@@ -172,7 +183,11 @@ impl Sequencer {
             reduced_domain_shares: HashMap::new(),
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
-            groups: HashMap::new(),
+            groups: GroupTable::default(),
+            connections: Connections::new(),
+            group_indexes: GroupIndexes::default(),
+            departures: Departures::default(),
+            suspended_member_slots: DaemonSet::default(),
             group_table_bytes: 0,
             export: Export::default(),
             dense_groups: DenseGroups::default(),
@@ -195,7 +210,7 @@ impl Sequencer {
         let descriptors = filter_records(RecordType::Descriptors).filter_map(|(_, body)| decode_descriptors(body).ok());
         let routes = (messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok()))
             .chain(descriptors.flat_map(|(_, each)| each.flatten()).map(|each| Route::from_names(0, each.names)));
-        prefetch_buckets(&self.groups, routes.flat_map(Route::iterate_names), |group| group.count_daemons() as usize);
+        self.groups.prefetch_buckets(routes.flat_map(Route::iterate_names), |group| group.count_daemons() as usize);
     }
 
     /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
@@ -274,6 +289,7 @@ impl Sequencer {
             }
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
+            ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
             _ => {}
         }

@@ -13,6 +13,7 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::SAFE_PAYLOAD_ITEM;
 use crate::record::RecordType;
+use crate::routing::Route;
 
 #[derive(Serialize, Deserialize)]
 struct UnreleasedMessage {
@@ -127,6 +128,10 @@ impl Sequencer {
             let waiting_records = queue.pop_front().unwrap_or_default();
             if queue.is_empty() {
                 self.safe.waiting_records.remove(&(origin, connection_id));
+            }
+            if self.has_departures() {
+                let names = Route::decode(&body).into_iter().flat_map(Route::iterate_names);
+                names.flat_map(str::from_utf8).for_each(|name| self.complete_departures(name));
             }
             // Origins validate their records, and every member skips a malformed one alike.
             let _ = self.order_record(origin, RecordType::Message, body, Some(id));

@@ -40,9 +40,8 @@ pub enum JoinError {
 
 /// What a disconnect counts against the send buffer.
 const DISCONNECT_COST_BYTES: usize = 256;
-/// A disconnect record ends at this many connections, or memberships. The sequencer applies it in one step.
+/// A disconnect record ends at this many connections.
 const MAX_DISCONNECT_COUNT: usize = 1024;
-const MAX_DISCONNECT_MEMBERSHIP_COUNT: usize = 4096;
 
 #[derive(Clone, Copy)]
 struct RequestHeader {
@@ -67,8 +66,6 @@ pub(crate) struct Connection {
     name: Box<str>,
     /// Its unordered joins and leaves.
     change_count: u32,
-    /// Joins minus leaves, as an estimate of its groups.
-    membership_count: usize,
     has_submitted: bool,
     disconnect_cause: Option<ViewCause>,
 }
@@ -199,7 +196,6 @@ impl Clients {
             held: VecDeque::new(),
             name: name.into(),
             change_count: 0,
-            membership_count: 0,
             has_submitted: false,
             disconnect_cause: None,
         };
@@ -235,13 +231,11 @@ impl Clients {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
                 self.pending_join_count += 1;
-                connection.membership_count += 1;
                 (RecordType::Join, Some(group), group.as_bytes())
             }
             Request::Leave(group) => {
                 // Nobody is a member of the empty name, so a leave of an overlong one has no effect either.
                 let group = if group.len() > MAX_GROUP_NAME_BYTES { "" } else { group };
-                connection.membership_count = connection.membership_count.saturating_sub(1);
                 (RecordType::Leave, Some(group), group.as_bytes())
             }
         };
@@ -311,13 +305,11 @@ impl Clients {
     /// Submits one record with the first of `waiting_disconnects`, if any.
     fn submit_disconnects(&mut self) {
         let Some(&(_, cause)) = self.waiting_disconnects.front() else { return };
-        let (mut ids, mut membership_count) = (Vec::new(), 0);
+        let mut ids = Vec::new();
         while let Some(&(id, _)) = self.waiting_disconnects.front().filter(|(_, next_cause)| *next_cause == cause)
             && ids.len() < MAX_DISCONNECT_COUNT
-            && membership_count < MAX_DISCONNECT_MEMBERSHIP_COUNT
         {
             self.waiting_disconnects.pop_front();
-            membership_count += self.connections[&id].membership_count;
             ids.push(id);
         }
         let origin_seq = self.origin.push_record(RecordType::Disconnect, &[&encode_disconnects(cause, &ids)]);
@@ -385,8 +377,7 @@ impl Clients {
     /// Reports that the sequencer has refused a join. [`Self::confirm_request`] follows.
     #[cold]
     pub fn refuse_join(&mut self, context: &mut Context, connection_id: u64, group: &str) {
-        let Some(connection) = self.connections.get_mut(&connection_id) else { return };
-        connection.membership_count = connection.membership_count.saturating_sub(1);
+        let Some(connection) = self.connections.get(&connection_id) else { return };
         context.counters.group_table_refusal_count += 1;
         if let Some(client) = connection.client {
             let mut frame = Vec::new();

@@ -1,5 +1,6 @@
 //! New connections: acceptance, registration with the node, and admin queries.
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
@@ -13,7 +14,7 @@ use ordercast_wire::DecodeError;
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, capability, check_client_name,
-    convert_to_reply_frame,
+    encode_reply_header,
 };
 
 use super::connection::{Connection, Phase};
@@ -72,9 +73,10 @@ impl Clients {
     }
 
     /// Sends the JSON `body` to the client of `query`, unless it has left, and closes the connection.
-    pub fn send_reply(&mut self, query: Query, body: Vec<u8>) {
+    pub fn send_reply(&mut self, query: Query, mut chunks: VecDeque<Vec<u8>>) {
         if self.awaits_reply(&query) {
-            self.send_last_answer(query.key, convert_to_reply_frame(body));
+            chunks.push_front(encode_reply_header(chunks.iter().map(Vec::len).sum()));
+            self.send_last_answer(query.key, chunks);
         }
     }
 
@@ -273,12 +275,12 @@ impl Clients {
     fn reject_connection(&mut self, key: ClientKey, Rejection(reason, message): Rejection) {
         tracing::warn!(%reason, detail = message, "rejected a client connection");
         self.counters.rejected_connection_count += 1;
-        self.send_last_answer(key, Answer::Reject { reason, message: &message }.encode());
+        self.send_last_answer(key, [Answer::Reject { reason, message: &message }.encode()].into());
     }
 
-    fn send_last_answer(&mut self, key: ClientKey, frame: Vec<u8>) {
+    fn send_last_answer(&mut self, key: ClientKey, chunks: VecDeque<Vec<u8>>) {
         if let Output::Socket(output) = &mut self.connections[key].output {
-            output.push_answer(frame);
+            output.push_answer(chunks);
         }
         self.end_connection(key, ANSWER_TIMEOUT);
         self.flush_connection(key);

@@ -1,5 +1,6 @@
 //! The direction from the daemon to a client, on either transport.
 
+use std::collections::VecDeque;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
@@ -83,7 +84,7 @@ impl Output {
 
     pub fn get_queued_bytes(&mut self) -> usize {
         match self {
-            Self::Socket(output) => output.backlog.get_bytes().len(),
+            Self::Socket(output) => output.backlog.get_bytes().len() + output.answer_bytes,
             Self::Queue(events) => events.queue.get_queued_bytes(),
             Self::Closed(_) => 0,
         }
@@ -93,7 +94,9 @@ impl Output {
     #[inline]
     pub fn get_resident_bytes(&self) -> usize {
         match self {
-            Self::Socket(output) => output.backlog.get_capacity().saturating_sub(ByteQueue::RETAINED_BYTES),
+            Self::Socket(output) => {
+                output.backlog.get_capacity().saturating_sub(ByteQueue::RETAINED_BYTES) + output.answer_bytes
+            }
             Self::Queue(events) => events.queue.get_resident_bytes(),
             Self::Closed(queue) => queue.as_ref().map_or(0, |queue| queue.get_resident_bytes()),
         }
@@ -122,6 +125,10 @@ impl Output {
 #[derive(Default)]
 pub struct SocketOutput {
     backlog: ByteQueue,
+    /// The parts of an answer that follow `backlog`, and their total size. Copying or freeing the list of a million groups at
+    /// once would get the daemon suspended.
+    answer_chunks: VecDeque<Vec<u8>>,
+    answer_bytes: usize,
     /// The bytes at the front of `backlog` that complete a partly written frame.
     partial_frame_bytes: usize,
     /// The bytes of `backlog` up to the end of the last credit frame.
@@ -148,8 +155,8 @@ pub fn reserve_notice_space(stream: &UnixStream) -> nix::Result<()> {
 
 impl SocketOutput {
     /// Sets the connection's first frame, without a limit, fragments or a copy.
-    pub fn push_answer(&mut self, frame: Vec<u8>) {
-        self.backlog = frame.into();
+    pub fn push_answer(&mut self, chunks: VecDeque<Vec<u8>>) {
+        (self.answer_bytes, self.answer_chunks) = (chunks.iter().map(Vec::len).sum(), chunks);
     }
 
     /// Appends a credit frame that refuses sends to the `welcome` frame, so that the client reads both at once.
@@ -185,15 +192,27 @@ impl SocketOutput {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.get_bytes().is_empty()
+        !self.backlog.get_bytes().is_empty() || self.answer_bytes > 0
     }
 
     /// Writes as much as the socket takes. Fails if the client no longer reads.
     pub fn write_backlog(&mut self, stream: &UnixStream) -> nix::Result<()> {
-        if !self.has_backlog() {
+        self.write_frames(stream)?;
+        while self.backlog.get_size() == 0
+            && let Some(chunk) = self.answer_chunks.pop_front()
+        {
+            self.answer_bytes -= chunk.len();
+            (self.partial_frame_bytes, self.backlog) = (chunk.len(), chunk.into());
+            self.write_frames(stream)?;
+        }
+        Ok(())
+    }
+
+    fn write_frames(&mut self, stream: &UnixStream) -> nix::Result<()> {
+        let bytes = self.backlog.get_bytes();
+        if bytes.is_empty() {
             return Ok(());
         }
-        let bytes = self.backlog.get_bytes();
         let written_bytes = match socket::send(stream.as_raw_fd(), bytes, MsgFlags::MSG_NOSIGNAL) {
             Err(Errno::EAGAIN | Errno::ENOBUFS | Errno::ENOMEM) => 0,
             result => result?,

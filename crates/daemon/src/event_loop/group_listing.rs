@@ -7,15 +7,15 @@ use ordercast_core::{GroupCursor, Node};
 use crate::clients::{Clients, Query};
 
 /// The JSON that one iteration encodes.
-const STEP_BYTES: usize = 128 << 10;
+const STEP_BYTES: usize = 120 << 10;
 
 #[derive(Default)]
 pub struct GroupListings {
     /// Only the first is in progress.
     queries: VecDeque<Query>,
     cursor: Option<GroupCursor>,
-    /// An unterminated `Reply::Groups`, with a comma after each group.
-    body: Vec<u8>,
+    /// An unterminated `Reply::Groups`, in the parts of each iteration.
+    chunks: VecDeque<Vec<u8>>,
 }
 
 impl GroupListings {
@@ -33,26 +33,29 @@ impl GroupListings {
         }
         // This bounds `queries` by the number of connections.
         self.queries.retain(|query| clients.awaits_reply(query));
+        let mut chunk = Vec::new();
+        let mut has_group = self.cursor.is_some();
         let cursor = self.cursor.get_or_insert_with(|| {
-            self.body.extend_from_slice(br#"{"groups":["#);
+            chunk.extend_from_slice(br#"{"groups":["#);
             node.begin_group_listing()
         });
-        let end_bytes = self.body.len() + STEP_BYTES;
         while !self.queries.is_empty()
             && let Some(group) = node.describe_next_group(cursor)
         {
-            serde_json::to_writer(&mut self.body, &group).expect("a group is representable as JSON");
-            self.body.push(b',');
-            if self.body.len() >= end_bytes {
-                return;
+            if std::mem::replace(&mut has_group, true) {
+                chunk.push(b',');
+            }
+            serde_json::to_writer(&mut chunk, &group).expect("a group is representable as JSON");
+            if chunk.len() >= STEP_BYTES {
+                return self.chunks.push_back(chunk);
             }
         }
         self.cursor = None;
-        let mut body = std::mem::take(&mut self.body);
-        body.pop_if(|byte| *byte == b',');
-        body.extend_from_slice(b"]}");
+        chunk.extend_from_slice(b"]}");
+        self.chunks.push_back(chunk);
+        let chunks = std::mem::take(&mut self.chunks);
         if let Some(query) = self.queries.pop_front() {
-            clients.send_reply(query, body);
+            clients.send_reply(query, chunks);
         }
     }
 }

@@ -36,7 +36,7 @@ impl EventLoop {
     }
 
     pub(super) fn send_reply(&mut self, query: crate::clients::Query, reply: &Reply) {
-        self.clients.send_reply(query, serde_json::to_vec(reply).expect("a reply is representable as JSON"));
+        self.clients.send_reply(query, [serde_json::to_vec(reply).expect("a reply is representable as JSON")].into());
     }
 
     fn execute_query(&mut self, query: Query) -> anyhow::Result<Reply> {

@@ -13,6 +13,7 @@ mod graceful_stop;
 mod group_table_limit;
 mod host_changes;
 mod intake_fairness;
+mod large_group_tables;
 mod large_ring;
 mod log_safety;
 mod mass_changes;

@@ -1,10 +1,12 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ordercast_wire::event::Member;
 
 use super::*;
 use crate::datagram::Identity;
 use crate::host_list::HostList;
+use crate::routing::GroupName;
+use crate::sequencer::groups::Connections;
 
 const GROUP_COUNT: u64 = 10_000;
 
@@ -14,13 +16,13 @@ fn join_group(sequencer: &mut Sequencer, connection_id: u64, index: u64) {
     sequencer.join_group(0, connection_id, &member, &format!("group/{index}"));
 }
 
-/// Returns each group's encoding, and the groups of connections 1 and 2.
-fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, [BTreeSet<GroupName>; 2]) {
-    let groups = sequencer.groups.iter().map(|(name, group)| (name.clone(), postcard::to_stdvec(group).unwrap()));
-    (
-        groups.collect(),
-        [1, 2].map(|id| sequencer.collect_group_names(0, &[id]).into_iter().map(GroupName::from_slice).collect()),
-    )
+/// Returns each group's encoding, and the groups of each connection.
+fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, Connections) {
+    let mut cursor = sequencer.groups.create_cursor();
+    let names = std::iter::from_fn(|| sequencer.groups.advance_cursor(&mut cursor));
+    let encode_group =
+        |name: GroupName| (name.clone(), postcard::to_stdvec(&sequencer.groups.find_group(&name)).unwrap());
+    (names.map(encode_group).collect(), sequencer.connections.clone())
 }
 
 #[test]
