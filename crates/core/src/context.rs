@@ -95,7 +95,7 @@ impl Context<'_> {
     pub fn broadcast_control(&mut self, destinations: &[SocketAddr], message: &Control) {
         if !destinations.is_empty() {
             self.output.begin_datagrams(destinations);
-            write_control(message, self.config.settings.max_datagram_bytes, self.output);
+            write_control(message, &self.config.settings, self.output);
         }
     }
 }

@@ -68,4 +68,6 @@ pub use settings_change::SettingsChangeError;
 pub use stream::AwaitedPayload;
 pub use submission::{ConnectError, JoinError};
 pub use time::Time;
+#[cfg(feature = "next-version")]
+pub use version::next_version::NEXT_BUILD_VERSIONS;
 pub use version::{SUPPORTED_VERSIONS, VersionRange};

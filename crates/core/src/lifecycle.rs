@@ -15,6 +15,7 @@ use crate::participant::Participant;
 use crate::status::Event;
 use crate::stop::Stop;
 use crate::submission::Clients;
+use crate::version::decode_versioned;
 
 pub(crate) enum Phase {
     Searching(Discovery),
@@ -57,11 +58,12 @@ impl Lifecycle {
         source: SocketAddr,
         bytes: &[u8],
     ) -> Result<(), Malformed> {
+        let versions = context.config.tuning.supported_versions;
         match (Datagram::decode(bytes)?, &mut self.phase) {
-            (Datagram::Control(body), _) => self.handle_control(context, source, postcard::from_bytes(body)?),
+            (Datagram::Control(body), _) => self.handle_control(context, source, decode_versioned(body, versions)?),
             (Datagram::ControlFragment(header, fragment), _) => {
                 if let Some(body) = reassembly.add_fragment(header, fragment)? {
-                    self.handle_control(context, source, postcard::from_bytes(&body)?);
+                    self.handle_control(context, source, decode_versioned(&body, versions)?);
                 }
             }
             (Datagram::Entry(header, data), Phase::Participating(participant)) => {

@@ -22,7 +22,20 @@ pub struct BuildInfo {
     pub client_protocol_version: u32,
 }
 
+#[cfg(feature = "next-version")]
+static IS_NEXT_BUILD: std::sync::OnceLock<()> = std::sync::OnceLock::new();
+
+/// Makes this process the build that the upgrade tests install. Call it before any other function of this crate.
+#[cfg(feature = "next-version")]
+pub fn enable_next_version() {
+    IS_NEXT_BUILD.get_or_init(|| ());
+}
+
 pub(crate) fn get_supported_versions() -> VersionRange {
+    #[cfg(feature = "next-version")]
+    if IS_NEXT_BUILD.get().is_some() {
+        return ordercast_core::NEXT_BUILD_VERSIONS;
+    }
     SUPPORTED_VERSIONS
 }
 

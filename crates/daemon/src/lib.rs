@@ -15,5 +15,7 @@ mod reload_signal;
 mod resolver;
 mod survey;
 
+#[cfg(feature = "next-version")]
+pub use build_info::enable_next_version;
 pub use config::{Config, ConfigFile, ConfigSource, create_key_file, generate_key};
 pub use process::{DaemonHandle, run_daemon, start_daemon};

@@ -80,6 +80,11 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// Selects the program for the following restarts.
+    pub fn set_executable(&mut self, executable: impl Into<PathBuf>) {
+        self.options.executable = executable.into();
+    }
+
     /// Starts a new process for the daemon, after killing the previous one if it still runs. The log is appended to.
     pub fn restart_daemon(&mut self, index: usize) -> Result<()> {
         self.processes.remove(&index);

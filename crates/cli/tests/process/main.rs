@@ -19,3 +19,5 @@ mod snapshots;
 mod stops;
 mod support;
 mod system_limits;
+#[cfg(feature = "next-version")]
+mod upgrades;

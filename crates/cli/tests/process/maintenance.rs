@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use ordercast_daemon::admin::StatusReport;
 use ordercast_daemon::generate_key;
 
-use crate::support::{Load, TIMEOUT, TestCluster, assert_contains, wait_until};
+use crate::support::{Load, TIMEOUT, TestCluster, assert_contains, run_command, wait_until};
 
 fn restart_all_daemons(ring_size_setting: &str) {
     const DAEMON_COUNT: usize = 5;
@@ -29,6 +29,40 @@ fn rolling_restart_with_leaves_loses_and_reorders_nothing() {
 #[test]
 fn rolling_restart_of_a_flat_ring_loses_and_reorders_nothing() {
     restart_all_daemons("ring_size=all");
+}
+
+#[test]
+fn timeouts_change_by_reload_and_a_decrease_needs_the_previous_value() {
+    let cluster = TestCluster::start(4, &["ring_size=3", "suspicion_timeout_ms=300"]);
+    let load = cluster.start_load();
+    let reload_timeouts = |suspicion_ms, previous_suspicion_ms, removal_ms| {
+        let reload_daemon = |index| {
+            cluster.edit_config(index, |config| {
+                (config.suspicion_timeout_ms, config.removal_timeout_ms) = (suspicion_ms, removal_ms);
+                config.previous_suspicion_timeout_ms = previous_suspicion_ms;
+            });
+            run_command(&mut cluster.build_command(index, &["reload"]), b"")
+        };
+        Vec::from_iter((0..4).map(reload_daemon))
+    };
+    let change_timeouts = |suspicion_ms, previous_suspicion_ms, removal_ms| {
+        let outcomes = reload_timeouts(suspicion_ms, previous_suspicion_ms, removal_ms);
+        outcomes.into_iter().for_each(|outcome| _ = outcome.expect_success());
+        for index in 0..4 {
+            cluster.run_command(index, &["wait"], b"");
+            let expected = format!("suspicion_timeout_ms {suspicion_ms}, removal_timeout_ms {removal_ms}\n");
+            assert_contains(&cluster.run_command(index, &["status"], b""), &[&expected]);
+        }
+        load.wait_for_progress();
+    };
+    change_timeouts(600, None, 120_000);
+    for outcome in reload_timeouts(400, None, 20_000) {
+        outcome.expect_failure(&["suspicion_timeout_ms = 400", "set previous_suspicion_timeout_ms = 600"]);
+    }
+    change_timeouts(400, Some(600), 20_000);
+    change_timeouts(400, None, 20_000);
+    assert_eq!(cluster.query_metrics(0).clients.rejected_connection_count, 0, "a reload counted as a rejection");
+    assert_eq!(load.stop_and_check(), 4);
 }
 
 fn has_host_count(report: &StatusReport, host_count: usize) -> bool {

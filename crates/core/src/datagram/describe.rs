@@ -2,6 +2,7 @@
 
 use super::{Control, Datagram, Kind, Malformed, RingMessage};
 use crate::reformation::ReformationMessage;
+use crate::version::{VersionRange, decode_versioned};
 
 /// What [`get_datagram_kind`] returns in a cluster whose daemons have equal settings.
 #[rustfmt::skip]
@@ -14,7 +15,7 @@ pub const DATAGRAM_KINDS: &[&str] = &[
 /// Returns the name of a datagram's message type. Closely related types share one name.
 pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
     match Datagram::decode(bytes) {
-        Ok(Datagram::Control(body)) => postcard::from_bytes(body).map_or("Malformed", |body| get_control_kind(&body)),
+        Ok(Datagram::Control(body)) => decode_control(body).map_or("Malformed", |body| get_control_kind(&body)),
         Ok(Datagram::ControlFragment(..)) => "ControlFragment",
         Ok(Datagram::Entry(..)) => "Entry",
         Ok(Datagram::Channel(header, _)) => match header.kind {
@@ -28,6 +29,10 @@ pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
         },
         Err(Malformed) => "Malformed",
     }
+}
+
+fn decode_control(body: &[u8]) -> Result<Control, Malformed> {
+    decode_versioned(body, VersionRange { min: 0, max: u8::MAX })
 }
 
 fn get_control_kind(message: &Control) -> &'static str {
@@ -58,7 +63,7 @@ fn get_control_kind(message: &Control) -> &'static str {
 /// Describes a datagram on one line, without its payload, for traces.
 pub fn describe_datagram(bytes: &[u8]) -> String {
     match Datagram::decode(bytes) {
-        Ok(Datagram::Control(body)) => match postcard::from_bytes::<Control>(body) {
+        Ok(Datagram::Control(body)) => match decode_control(body) {
             Ok(message) => format!("{message:?}"),
             Err(_) => "Malformed".into(),
         },

@@ -5,16 +5,21 @@ use std::collections::VecDeque;
 use zerocopy::IntoBytes;
 
 use super::{Control, FragmentHeader, Kind, Malformed, append_encoded, compute_digest};
-use crate::Output;
+use crate::version::append_versioned;
+use crate::{Output, Settings};
 
 const MAX_FRAGMENT_COUNT: usize = 512;
 /// Beyond this many incomplete messages the oldest is dropped, and its sender repeats it.
 const MAX_MESSAGE_COUNT: usize = 16;
 
 /// Pushes `message` to the current destinations of `output`.
-pub(crate) fn write_control(message: &Control, max_datagram_bytes: usize, output: &mut dyn Output) {
-    let mut encoded = Vec::with_capacity(256);
-    append_encoded(&mut encoded, message);
+pub(crate) fn write_control(message: &Control, settings: &Settings, output: &mut dyn Output) {
+    let (mut encoded, max_datagram_bytes) = (Vec::with_capacity(256), settings.max_datagram_bytes);
+    match message {
+        Control::Ring { .. } => append_versioned(&mut encoded, settings.protocol_version, message),
+        // The other messages can reach a daemon outside the generation, which may not support its version.
+        _ => append_encoded(&mut encoded, message),
+    }
     if encoded.len() < max_datagram_bytes {
         return output.push_datagram(Kind::Control.as_bytes(), &encoded);
     }

@@ -29,6 +29,7 @@ use crate::sequencer::DenseGroups;
 use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
+use crate::version::decode_versioned;
 use crate::{CopyBacklog, Time};
 use groups::Groups;
 use safe_payloads::SafePayloads;
@@ -217,7 +218,10 @@ impl Delivery {
             MEMBER_LIST_ITEM => {
                 self.groups.insert_group(reader.read_u64()? as u32, reader.read_name("group name")?, reader.0)
             }
-            CLUSTER_ITEM => self.handle_cluster_item(context, clients, postcard::from_bytes(reader.0)?),
+            CLUSTER_ITEM => {
+                let item = decode_versioned(reader.0, context.config.tuning.supported_versions)?;
+                self.handle_cluster_item(context, clients, item)
+            }
             _ => return Err(Malformed),
         }
         Ok(0)

@@ -77,9 +77,7 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     pub fn new(context: &Context, ring: &Ring, replicated: &ReplicatedState, group_count: usize) -> Self {
         let ReplicatedState { sequencer, store, applied_seq, entry_offset, new_voters } = replicated;
-        let mut state = Vec::new();
-        append_encoded(&mut state, sequencer);
-        let state = Bytes::from(state);
+        let state = Bytes::from(sequencer.encode_snapshot());
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
@@ -318,7 +316,8 @@ impl Learner {
             }
             Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
             Part::StateEnd { group_count } => {
-                let sequencer = self.sequencer.insert(postcard::from_bytes(&std::mem::take(&mut self.state))?);
+                let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
+                let sequencer = self.sequencer.insert(Sequencer::decode_snapshot(&state, versions)?);
                 sequencer.reserve_groups(group_count)?;
             }
             Part::Groups(chunk) => self.sequencer.as_mut().ok_or(Malformed)?.import_groups(&chunk)?,

@@ -19,6 +19,7 @@ mod quorum;
 mod replicas;
 mod safe;
 mod settings;
+mod snapshot;
 mod stops;
 mod topology;
 
@@ -33,7 +34,7 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::{DaemonSet, Slot};
-use crate::datagram::{Malformed, append_encoded};
+use crate::datagram::Malformed;
 use crate::descriptor::decode_descriptors;
 use crate::digest::Digest;
 use crate::group_table::GroupTable;
@@ -42,6 +43,7 @@ use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, 
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::routing::{Route, iterate_frames, split_member};
 use crate::status::{ReformationReason, RemovalReason};
+use crate::version::append_versioned;
 pub use corruption::Corruption;
 pub(crate) use daemons::Daemon;
 pub(crate) use dense_groups::DenseGroups;
@@ -354,7 +356,7 @@ impl Sequencer {
 
     fn emit_cluster_item_to(&mut self, item: ClusterItem, destinations: DaemonSet) {
         let mut body = Vec::new();
-        append_encoded(&mut body, &item);
+        append_versioned(&mut body, self.get_settings().protocol_version, &item);
         self.emit_item(CLUSTER_ITEM, &[], body.into(), destinations);
     }
 }

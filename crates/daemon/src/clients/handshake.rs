@@ -138,7 +138,13 @@ impl Clients {
             if input.buffer.get_size() >= max_bytes {
                 let message = "the daemon's read buffers exceed request_budget_bytes".to_owned();
                 return Err(Rejection(RejectReason::ResourceLimit, message));
-            } else if is_ended || self.now >= connection.deadline {
+            } else if is_ended && input.buffer.get_size() == 0 {
+                // `ordercast reload` and health checks connect without a request.
+                connection.phase = Phase::Ended;
+            } else if is_ended {
+                let message = "the connection ended within its first frame".to_owned();
+                return Err(Rejection(RejectReason::InvalidHandshake, message));
+            } else if self.now >= connection.deadline {
                 let message = format!("the first frame was not complete within {HANDSHAKE_TIMEOUT:?}");
                 return Err(Rejection(RejectReason::InvalidHandshake, message));
             }

@@ -34,3 +34,5 @@ mod slow_members;
 mod snapshots;
 mod support;
 mod timeout_changes;
+#[cfg(feature = "next-version")]
+mod upgrades;

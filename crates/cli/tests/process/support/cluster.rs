@@ -21,10 +21,14 @@ pub struct TestCluster {
 impl TestCluster {
     /// Returns a formed cluster. `settings` are `KEY=VALUE` changes to the default configuration.
     pub fn start(daemon_count: usize, settings: &[&str]) -> Self {
+        Self::start_executable(EXECUTABLE, daemon_count, settings)
+    }
+
+    pub fn start_executable(executable: impl Into<PathBuf>, daemon_count: usize, settings: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let options = ClusterOptions {
             daemon_overrides: settings.iter().map(|setting| setting.parse().unwrap()).collect(),
-            ..ClusterOptions::new(EXECUTABLE, directory.path(), daemon_count)
+            ..ClusterOptions::new(executable, directory.path(), daemon_count)
         };
         let mut cluster = Self { cluster: LocalCluster::start(options).unwrap(), directory };
         cluster.wait_until_formed(TIMEOUT).unwrap();
