@@ -111,4 +111,4 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The daemon at {{ $labels.instance }} receives datagrams with another key or protocol version.
+          summary: The daemon at {{ $labels.instance }} receives datagrams with another key or envelope version.

@@ -122,17 +122,18 @@ fn old_build_that_was_absent_during_the_raise_is_refused_on_both_sides() {
 #[test]
 fn admission_that_races_with_the_raise_blocks_it_or_is_refused() {
     let mut outcomes = std::collections::BTreeSet::new();
-    for delay_us in (0..4000).step_by(100) {
+    for (last_host, delay_us) in (0..HOST_COUNT - 1).cycle().zip((0..2400).step_by(50)) {
         let mut simulation = Simulation::new(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
         let old_host = HOST_COUNT - 1;
         simulation.start_cluster(old_host);
-        simulation.start_workload(WorkloadParameters::new(HOST_COUNT));
-        (1..old_host).for_each(|host| propose_next_version(&mut simulation.cluster, host));
+        (0..old_host)
+            .filter(|&host| host != last_host)
+            .for_each(|host| propose_next_version(&mut simulation.cluster, host));
         simulation.run_for(1500 * MILLISECOND);
         install_build(&mut simulation.cluster, old_host, SUPPORTED_VERSIONS);
         simulation.cluster.start_daemon(old_host);
         simulation.run_for(std::time::Duration::from_micros(delay_us));
-        propose_next_version(&mut simulation.cluster, 0);
+        propose_next_version(&mut simulation.cluster, last_host);
         simulation.run_for(300 * MILLISECOND);
         let status = simulation.cluster.get_status(0);
         let is_raised = status.settings.protocol_version == NEXT_VERSION;
