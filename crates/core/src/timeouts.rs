@@ -35,6 +35,8 @@ impl Timeouts {
     pub const MAX_SILENCE_LIMIT: Timeout = Timeout::from_millis(800);
     /// The upper limit of every retransmission timeout.
     pub const MAX_RETRY_INTERVAL: Timeout = Timeout::from_millis(20);
+    /// Between the heartbeats to a daemon whose answer is overdue.
+    pub const HEARTBEAT_INTERVAL: Timeout = Timeout::from_millis(10);
     /// A longer delay of this process's own event loop counts as a pause, which no timer includes.
     pub const MAX_POLL_DELAY: Timeout = Timeout::from_millis(10);
 }
@@ -47,6 +49,8 @@ impl Timeouts {
     pub const MAX_INPUT_DEFERRAL: Timeout = Timeout::from_millis(20);
     /// A member that has left the token unacknowledged for this long is reported in a reformation.
     pub const SUCCESSOR_SILENCE: Timeout = Timeout::from_millis(50);
+    /// After a token timeout, the time for the promise of a member that is not known to be silent.
+    pub const PROMISE_WAIT: Timeout = Timeout::from_millis(40);
 }
 
 /// The quorum lease.
@@ -96,6 +100,7 @@ macro_rules! assert_shorter {
 
 // Several attempts precede a suspicion.
 assert_shorter!(4 * MAX_RETRY_INTERVAL => MIN_SILENCE_LIMIT);
+assert_shorter!(8 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
 // Neither an idle ring nor deferred input looks like a failure, or gets a pre-vote granted.
 assert_shorter!(IDLE_HOLD, MAX_INPUT_DEFERRAL => SUCCESSOR_SILENCE);
 assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);

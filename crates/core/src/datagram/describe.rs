@@ -9,7 +9,7 @@ use crate::version::{VersionRange, decode_versioned};
 pub const DATAGRAM_KINDS: &[&str] = &[
     "Probe", "Offer", "Join", "Reattach", "Removed", "Decided", "Token", "Progress", "RepairRequest", "PreVote",
     "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown", "TransferUp",
-    "FeedDown", "FeedUp", "Link", "ForwardedRecords",
+    "FeedDown", "FeedUp", "Link", "ForwardedRecords", "Heartbeat",
 ];
 
 /// Returns the name of a datagram's message type. Closely related types share one name.
@@ -51,6 +51,7 @@ fn get_control_kind(message: &Control) -> &'static str {
             RingMessage::RepairRequest(_) => "RepairRequest",
             RingMessage::Reformation(message) => match message {
                 ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
+                ReformationMessage::Heartbeat => "Heartbeat",
                 ReformationMessage::Prepare(_) => "Prepare",
                 ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
                 ReformationMessage::Accept { .. } => "Accept",

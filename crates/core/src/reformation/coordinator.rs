@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::heartbeats::Heartbeats;
 use super::probe::{self, LossProbe};
 use super::proposal::{
     can_majority_reach_cut, choose_proposal, exempt_late_successors, is_majority, is_recovery_quorum, omit_sole_holders,
@@ -11,6 +12,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::status::ReformationReason;
+use crate::timeouts::Timeouts;
 
 /// The coordinator's time to send to one member and to read its reply.
 const TIME_PER_MEMBER: Duration = Duration::from_micros(100);
@@ -127,11 +129,13 @@ impl Coordinator {
     }
 
     fn begin_prepare(&mut self, context: &Context, ring: &Ring) {
-        // After a token timeout, the silent members have already had their time.
-        let suspicion_timeout = context.get_suspicion_timeout();
         let wait = 4 * get_retry_interval(context, ring)
             + get_reply_delay(context, ring)
-            + if self.plan.is_some() { suspicion_timeout } else { suspicion_timeout / 20 };
+            + context.get_duration(if self.plan.is_some() {
+                Timeouts::MIN_SILENCE_LIMIT
+            } else {
+                Timeouts::PROMISE_WAIT
+            });
         let phase =
             Phase::Prepare { promises: vec![None; ring.get_member_count()], wait, wait_until: context.now + wait };
         self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
@@ -245,13 +249,24 @@ impl Coordinator {
         self.has_replied[sender_index] = true;
     }
 
+    /// Whether each member has promised, or has been silent throughout a token timeout and one repeated request.
+    fn has_all_promises(&self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> bool {
+        let mut missing = (0..self.has_replied.len()).filter(|&index| !self.has_replied[index]).peekable();
+        let wait = get_retry_interval(context, ring) + get_reply_delay(context, ring);
+        missing.peek().is_none()
+            || (self.plan.is_none()
+                && missing.all(|index| heartbeats.is_member_silent(context, ring, index))
+                && context.check_deadline(self.phase_started_at + wait))
+    }
+
     /// Moves to the next phase if the replies allow it. Returns the decision after the last one.
-    pub fn advance_phase(&mut self, context: &mut Context, ring: &Ring) -> Option<RingConfig> {
+    pub fn advance_phase(&mut self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> Option<RingConfig> {
         let has_quorum = is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies);
         match &self.phase {
             Phase::PreVote if has_quorum => self.begin_prepare(context, ring),
             Phase::Prepare { promises, wait_until, .. }
-                if has_quorum && (!self.has_replied.contains(&false) || context.check_deadline(*wait_until)) =>
+                if has_quorum
+                    && (self.has_all_promises(context, ring, heartbeats) || context.check_deadline(*wait_until)) =>
             {
                 let mut promises = promises.clone();
                 if !get_catch_up_time(context, ring).is_zero() {

@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod coordinator;
+mod heartbeats;
 mod probe;
 mod proposal;
 mod redundancy;
@@ -17,6 +18,7 @@ use crate::ring::{Circulation, Ring, RingConfig};
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
+use heartbeats::Heartbeats;
 pub(crate) use redundancy::{get_min_member_count, restore_members};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
@@ -53,6 +55,8 @@ pub(crate) enum ReformationMessage {
     Accepted(Ballot),
     /// The receiver has promised this higher ballot.
     Rejected(Ballot),
+    /// The sender is running, and its token is overdue.
+    Heartbeat,
 }
 
 /// One member's state for one epoch, as a voter and possibly as a coordinator.
@@ -66,6 +70,7 @@ pub(crate) struct Reformation {
     /// How many promises this member has replaced with one for a higher ballot.
     preempted_count: u32,
     coordinator: Option<Coordinator>,
+    heartbeats: Heartbeats,
     /// Whether a pre-vote was granted after its attempt had ended.
     has_late_grant: bool,
     /// No attempt starts earlier, because another one is in progress or has just failed.
@@ -84,6 +89,7 @@ impl Reformation {
             highest_attempt: 0,
             preempted_count: 0,
             coordinator: None,
+            heartbeats: Heartbeats::default(),
             has_late_grant: false,
             backoff_until: context.now,
             jitter: context.random.f32(),
@@ -153,6 +159,7 @@ impl Reformation {
                     None
                 })
             }
+            ReformationMessage::Heartbeat => return self.heartbeats.record_heartbeat(context.now, sender_index),
             ReformationMessage::Rejected(ballot) => return self.yield_to_ballot(context, ring, ballot),
             ReformationMessage::PreVoteGranted(ballot)
                 if self.coordinator.as_ref().is_none_or(|coordinator| coordinator.ballot != ballot) =>
@@ -232,12 +239,14 @@ impl Reformation {
         ring: &mut Ring,
         circulation: &Circulation,
     ) -> Option<RingConfig> {
+        self.heartbeats.poll_output(context, ring, circulation);
         if !ring.is_caught_up() {
             return None;
         }
         self.poll_acceptance(context, ring, circulation);
         let spread = coordinator::get_spread(context, ring);
-        let timeout_at = ring.progress_at + circulation.get_token_timeout(context) + spread.mul_f32(self.jitter);
+        let timeout = circulation.get_conditions(context).get_reformation_timeout();
+        let timeout_at = ring.progress_at + timeout + spread.mul_f32(self.jitter);
         if self.coordinator.is_none() && context.check_deadline(timeout_at.max(self.backoff_until)) {
             self.coordinator = Some(Coordinator::new(context, ring, self.take_ballot(), None));
         }
@@ -253,7 +262,7 @@ impl Reformation {
             context.wake_now();
             return None;
         }
-        if let Some(decision) = coordinator.advance_phase(context, ring) {
+        if let Some(decision) = coordinator.advance_phase(context, ring, &self.heartbeats) {
             return Some(decision);
         }
         let (request, member_indexes) = coordinator.poll_request(context, ring)?;

@@ -10,7 +10,8 @@
 //! | `drop MEMBER...` | Discards the messages to these members |
 //! | `expire MEMBER` | Runs only this member's timers, until it sends a message that it has not sent before, or decides |
 //!
-//! The output omits repetitions of a message, and messages of a member to itself. A ballot is `attempt.coordinator`.
+//! The output omits heartbeats, repetitions of a message, and messages of a member to itself. A ballot is
+//! `attempt.coordinator`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -147,9 +148,10 @@ impl Epoch {
         let mut new_messages: Vec<(String, String)> = Vec::new();
         for (destination, bytes) in self.environment.take_datagrams() {
             let message = decode_message(&bytes);
-            let description = describe_message(&message);
+            let (description, is_heartbeat) =
+                (describe_message(&message), matches!(message, ReformationMessage::Heartbeat));
             self.members[destination].inbox.push((source, message));
-            if self.sent_messages.insert((source, destination, description.clone())) {
+            if !is_heartbeat && self.sent_messages.insert((source, destination, description.clone())) {
                 match new_messages.last_mut().filter(|(_, last)| *last == description) {
                     Some((names, _)) => *names += &format!(" m{destination}"),
                     None => new_messages.push((format!("m{destination}"), description)),
@@ -205,6 +207,7 @@ fn describe_message(message: &ReformationMessage) -> String {
             format!("Accept {} {} holder=m{holder_index}", describe_ballot(ballot), describe_config(proposal))
         }
         ReformationMessage::Accepted(ballot) => format!("Accepted {}", describe_ballot(ballot)),
+        ReformationMessage::Heartbeat => "Heartbeat".into(),
         ReformationMessage::Rejected(ballot) => format!("Rejected promised={}", describe_ballot(ballot)),
     }
 }

@@ -123,7 +123,6 @@ impl Circulation {
         self.hop_time * self.get_member_count() as u32
     }
 
-    /// The time without progress after which the token counts as lost.
     pub fn get_token_timeout(&self, context: &Context) -> Duration {
         self.get_conditions(context).get_token_timeout()
     }

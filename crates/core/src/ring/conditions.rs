@@ -53,7 +53,12 @@ impl RingConditions {
         delay > context.get_suspicion_timeout() / 2 + 3 * self.rotation_time
     }
 
-    /// The time without progress after which the token counts as lost.
+    /// The time without progress after which a member starts a reformation.
+    pub fn get_reformation_timeout(&self) -> Duration {
+        self.silence_limit.max(self.silence_limit / 4 + 3 * self.rotation_time)
+    }
+
+    /// The time within which a working ring completes anything that needs a few rotations.
     pub fn get_token_timeout(&self) -> Duration {
         self.silence_limit + 3 * self.rotation_time
     }

@@ -1,0 +1,47 @@
+//! While the token is overdue, the members send each other heartbeats. A reformation then need not wait again for a
+//! member that has sent none, and can wait longer for one that has. See `journal/failover.md`.
+
+use super::ReformationMessage;
+use crate::Time;
+use crate::context::Context;
+use crate::datagram::RingMessage;
+use crate::ring::{Circulation, Ring};
+use crate::timeouts::Timeouts;
+
+/// Each member sends to all others, so a larger ring has no heartbeats.
+const MAX_MEMBER_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Heartbeats {
+    /// By member index, when its last heartbeat arrived.
+    received_at: [Time; MAX_MEMBER_COUNT],
+    send_at: Time,
+}
+
+impl Heartbeats {
+    pub fn record_heartbeat(&mut self, now: Time, member_index: usize) {
+        if let Some(received_at) = self.received_at.get_mut(member_index) {
+            *received_at = now;
+        }
+    }
+
+    pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, circulation: &Circulation) {
+        let start = ring.progress_at + circulation.get_conditions(context).get_reformation_timeout() / 2;
+        if ring.get_member_count() <= MAX_MEMBER_COUNT
+            && context.check_deadline(start)
+            && context.check_interval(&mut self.send_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
+        {
+            let others = ring.config.members.iter().enumerate().filter(|&(index, _)| Some(index) != ring.index);
+            let destinations = Vec::from_iter(others.map(|(_, member)| member.address));
+            let message = ring.wrap_message(RingMessage::Reformation(ReformationMessage::Heartbeat));
+            context.broadcast_control(&destinations, &message);
+        }
+    }
+
+    /// Whether neither the token nor a heartbeat of that member has arrived for a whole silence limit.
+    pub fn is_member_silent(&self, context: &Context, ring: &Ring, member_index: usize) -> bool {
+        ring.get_member_count() <= MAX_MEMBER_COUNT
+            && context.now - self.received_at[member_index].max(ring.progress_at)
+                >= context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
+    }
+}
