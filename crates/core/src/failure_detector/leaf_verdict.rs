@@ -109,7 +109,7 @@ pub(super) fn assess_suspended_daemon(
             && stream.channel.receiver.estimate_gap_age(context) < suspicion_timeout;
     if is_answering && stream.is_current(now, max_lag) {
         let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(stream.attachment.slot).failure_count.min(5));
-        let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff;
+        let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || !sequencer.has_quorum;
         return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };
     }
     stream.healthy_since = None;

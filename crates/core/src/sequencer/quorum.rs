@@ -64,8 +64,8 @@ impl Sequencer {
     }
 
     pub(super) fn record_new_voter(&mut self, slot: Slot) {
-        // A non-voter can count for `previous_hosts`.
-        if self.is_voter(slot) || self.previous_hosts.is_some() {
+        // A suspended daemon can resume within the wait, and a non-voter can count for `previous_hosts`.
+        if self.get_daemon(slot).is_configured || self.previous_hosts.is_some() {
             self.effects.new_voters.push(slot);
         }
     }
