@@ -87,8 +87,6 @@ pub(crate) enum ClusterItem {
     Ring(RingState),
     /// The names and addresses of the replicas outside the ring.
     Followers(Vec<(String, SocketAddr)>),
-    /// The path from the daemon's upstream to the ring has changed, and may have lost records.
-    Resubmit,
     /// A suspension, resumption, removal or demotion.
     Event(Event),
     /// A change of [`DenseGroups`](crate::sequencer::DenseGroups).

@@ -244,7 +244,6 @@ impl Delivery {
             ClusterItem::ProposalOrdered => self.settings.is_unconfirmed = false,
             ClusterItem::Hosts(hosts) => self.hosts = hosts,
             ClusterItem::Ring(ring) => {
-                clients.origin.restart_submission();
                 if let Some(previous) = &self.ring {
                     let (added, removed) = (list_other_names(&ring, previous), list_other_names(previous, &ring));
                     context.counters.reformation_count += 1;
@@ -260,7 +259,6 @@ impl Delivery {
             ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
             ClusterItem::Followers(followers) => self.followers = followers,
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
-            ClusterItem::Resubmit => clients.origin.restart_submission(),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event

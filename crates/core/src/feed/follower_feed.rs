@@ -47,7 +47,9 @@ pub(super) struct FollowerFeed {
     send_at: Time,
     heartbeat_at: Time,
     /// Complete client records, within [`RECORD_WINDOW_BYTES`] and one more message.
-    pub records: ByteQueue,
+    records: ByteQueue,
+    /// The epoch for which the follower has submitted them.
+    records_epoch: u32,
     taken_bytes: u64,
     pub report: FeedReport,
     reported_at: Option<Time>,
@@ -76,6 +78,7 @@ impl FollowerFeed {
             send_at: now,
             heartbeat_at: now,
             records: ByteQueue::default(),
+            records_epoch: 0,
             taken_bytes: 0,
             report: FeedReport::default(),
             reported_at: None,
@@ -89,10 +92,15 @@ impl FollowerFeed {
         while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
             match decode_message(frame)? {
                 UpMessage::Follow(seq) => self.sent_seq = Some(seq),
-                UpMessage::ClientRecords(_) if self.records.get_size() as u64 > 2 * RECORD_WINDOW_BYTES => {
+                UpMessage::ClientRecords(..) if self.records.get_size() as u64 > 2 * RECORD_WINDOW_BYTES => {
                     return Err(Malformed);
                 }
-                UpMessage::ClientRecords(records) => self.records.get_tail().extend_from_slice(check_records(records)?),
+                UpMessage::ClientRecords(epoch, records) => {
+                    if std::mem::replace(&mut self.records_epoch, epoch) != epoch {
+                        self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
+                    }
+                    self.records.get_tail().extend_from_slice(check_records(records)?)
+                }
                 UpMessage::ControlRecords(records) => {
                     records.into_iter().for_each(|record| control_records.add_record(record))
                 }
@@ -101,6 +109,18 @@ impl FollowerFeed {
             self.channel.consume(now, frame.len());
         }
         Ok(())
+    }
+
+    /// Discards the records of an earlier epoch, because their upstreams submit them again.
+    pub fn discard_records_before(&mut self, epoch: u32) {
+        if self.records_epoch < epoch {
+            self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
+        }
+    }
+
+    /// Records of a later epoch wait, because a relay would submit them under `epoch`, and its feeder discard them.
+    pub fn get_record_bytes(&self, epoch: u32) -> usize {
+        if self.records_epoch == epoch { self.records.get_size() } else { 0 }
     }
 
     pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {

@@ -61,7 +61,8 @@ pub(crate) struct FeedReport {
 pub(crate) enum UpMessage<'a> {
     /// The first message: the follower has the entries up to this one.
     Follow(u64),
-    ClientRecords(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// With the epoch that the follower has applied. In the next one it submits again what the log lacks.
+    ClientRecords(u32, #[serde(with = "serde_bytes")] &'a [u8]),
     /// These need neither a lease nor room in the ring's window.
     ControlRecords(Vec<ControlRecord>),
     Report(FeedReport),
@@ -122,6 +123,8 @@ pub(crate) struct Feeds {
     /// Where the round-robin over the followers' records continues.
     cursor: usize,
     control_records: ControlRecords,
+    /// The epoch that this replica has applied.
+    epoch: u32,
     assessed_at: Time,
     /// The sequencer's position at that time.
     assessed_position: u64,
@@ -130,6 +133,8 @@ pub(crate) struct Feeds {
 impl Feeds {
     /// Opens and closes feeds, until they are those that `sequencer` assigns to `incarnation`.
     pub fn update_followers(&mut self, now: Time, sequencer: &Sequencer, incarnation: u64) {
+        self.epoch = sequencer.ring.epoch;
+        self.feeds.iter_mut().for_each(|feed| feed.discard_records_before(self.epoch));
         let mut previous = std::mem::take(&mut self.feeds);
         for slot in sequencer.replicas.followers.iterate_slots() {
             if let Some(feed) = sequencer.get_daemon(slot).feed.filter(|feed| feed.feeder == incarnation) {
@@ -154,6 +159,7 @@ impl Feeds {
             if feed.receive_messages(context.now, &mut self.control_records) == Err(Malformed) {
                 context.counters.malformed_datagram_count += 1;
             }
+            feed.discard_records_before(self.epoch);
         }
     }
 
@@ -175,14 +181,14 @@ impl Feeds {
     }
 
     pub fn get_record_bytes(&self) -> usize {
-        self.feeds.iter().map(|feed| feed.records.get_size()).sum()
+        self.feeds.iter().map(|feed| feed.get_record_bytes(self.epoch)).sum()
     }
 
     /// Passes the next client record of the next follower that has one to `add_record`, and returns its size.
     pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
         let feed_count = self.feeds.len();
         let mut indexes = (1..=feed_count).map(|offset| (self.cursor + offset) % feed_count);
-        self.cursor = indexes.find(|&index| self.feeds[index].records.get_size() > 0)?;
+        self.cursor = indexes.find(|&index| self.feeds[index].get_record_bytes(self.epoch) > 0)?;
         self.feeds[self.cursor].take_record(add_record)
     }
 

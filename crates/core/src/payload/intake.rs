@@ -114,8 +114,6 @@ impl Intake {
 
     pub(super) fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
         self.backups.update_replicas(context, sequencer, slot);
-        // The change may have lost released records, whose payloads must not hold back the resubmissions.
-        self.unordered.clear();
     }
 
     /// A push only has to arrive before its descriptor is committed, so it waits for a part of that time.

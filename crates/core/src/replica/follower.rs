@@ -152,7 +152,7 @@ impl Follower {
         Ok(None)
     }
 
-    /// Whether the applied log assigns this feed. The origins repeat their records only after a change of that.
+    /// Whether the applied log assigns this feed. The upstream repeats its records only after a change of that.
     fn is_source_current(&self) -> bool {
         let sequencer = &self.upstream.replicated.sequencer;
         let feed = sequencer.find_slot(self.upstream.incarnation).and_then(|slot| sequencer.get_daemon(slot).feed);
@@ -169,10 +169,10 @@ impl Follower {
             return;
         }
         write_control_records(context, &mut self.upstream, channel);
-        let mut records = Vec::new();
+        let (epoch, mut records) = (self.upstream.replicated.sequencer.ring.epoch, Vec::new());
         let mut write_records = |records: &mut Vec<u8>| {
             *submitted_bytes += records.len() as u64;
-            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(records));
+            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(epoch, records));
             records.clear();
         };
         self.upstream.take_records(context, budget_bytes, false, |record| {

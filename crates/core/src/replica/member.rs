@@ -60,7 +60,7 @@ impl Member {
         let index = self.ring.index.expect("the ring lists this daemon");
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
-        self.forwarding.begin_epoch();
+        self.forwarding = Forwarding::default();
         self.planner.begin_epoch();
         self.link_check = LinkCheck::default();
         self.lease.begin_epoch();

@@ -6,6 +6,7 @@ mod follower;
 mod incremental_drop;
 mod lease;
 mod member;
+mod submitted_records;
 mod transfer;
 mod upstream;
 

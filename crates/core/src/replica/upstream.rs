@@ -8,6 +8,7 @@ use ordercast_wire::frame::peek_frame;
 
 use super::ReplicatedState;
 use super::digest_check::DigestCheck;
+use super::submitted_records::SubmittedRecords;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
@@ -33,6 +34,7 @@ pub(crate) struct Upstream {
     pub(super) digest_check: DigestCheck,
     pub feeds: Feeds,
     pub(super) exchange: PayloadExchange,
+    submitted: SubmittedRecords,
     /// The last two lease rounds that this replica has learned, the latest first.
     lease_rounds: [u64; 2],
     /// Counts those rounds. It stands for the latest one in the streams' headers.
@@ -57,6 +59,7 @@ impl Upstream {
             exchange,
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
+            submitted: SubmittedRecords::default(),
             lease_rounds: [0; 2],
             stream_round: 1,
             replicated,
@@ -166,6 +169,7 @@ impl Upstream {
             self.leaf_detector.repeat_acks(now, &self.replicated.sequencer, &mut self.streams);
         }
         let ReplicatedState { sequencer, store, .. } = &mut self.replicated;
+        self.submitted.update_records(sequencer, self.incarnation, &self.streams.served);
         self.digest_check.update_records(context, sequencer, self.incarnation, ring.index == Some(0));
         if ring.index == Some(0)
             && sequencer.has_departures()
@@ -237,15 +241,20 @@ impl Upstream {
 
     /// The size of the client records that wait for the log.
     pub(super) fn get_record_bytes(&self) -> usize {
-        if self.uses_intake() {
+        let new_bytes = if self.uses_intake() {
             self.exchange.intake.released.get_size() + self.feeds.get_record_bytes()
         } else {
             self.streams.get_record_bytes()
-        }
+        };
+        self.submitted.get_lost_bytes() + new_bytes
     }
 
     pub(super) fn has_records(&self) -> bool {
-        if self.uses_intake() { self.get_record_bytes() > 0 } else { self.streams.has_records() }
+        if self.uses_intake() {
+            self.get_record_bytes() > 0
+        } else {
+            self.submitted.get_lost_bytes() > 0 || self.streams.has_records()
+        }
     }
 
     /// Passes client records to `add_record` until they amount to `budget_bytes`. See [`Streams::take_records`].
@@ -256,19 +265,24 @@ impl Upstream {
         is_bulk_paused: bool,
         mut add_record: impl FnMut(&[u8]),
     ) {
-        if !self.uses_intake() {
-            return self.streams.take_records(
-                context,
-                &self.replicated.sequencer,
-                budget_bytes,
-                is_bulk_paused,
-                add_record,
-            );
+        let mut taken_bytes = 0;
+        while taken_bytes < budget_bytes
+            && let Some(record) = self.submitted.take_lost_record()
+        {
+            add_record(record);
+            taken_bytes += record.len();
         }
-        let (released, mut taken_bytes) = (&mut self.exchange.intake.released, 0);
+        if !self.uses_intake() {
+            let (sequencer, budget_bytes) = (&self.replicated.sequencer, budget_bytes.saturating_sub(taken_bytes));
+            return self.streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
+                self.submitted.add_record(record);
+                add_record(record)
+            });
+        }
+        let released = &mut self.exchange.intake.released;
         while taken_bytes < budget_bytes {
-            let own_bytes =
-                peek_frame(released.get_bytes()).inspect(|record| add_record(record)).map_or(0, <[u8]>::len);
+            let own_record = peek_frame(released.get_bytes()).inspect(|record| self.submitted.add_record(record));
+            let own_bytes = own_record.inspect(|record| add_record(record)).map_or(0, <[u8]>::len);
             released.discard(own_bytes);
             match own_bytes + self.feeds.take_record(&mut add_record).unwrap_or(0) {
                 0 => break,

@@ -68,11 +68,6 @@ fn get_ordered_prefix(token: &mut Token, member_index: usize) -> &mut RecordPref
 }
 
 impl Forwarding {
-    /// The own records stay, because the reformation may have discarded them. The sequencer drops a second copy.
-    pub fn begin_epoch(&mut self) {
-        *self = Self { records: std::mem::take(&mut self.records), ..Self::default() };
-    }
-
     pub fn get_record_bytes(&self) -> usize {
         self.records.get_size()
     }

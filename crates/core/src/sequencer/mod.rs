@@ -236,7 +236,7 @@ impl Sequencer {
         let (incarnation, origin_seq, body) = split_origin_record(record)?;
         let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
         let daemon = self.get_daemon_mut(origin);
-        // This drops duplicates, and records behind one that was lost with an epoch. The origin submits those again.
+        // This drops duplicates, and records behind one that was lost with an epoch. The upstream submits those again.
         let checksums = read_checksums(frame)?;
         if origin_seq != daemon.next_origin_seq || checksums.previous != daemon.origin_checksum {
             return Ok(());

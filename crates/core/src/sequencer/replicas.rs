@@ -164,12 +164,12 @@ impl Sequencer {
                     *member
                 }
             };
-            self.set_feeder(slot, feeder, is_new_epoch);
+            self.set_feeder(slot, feeder);
         }
         self.publish_replicas();
     }
 
-    fn set_feeder(&mut self, slot: Slot, feeder: u64, is_new_epoch: bool) {
+    fn set_feeder(&mut self, slot: Slot, feeder: u64) {
         if self.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder) {
             return;
         }
@@ -177,12 +177,7 @@ impl Sequencer {
         let previous_feeder = self.get_daemon(slot).feed.map(|feed| self.find_slot(feed.feeder));
         let is_suspect = previous_feeder.flatten().is_some_and(|previous| self.suspended_daemons.contains(previous));
         let feed = Feed { feeder, number: self.attachment_count, is_suspect };
-        if self.get_daemon_mut(slot).feed.replace(feed).is_some() && !is_new_epoch {
-            let served = DaemonSet::from_iter(
-                self.all_daemons.iterate_slots().filter(|&each| self.get_daemon(each).upstream_slot == slot),
-            );
-            self.emit_cluster_item_to(ClusterItem::Resubmit, served);
-        }
+        self.get_daemon_mut(slot).feed = Some(feed);
     }
 
     fn publish_replicas(&mut self) {

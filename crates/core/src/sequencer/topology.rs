@@ -150,7 +150,6 @@ impl Sequencer {
             .map(|slot| &self.get_daemon(slot).identity);
         let members = members.map(|identity| (identity.name.clone(), identity.address)).collect();
         self.ring = RingState { epoch: change.epoch, reason: change.reason, members };
-        // This item also makes each origin submit again the records that the previous epoch may have lost.
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), None);
         let [mut stopped, mut blocked, mut silent, mut demoted] = <[DaemonSet; 4]>::default();
         for incarnation in previous_members {

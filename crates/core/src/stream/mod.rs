@@ -288,7 +288,7 @@ impl Streams {
                     break;
                 }
                 offset += record.len();
-                // After a ring change, an origin submits its whole backlog again. The sequencer would drop these copies,
+                // An origin submits its whole backlog to a new upstream. The sequencer would drop these copies,
                 // but only after they had used the ring's window.
                 if let Some(origin_seq) = read_origin_seq(record).filter(|&origin_seq| origin_seq < next_origin_seq) {
                     if origin_seq < descriptor_end_seq && is_checksum_valid(record) {

@@ -100,7 +100,7 @@ impl Origin {
         self.creation_times.front().map_or(Duration::ZERO, |&(_, created_at)| context.now - created_at)
     }
 
-    /// Starts again from the first record, because the ring or the upstream may have lost some.
+    /// Starts again from the first record, for a new upstream or after a loss of the quorum.
     pub fn restart_submission(&mut self) {
         self.submitted_bytes = 0;
     }

@@ -7,6 +7,7 @@ mod copy_backlog;
 mod daemon_faults;
 mod direct_acknowledgements;
 mod divergence;
+mod failover;
 mod follower_faults;
 mod full_links;
 mod graceful_stop;

@@ -57,13 +57,3 @@ fn restored_sender_orders_the_records_whose_numbers_its_lost_past_has_used() {
     assert_eq!(visit_recipient(token, 0, &[1, 2], 100), [1, 2]);
     assert_eq!(visit_token(&mut create_sender(&[1, 3, 4]), token, SENDER_INDEX, 100), [1, 3, 4]);
 }
-
-#[test]
-fn sender_orders_its_records_again_in_the_next_epoch() {
-    let sender = &mut create_sender(&[1]);
-    visit_token(sender, &mut Token::default(), SENDER_INDEX, 100);
-    sender.records.get_tail().extend(encode_records(&[2]));
-    sender.handle_records(0, ForwardedRecords { preceding_count: 0, records: encode_records(&[9]) });
-    sender.begin_epoch();
-    assert_eq!(visit_token(sender, &mut Token::default(), SENDER_INDEX, 100), [2]);
-}
