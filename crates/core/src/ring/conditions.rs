@@ -55,7 +55,7 @@ impl RingConditions {
 
     /// The time without progress after which a member starts a reformation.
     pub fn get_reformation_timeout(&self) -> Duration {
-        self.silence_limit.max(self.silence_limit / 4 + 3 * self.rotation_time)
+        (self.silence_limit + self.rotation_time).max(4 * self.rotation_time)
     }
 
     /// The time within which a working ring completes anything that needs a few rotations.

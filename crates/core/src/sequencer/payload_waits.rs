@@ -28,14 +28,10 @@ impl Sequencer {
     /// Follows a suspension for `reason`, which can also change the reason of an earlier one.
     pub(super) fn update_waiting_daemons(&mut self, reason: SuspensionReason, slots: &DaemonSet) {
         for slot in slots.iterate_slots() {
-            let was_responsive = self.is_responsive(slot);
-            if reason != SuspensionReason::PayloadUnavailable {
+            if reason == SuspensionReason::PayloadUnavailable {
+                self.waiting_daemons.insert(slot);
+            } else {
                 self.waiting_daemons.remove(slot);
-                continue;
-            }
-            self.waiting_daemons.insert(slot);
-            if !was_responsive {
-                self.record_new_voter(slot);
             }
         }
     }
