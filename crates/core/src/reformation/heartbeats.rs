@@ -26,7 +26,7 @@ impl Heartbeats {
     }
 
     pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, circulation: &Circulation) {
-        let start = ring.progress_at + circulation.get_conditions(context).get_reformation_timeout() / 2;
+        let start = ring.get_activity_time() + circulation.get_conditions(context).get_reformation_timeout() / 2;
         if ring.get_member_count() <= MAX_MEMBER_COUNT
             && context.check_deadline(start)
             && context.check_interval(&mut self.send_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
@@ -38,10 +38,10 @@ impl Heartbeats {
         }
     }
 
-    /// Whether neither the token nor a heartbeat of that member has arrived for a whole silence limit.
+    /// Whether the ring has been inactive, and that member has sent no heartbeat, for a whole silence limit.
     pub fn is_member_silent(&self, context: &Context, ring: &Ring, member_index: usize) -> bool {
         ring.get_member_count() <= MAX_MEMBER_COUNT
-            && context.now - self.received_at[member_index].max(ring.progress_at)
+            && context.now - self.received_at[member_index].max(ring.get_activity_time())
                 >= context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
     }
 }

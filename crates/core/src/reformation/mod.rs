@@ -129,7 +129,7 @@ impl Reformation {
         }
         let reply = match message {
             ReformationMessage::PreVote(ballot) => {
-                let is_stalled = context.now - ring.progress_at > circulation.get_token_timeout(context) / 2;
+                let is_stalled = context.now - ring.get_activity_time() > circulation.get_token_timeout(context) / 2;
                 (is_stalled || self.is_token_stopped()).then_some(ReformationMessage::PreVoteGranted(ballot))
             }
             ReformationMessage::Prepare(ballot) => {
@@ -246,7 +246,7 @@ impl Reformation {
         self.poll_acceptance(context, ring, circulation);
         let spread = coordinator::get_spread(context, ring);
         let timeout = circulation.get_conditions(context).get_reformation_timeout();
-        let timeout_at = ring.progress_at + timeout + spread.mul_f32(self.jitter);
+        let timeout_at = ring.get_activity_time() + timeout + spread.mul_f32(self.jitter);
         if self.coordinator.is_none() && context.check_deadline(timeout_at.max(self.backoff_until)) {
             self.coordinator = Some(Coordinator::new(context, ring, self.take_ballot(), None));
         }

@@ -53,7 +53,7 @@ impl RingConditions {
         delay > context.get_suspicion_timeout() / 2 + 3 * self.rotation_time
     }
 
-    /// The time without progress after which a member starts a reformation.
+    /// The time without activity after which a member starts a reformation.
     pub fn get_reformation_timeout(&self) -> Duration {
         (self.silence_limit + self.rotation_time).max(4 * self.rotation_time)
     }

@@ -60,6 +60,8 @@ pub(crate) struct Ring {
     pub known_hop: u64,
     /// When the token was last known to move, or the epoch began.
     pub progress_at: Time,
+    /// The highest entry of this epoch whose first transmission has begun to arrive, and when it did.
+    last_entry: (u64, Time),
     /// When a reformation after a token timeout last kept every member.
     pub grace_period_started_at: Option<Time>,
     /// Measured on the hop to the successor.
@@ -89,6 +91,7 @@ impl Ring {
             acknowledgements: None,
             known_hop: 0,
             progress_at: now,
+            last_entry: (0, now),
             grace_period_started_at: None,
             round_trip: DelayEstimator::default(),
             retry_margin: Duration::ZERO,
@@ -117,6 +120,7 @@ impl Ring {
         self.log.truncate(if is_next_epoch { config.cut_seq } else { self.commit_seq.min(config.cut_seq) });
         self.log.insert_entry(now, config.get_first_seq(), config.build_first_entry().into());
         self.commit_seq = config.get_first_seq();
+        self.last_entry = (0, now);
         self.index = config.find_member(incarnation);
         self.acknowledgements = (self.index)
             .and_then(|index| Acknowledgements::create_for_ring(&context.config.settings, config.members.len(), index));
@@ -163,6 +167,11 @@ impl Ring {
         assert!(self.index.is_none());
         self.is_learner = false;
         self.log.truncate(self.get_deliverable_seq());
+    }
+
+    /// When the token last moved, or an entry arrived. The token can wait behind entries on a slow link.
+    pub fn get_activity_time(&self) -> Time {
+        self.progress_at.max(self.last_entry.1)
     }
 
     pub fn handle_progress(&mut self, now: Time, hop: u64, commit_seq: u64) {
@@ -255,6 +264,9 @@ impl Ring {
         }
         self.log.insert_fragment(now, fragment)?;
         if !header.is_repair {
+            if seq > self.last_entry.0 {
+                self.last_entry = (seq, now);
+            }
             self.loss_meter
                 .record_fragment(seq, Some(header.sender_index.get().into()) == self.get_predecessor_index());
             if self.log.replace_is_requested(seq, false) {
