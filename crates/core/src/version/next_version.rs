@@ -44,8 +44,8 @@ mod tests {
             (NEXT_VERSION, SUPPORTED_VERSIONS, false),
         ] {
             let mut bytes = Vec::new();
-            append_versioned(&mut bytes, version, &ClusterItem::Resubmit);
-            let is_decoded = matches!(decode_versioned(&bytes, versions), Ok(ClusterItem::Resubmit));
+            append_versioned(&mut bytes, version, &ClusterItem::Followers(Vec::new()));
+            let is_decoded = matches!(decode_versioned(&bytes, versions), Ok(ClusterItem::Followers(_)));
             assert_eq!(is_decoded, expected, "version {version} in a build for {versions}");
         }
     }
