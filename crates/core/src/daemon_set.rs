@@ -1,19 +1,32 @@
-//! A set of daemons, as a bitmap over their slots.
+//! A set of daemons. Each group and each item has one, so it is small and cheap to clone. See `journal/descriptor-cost.md`.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 /// A daemon's index in the sequencer's table. It is reused after the daemon's removal.
 pub(crate) type Slot = u16;
 
-/// Inline for up to 512 daemons.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct DaemonSet(SmallVec<[u64; 8]>);
+/// The most that fits the size of a bitmap's pointer and the discriminant.
+const MAX_LISTED_SLOT_COUNT: usize = 11;
+/// Fills the end of a list. It exceeds every daemon's slot.
+const UNUSED_SLOT: Slot = Slot::MAX;
 
-impl Clone for DaemonSet {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Slots {
+    /// Ascending.
+    List([Slot; MAX_LISTED_SLOT_COUNT]),
+    /// Copied on write.
+    Bitmap(Arc<[u64]>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DaemonSet(Slots);
+
+impl Default for DaemonSet {
     #[inline]
-    fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
+    fn default() -> Self {
+        Self(Slots::List([UNUSED_SLOT; MAX_LISTED_SLOT_COUNT]))
     }
 }
 
@@ -26,65 +39,182 @@ impl FromIterator<Slot> for DaemonSet {
 }
 
 impl DaemonSet {
+    #[inline]
     pub fn from_slot(slot: Slot) -> Self {
-        Self::from_iter([slot])
+        let mut slots = [UNUSED_SLOT; MAX_LISTED_SLOT_COUNT];
+        slots[0] = slot;
+        Self(Slots::List(slots))
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|&word| word == 0)
+        match &self.0 {
+            Slots::List(slots) => slots[0] == UNUSED_SLOT,
+            Slots::Bitmap(words) => words.iter().all(|&word| word == 0),
+        }
     }
 
     #[inline]
     pub fn count_slots(&self) -> u32 {
-        self.0.iter().map(|word| word.count_ones()).sum()
+        match &self.0 {
+            Slots::List(slots) => slots.iter().map(|&slot| u32::from(slot != UNUSED_SLOT)).sum(),
+            Slots::Bitmap(words) => words.iter().map(|word| word.count_ones()).sum(),
+        }
+    }
+
+    /// Reads only the set's own bytes, and not its bitmap.
+    #[inline]
+    pub fn is_bitmap(&self) -> bool {
+        matches!(self.0, Slots::Bitmap(_))
     }
 
     #[inline]
     pub fn contains(&self, slot: Slot) -> bool {
-        self.0.get(usize::from(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 != 0)
+        match &self.0 {
+            // Without an early exit, this compiles to vector comparisons.
+            Slots::List(slots) => {
+                slots.iter().fold(false, |is_found, &each| is_found | (each == slot)) && slot != UNUSED_SLOT
+            }
+            Slots::Bitmap(words) => words.get(usize::from(slot / 64)).is_some_and(|word| word >> (slot % 64) & 1 != 0),
+        }
     }
 
     pub fn insert(&mut self, slot: Slot) {
-        self.0.resize(self.0.len().max(usize::from(slot / 64) + 1), 0);
-        self.0[usize::from(slot / 64)] |= 1 << (slot % 64);
+        if self.contains(slot) {
+            return;
+        }
+        match &mut self.0 {
+            Slots::List(slots @ [.., UNUSED_SLOT]) => {
+                let mut carried_slot = slot;
+                slots
+                    .iter_mut()
+                    .for_each(|each| (*each, carried_slot) = (carried_slot.min(*each), carried_slot.max(*each)));
+            }
+            _ => self.get_words_mut(usize::from(slot / 64) + 1)[usize::from(slot / 64)] |= 1 << (slot % 64),
+        }
     }
 
     pub fn remove(&mut self, slot: Slot) {
-        if let Some(word) = self.0.get_mut(usize::from(slot / 64)) {
-            *word &= !(1 << (slot % 64));
+        if !self.contains(slot) {
+            return;
+        }
+        match &mut self.0 {
+            Slots::List(_) => *self = self.iterate_slots().filter(|&each| each != slot).collect(),
+            Slots::Bitmap(words) => Arc::make_mut(words)[usize::from(slot / 64)] &= !(1 << (slot % 64)),
         }
     }
 
     #[inline]
     pub fn insert_all(&mut self, other: &DaemonSet) {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word |= other);
+        match &other.0 {
+            _ if self.is_empty() => self.clone_from(other),
+            Slots::List(_) => other.iterate_slots().for_each(|slot| self.insert(slot)),
+            Slots::Bitmap(words) => {
+                self.get_words_mut(words.len()).iter_mut().zip(&**words).for_each(|(word, other)| *word |= other)
+            }
+        }
     }
 
     /// Removes the slots that `other` lacks.
     pub fn retain_all(&mut self, other: &DaemonSet) {
-        self.0.truncate(other.0.len());
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other)| *word &= other);
+        if let (Slots::Bitmap(words), Slots::Bitmap(masks)) = (&self.0, &other.0)
+            && words.len() <= masks.len()
+            && words.iter().zip(&**masks).all(|(word, mask)| word & !mask == 0)
+        {
+            return;
+        }
+        *self = self.iterate_intersection(other).collect();
     }
 
+    /// Converts the set to a bitmap of at least `min_word_count` words.
+    fn get_words_mut(&mut self, min_word_count: usize) -> &mut [u64] {
+        if !matches!(&self.0, Slots::Bitmap(words) if words.len() >= min_word_count) {
+            let word_count = self.iterate_slots().last().map_or(0, |slot| usize::from(slot / 64) + 1);
+            let mut words = Arc::from_iter(std::iter::repeat_n(0, word_count.max(min_word_count)));
+            let new_words = Arc::make_mut(&mut words);
+            self.iterate_slots().for_each(|slot| new_words[usize::from(slot / 64)] |= 1 << (slot % 64));
+            self.0 = Slots::Bitmap(words);
+        }
+        let Slots::Bitmap(words) = &mut self.0 else { unreachable!("the set has been converted") };
+        Arc::make_mut(words)
+    }
+
+    /// Iterates in ascending order.
     #[inline]
     pub fn iterate_intersection<'a>(&'a self, other: &'a DaemonSet) -> impl Iterator<Item = Slot> + 'a {
-        self.0.iter().zip(&other.0).zip((0..).step_by(64)).flat_map(|((word, other), base): (_, Slot)| {
-            let mut bits = word & other;
-            std::iter::from_fn(move || {
-                let offset = (bits != 0).then(|| bits.trailing_zeros() as Slot)?;
-                bits &= bits - 1;
-                Some(base + offset)
-            })
+        let (mut listed_slots, filter, words, masks): (&[Slot], _, &[u64], &[u64]) = match (&self.0, &other.0) {
+            (Slots::List(slots), _) => (slots, other, &[], &[]),
+            (_, Slots::List(slots)) => (slots, self, &[], &[]),
+            (Slots::Bitmap(words), Slots::Bitmap(masks)) => (&[], self, words, masks),
+        };
+        let (mut bits, mut word_count) = (0, 0);
+        std::iter::from_fn(move || {
+            while let Some(&slot) = listed_slots.split_off_first().filter(|&&slot| slot != UNUSED_SLOT) {
+                if filter.contains(slot) {
+                    return Some(slot);
+                }
+            }
+            while bits == 0 {
+                bits = words.get(word_count)? & masks.get(word_count)?;
+                word_count += 1;
+            }
+            let slot = 64 * (word_count - 1) + bits.trailing_zeros() as usize;
+            bits &= bits - 1;
+            Some(slot as Slot)
         })
     }
 
     #[inline]
-    pub fn iterate_words(&self) -> impl Iterator<Item = u64> + '_ {
-        self.0.iter().copied()
-    }
-
     pub fn iterate_slots(&self) -> impl Iterator<Item = Slot> + '_ {
         self.iterate_intersection(self)
+    }
+
+    /// Iterates over the representation, for a digest. It is equal for sets that have had the same changes.
+    #[inline]
+    pub fn iterate_words(&self) -> impl Iterator<Item = u64> + '_ {
+        let (slots, words): (&[Slot], &[u64]) = match &self.0 {
+            Slots::List(slots) => (slots, &[]),
+            Slots::Bitmap(words) => (&[], words),
+        };
+        let pack_slots = |slots: &[Slot]| slots.iter().fold(0, |word, &slot| word << 16 | u64::from(slot));
+        slots.chunks(4).map(pack_slots).chain(words.iter().copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn lists_and_bitmaps_behave_like_an_ordered_set() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let end_slot = [16, 200, 2000][rng.usize(..3)];
+            let [(mut set, mut expected), (other, other_expected)] = [(); 2].map(|()| {
+                let (mut set, mut expected) = (DaemonSet::default(), BTreeSet::new());
+                for _ in 0..rng.usize(..30) {
+                    let (slot, original, original_count) = (rng.u16(..end_slot), set.clone(), expected.len());
+                    if rng.usize(..4) == 0 {
+                        _ = (set.remove(slot), expected.remove(&slot));
+                    } else {
+                        _ = (set.insert(slot), expected.insert(slot));
+                    }
+                    assert_eq!(original.count_slots() as usize, original_count);
+                }
+                (set, expected)
+            });
+            assert!(set.iterate_intersection(&other).eq(expected.intersection(&other_expected).copied()));
+            let mut retained = set.clone();
+            retained.retain_all(&other);
+            assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));
+            assert_eq!(set.is_empty(), expected.is_empty());
+            set.insert_all(&other);
+            expected.extend(&other_expected);
+            assert!(set.iterate_slots().eq(expected.iter().copied()));
+            assert!((0..end_slot).chain([Slot::MAX]).all(|slot| set.contains(slot) == expected.contains(&slot)));
+            assert!(other.iterate_slots().eq(other_expected));
+        }
     }
 }

@@ -15,13 +15,14 @@ impl Digest {
         self.0 = (self.0 ^ word).wrapping_mul(MULTIPLIER).rotate_left(29);
     }
 
+    #[inline]
     pub fn add_words(&mut self, words: impl IntoIterator<Item = u64>) {
         words.into_iter().for_each(|word| self.add_word(word));
     }
 
-    /// Adds the last 8 of `bytes`, or nothing if there are fewer.
+    /// Adds the first 8 of `bytes`, or nothing if there are fewer.
     #[inline]
-    pub fn add_suffix(&mut self, bytes: &[u8]) {
-        self.add_word(bytes.last_chunk().map_or(0, |suffix| u64::from_le_bytes(*suffix)));
+    pub fn add_prefix(&mut self, bytes: &[u8]) {
+        self.add_word(bytes.first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix)));
     }
 }

@@ -16,6 +16,7 @@ const MAX_UNSHARDED_GROUP_COUNT: usize = 28 << 10;
 const SHARD_COUNT: usize = 256;
 /// A shard keeps this capacity after its groups have been removed.
 const RETAINED_GROUP_COUNT: usize = 256;
+const PREFETCH_STEP_COUNT: usize = 128;
 
 pub(crate) struct GroupTable<G> {
     shards: SmallVec<[HashTable<(GroupName, G)>; 1]>,
@@ -41,13 +42,24 @@ impl<G> GroupTable<G> {
         self.group_count
     }
 
-    /// Returns the hash and the shard index of `name`. A shard uses only the lowest and the highest bits of the hash.
     #[inline]
-    fn locate_name(&self, name: &[u8]) -> (u64, usize) {
-        let hash = self.hasher.hash_one(name);
+    pub fn hash_name(&self, name: &[u8]) -> u64 {
+        self.hasher.hash_one(name)
+    }
+
+    /// A shard uses only the lowest and the highest bits of the hash.
+    #[inline]
+    fn get_shard_index(&self, hash: u64) -> usize {
         // The shards' sizes span a factor of 3. With equal sizes, all of them would grow or shrink at the same time.
         let fraction = usize::from((hash >> 32) as u16);
-        (hash, ((fraction + ((fraction * fraction) >> 16)) * self.shards.len()) >> 17)
+        ((fraction + ((fraction * fraction) >> 16)) * self.shards.len()) >> 17
+    }
+
+    /// Returns the hash and the shard index of `name`.
+    #[inline]
+    fn locate_name(&self, name: &[u8]) -> (u64, usize) {
+        let hash = self.hash_name(name);
+        (hash, self.get_shard_index(hash))
     }
 
     #[inline]
@@ -108,17 +120,19 @@ impl<G> GroupTable<G> {
         self.shards.iter_mut().try_for_each(|shard| shard.try_reserve(shard_group_count, hash_entry))
     }
 
-    /// Loads the buckets of `names`, so that their cache misses overlap. `read_field` reads any inline field of a group.
-    /// See `journal/cache-misses.md`.
+    /// Loads the buckets of the names with `hashes`, so that their cache misses overlap. `read_field` reads any inline
+    /// field of a group. See `journal/cache-misses.md`.
     #[inline]
-    pub fn prefetch_buckets<'a>(&self, names: impl Iterator<Item = &'a [u8]>, read_field: impl Fn(&G) -> usize) {
-        // Without a comparison of the name, finding the bucket reads only the table's control bytes.
-        let find_bucket = |name| {
-            let (hash, shard_index) = self.locate_name(name);
-            self.shards[shard_index].find(hash, |_| true)
-        };
-        let buckets: SmallVec<[_; 128]> = names.filter_map(find_bucket).collect();
-        black_box(buckets.iter().fold(0, |sum, (name, group)| sum ^ name.len() ^ read_field(group)));
+    pub fn prefetch_buckets(&self, hashes: &[u64], read_field: impl Fn(&G) -> usize) {
+        for hashes in hashes.chunks(PREFETCH_STEP_COUNT) {
+            // Without a comparison of the name, finding the bucket reads only the table's control bytes.
+            let find_bucket = |&hash: &u64| self.shards[self.get_shard_index(hash)].find(hash, |_| true);
+            let buckets: SmallVec<[_; PREFETCH_STEP_COUNT]> = hashes.iter().filter_map(find_bucket).collect();
+            // `len` would branch on the loaded value.
+            black_box(
+                buckets.iter().fold(0, |sum, (name, group)| sum ^ usize::from(name.spilled()) ^ read_field(group)),
+            );
+        }
     }
 
     /// Starts a traversal that returns no name twice, and the name of every group that exists throughout.

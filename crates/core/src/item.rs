@@ -6,9 +6,8 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use ordercast_wire::event::MESSAGE_FRAME;
-use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
+use ordercast_wire::frame::write_frame;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadRef;
@@ -117,8 +116,15 @@ pub(crate) struct MemberStateChange {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Content {
-    /// The frame is `head` followed by `body`, which usually is part of a log entry.
-    Frame { head: SmallVec<[u8; 32]>, body: Bytes },
+    /// The frame has the position, the first `field_count` of `fields`, and `body`, which usually is part of a log entry.
+    /// Most replicas never write it.
+    Frame {
+        item_type: u8,
+        field_count: u8,
+        fields: [u64; 2],
+        body: Bytes,
+    },
+    EncodedFrame(Bytes),
     /// A message frame whose body is outside the log.
     Payload(PayloadRef),
 }
@@ -131,29 +137,18 @@ pub(crate) struct Item {
     content: Content,
 }
 
-/// Returns the start of a frame, up to its body of `body_bytes`.
-#[inline]
-fn build_head(item_type: u8, position: u64, fields: &[u64], body_bytes: usize) -> SmallVec<[u8; 32]> {
-    let length = HEADER_BYTES - LENGTH_BYTES + 8 * (1 + fields.len()) + body_bytes;
-    let mut head = SmallVec::new();
-    head.extend_from_slice(&(length as u32).to_le_bytes());
-    head.push(item_type);
-    head.extend_from_slice(&position.to_le_bytes());
-    fields.iter().for_each(|field| head.extend_from_slice(&field.to_le_bytes()));
-    head
-}
-
 impl Item {
-    /// `fields` follow the position in the frame.
+    /// At most two `fields` follow the position in the frame.
     #[inline]
     pub fn new(item_type: u8, position: u64, fields: &[u64], body: Bytes, destinations: DaemonSet) -> Self {
-        let head = build_head(item_type, position, fields, body.len());
-        Self { position, destinations, content: Content::Frame { head, body } }
+        let (field_count, mut all_fields) = (fields.len() as u8, [0; 2]);
+        all_fields[..fields.len()].copy_from_slice(fields);
+        Self { position, destinations, content: Content::Frame { item_type, field_count, fields: all_fields, body } }
     }
 
     /// Wraps a complete frame.
     pub fn from_frame(position: u64, frame: Vec<u8>, destinations: DaemonSet) -> Self {
-        Self { position, destinations, content: Content::Frame { head: SmallVec::new(), body: frame.into() } }
+        Self { position, destinations, content: Content::EncodedFrame(frame.into()) }
     }
 
     #[inline]
@@ -164,7 +159,7 @@ impl Item {
     #[inline]
     pub fn get_payload_ref(&self) -> Option<&PayloadRef> {
         match &self.content {
-            Content::Frame { .. } => None,
+            Content::Frame { .. } | Content::EncodedFrame(_) => None,
             Content::Payload(payload) => Some(payload),
         }
     }
@@ -172,31 +167,33 @@ impl Item {
     /// `payload` is what [`Self::get_payload_ref`] names, or empty if that is `None`.
     #[inline]
     pub fn write(&self, output: &mut Vec<u8>, payload: &[u8]) {
-        match &self.content {
-            Content::Frame { head, body } => {
-                output.extend_from_slice(head);
-                output.extend_from_slice(body);
+        let (item_type, fields, body) = match &self.content {
+            Content::Frame { item_type, field_count, fields, body } => {
+                (*item_type, fields.get(..usize::from(*field_count)).unwrap_or(fields), &body[..])
             }
-            Content::Payload(_) => {
-                output.extend_from_slice(&build_head(MESSAGE_FRAME, self.position, &[], payload.len()));
-                output.extend_from_slice(payload);
-            }
-        }
+            Content::EncodedFrame(frame) => return output.extend_from_slice(frame),
+            Content::Payload(_) => (MESSAGE_FRAME, &[][..], payload),
+        };
+        write_frame(output, item_type, |output| {
+            output.extend_from_slice(&self.position.to_le_bytes());
+            fields.iter().for_each(|field| output.extend_from_slice(&field.to_le_bytes()));
+            output.extend_from_slice(body);
+        });
     }
 
     /// A message counts with its size and its sender, because the sequencer only copies the rest.
     #[inline]
     pub fn hash_content(&self, digest: &mut Digest) {
         match &self.content {
-            Content::Frame { head, body } => {
-                digest.add_suffix(&head[..head.len().min(8)]);
-                digest.add_suffix(head);
-                match head.get(LENGTH_BYTES) {
-                    Some(&(MESSAGE_FRAME | SAFE_PAYLOAD_ITEM)) => digest.add_suffix(&body[..body.len().min(8)]),
+            Content::Frame { item_type, fields, body, .. } => {
+                digest.add_words([(body.len() as u64) << 8 | u64::from(*item_type), fields[0], fields[1]]);
+                match *item_type {
+                    MESSAGE_FRAME | SAFE_PAYLOAD_ITEM => digest.add_prefix(body),
                     _ if body.is_empty() => {}
                     _ => digest.add_word(crc32fast::hash(body).into()),
                 }
             }
+            Content::EncodedFrame(frame) => digest.add_word(crc32fast::hash(frame).into()),
             Content::Payload(PayloadRef { id, .. }) => {
                 digest.add_word(id.incarnation);
                 digest.add_word(id.origin_seq);
@@ -216,7 +213,7 @@ impl Item {
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.content {
-                Content::Frame { body, .. } => body.len(),
+                Content::Frame { body, .. } | Content::EncodedFrame(body) => body.len(),
                 Content::Payload(payload) => payload.byte_count as usize,
             }
     }

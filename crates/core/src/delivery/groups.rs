@@ -111,7 +111,8 @@ impl Groups {
     /// Loads the groups in `names` and announces their clients, so that the cache misses of the coming deliveries
     /// overlap. See `journal/cache-misses.md`.
     pub(super) fn prefetch_recipients(&self, output: &mut dyn Output, names: &[&[u8]]) {
-        self.groups.prefetch_buckets(names.iter().copied(), |group| group.recipients.len());
+        let hashes: SmallVec<[_; MAX_PREFETCH_COUNT]> = names.iter().map(|name| self.groups.hash_name(name)).collect();
+        self.groups.prefetch_buckets(&hashes, |group| group.recipients.len());
         let groups = names.iter().filter_map(|&name| self.groups.find_group(name));
         let recipients = groups.flat_map(|group| group.iterate_open_recipients(&self.closed_counts));
         let clients: SmallVec<[_; MAX_PREFETCH_COUNT]> =

@@ -236,14 +236,16 @@ impl Links {
         bytes: &[u8],
         recipients: impl Iterator<Item = Slot>,
     ) {
-        let mut frame = std::mem::take(&mut self.buffer);
-        frame.clear();
+        let mut recipients = recipients.filter(|&slot| sequencer.replicas.all.contains(slot)).peekable();
+        if recipients.peek().is_none() {
+            return;
+        }
         // The item of an ordered payload is already waiting for it.
         let is_urgent = !sequencer.can_order_payload(id, position);
-        for slot in recipients.filter(|&slot| sequencer.replicas.all.contains(slot)) {
-            if frame.is_empty() {
-                write_message(&mut frame, &LinkMessage::Payload { id, position, recipients: Recipients::new(), bytes });
-            }
+        let mut frame = std::mem::take(&mut self.buffer);
+        frame.clear();
+        write_message(&mut frame, &LinkMessage::Payload { id, position, recipients: Recipients::new(), bytes });
+        for slot in recipients {
             let link = self.get_link(sequencer, slot);
             if let Some(output) = link.channel.sender.reserve_frame() {
                 output.extend_from_slice(&frame);

@@ -169,6 +169,19 @@ impl PayloadExchange {
         }
     }
 
+    /// Precedes the calls of [`Self::handle_item`] for `items`.
+    pub fn prepare_items(&mut self, context: &Context, sequencer: &Sequencer, items: &[Item]) {
+        let (payloads, mut previous_holders) = (items.iter().filter_map(Item::get_payload_ref), None);
+        self.store.prefetch_entries(payloads.clone().map(|payload| payload.id));
+        for PayloadRef { holders, .. } in payloads {
+            if previous_holders.replace(holders) != Some(holders)
+                && !holders.slots.iter().all(|&slot| sequencer.is_holder_since(slot, holders.position))
+            {
+                self.schedule_scan(context);
+            }
+        }
+    }
+
     /// Notes that `item` refers to `payload`, and returns the bytes if this replica has them.
     /// `served` are the daemons whose streams it serves.
     #[inline]
@@ -181,9 +194,6 @@ impl PayloadExchange {
         served: &DaemonSet,
     ) -> Option<&[u8]> {
         let is_duty = self.slot.is_some_and(|slot| payload.holders.slots.contains(&slot));
-        if !payload.holders.slots.iter().all(|&slot| sequencer.is_holder_since(slot, payload.holders.position)) {
-            self.schedule_scan(context);
-        }
         let Some((bytes, recipients)) = self.store.mark_ordered(payload.id, is_duty) else {
             if item.destinations.iterate_intersection(served).next().is_some() {
                 self.fetcher.await_push(context, sequencer, payload);
@@ -198,11 +208,13 @@ impl PayloadExchange {
         Some(bytes)
     }
 
-    /// Frees the payload of an item that no daemon needs any more.
-    #[inline]
-    pub fn free_payload(&mut self, id: PayloadId) {
-        self.store.remove_payload(id);
-        self.fetcher.finish_fetch(id);
+    /// Frees the payloads of items that no daemon needs any more, and leaves `ids` empty.
+    pub fn free_payloads(&mut self, ids: &mut Vec<PayloadId>) {
+        self.store.prefetch_entries(ids.iter().copied());
+        for id in ids.drain(..) {
+            self.store.remove_payload(id);
+            self.fetcher.finish_fetch(id);
+        }
     }
 
     /// Moves the records of `streams` through the intake, as far as the cluster's `load` allows.

@@ -1,7 +1,11 @@
 //! The payloads that one replica has. Each stays while an item refers to it, or a later item can.
 
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
 use bytes::Bytes;
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 
 use crate::Time;
 use crate::context::Context;
@@ -47,6 +51,15 @@ impl PayloadStore {
     pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
         let entry = self.entries.get(&id).or_else(|| self.inherited.iter().find_map(|(entries, _)| entries.get(&id)));
         entry.map(|entry| &entry.bytes[..]).or_else(|| self.recovered.get(&id).map(|(bytes, _)| &bytes[..]))
+    }
+
+    /// Loads the entries of `ids`, so that their cache misses overlap.
+    #[inline]
+    pub(super) fn prefetch_entries(&self, ids: impl Iterator<Item = PayloadId>) {
+        // Without a comparison of the id, finding the entry reads only the table's control bytes.
+        let find_entry = |id| self.entries.raw_entry().from_hash(self.entries.hasher().hash_one(id), |_| true);
+        let entries: SmallVec<[_; 256]> = ids.filter_map(find_entry).collect();
+        black_box(entries.iter().fold(0, |sum, (id, entry)| sum ^ id.origin_seq as usize ^ entry.bytes.len()));
     }
 
     pub fn count_payloads(&self) -> usize {

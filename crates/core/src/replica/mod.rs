@@ -50,34 +50,34 @@ impl ReplicatedState {
         Self { sequencer, store: ItemStore::default(), applied_seq, entry_offset, new_voters }
     }
 
-    /// Applies committed records until they and their items amount to `budget_bytes`, and shows each item to `visit_item`.
+    /// Applies committed records until they and their items amount to `budget_bytes`, and shows the items of each entry to `visit_items`.
     fn apply_entries(
         &mut self,
         context: &mut Context,
         ring: &Ring,
         budget_bytes: usize,
-        mut visit_item: impl FnMut(&mut Context, &Sequencer, &Item),
+        mut visit_items: impl FnMut(&mut Context, &Sequencer, &[Item]),
     ) {
         let mut work_bytes = 0;
         while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes {
             let entry = ring.log.get_entry(self.applied_seq + 1).expect("an entry is kept until it is applied");
             if self.entry_offset == 0 {
-                self.sequencer.prefetch_groups(entry);
+                self.sequencer.prefetch_state(entry);
             }
+            let mut item_count = 0;
             while self.entry_offset < entry.len() && work_bytes < budget_bytes {
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
-                let mut items = std::mem::take(&mut self.sequencer.effects.items);
-                for item in items.drain(..) {
+                for item in &self.sequencer.effects.items[item_count..] {
                     work_bytes += size_of::<Item>() + item.get_memory_bytes();
-                    self.sequencer.digest.add_item(&item);
-                    visit_item(context, &self.sequencer, &item);
-                    self.store.push_item(item);
+                    self.sequencer.digest.add_item(item);
                 }
-                self.sequencer.effects.items = items;
+                item_count = self.sequencer.effects.items.len();
             }
+            visit_items(context, &self.sequencer, &self.sequencer.effects.items);
+            self.sequencer.effects.items.drain(..).for_each(|item| self.store.push_item(item));
             if self.entry_offset >= entry.len() {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
             }

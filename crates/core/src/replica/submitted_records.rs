@@ -6,7 +6,7 @@
 use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::daemon_set::DaemonSet;
-use crate::descriptor::decode_descriptors;
+use crate::descriptor::visit_descriptors;
 use crate::record::{RecordType, split_origin_record};
 use crate::sequencer::Sequencer;
 
@@ -78,12 +78,13 @@ fn is_unordered(sequencer: &Sequencer, served: &DaemonSet, record: &[u8]) -> Opt
         let slot = sequencer.find_slot(incarnation)?;
         return Some(served.contains(slot) && origin_seq >= sequencer.get_daemon(slot).next_origin_seq);
     }
-    let (holders, descriptors) = decode_descriptors(body).ok()?;
-    Some(descriptors.flatten().any(|descriptor| {
-        served.contains(descriptor.origin)
+    let mut is_unordered = false;
+    let result = visit_descriptors(body, |holders, descriptor| {
+        is_unordered |= served.contains(descriptor.origin)
             && sequencer.find_daemon_at(descriptor.origin, holders.position).is_some_and(|daemon| {
                 let last_offset = descriptor.seq_offset.wrapping_add(descriptor.fragment_count.into());
                 daemon.identity.first_origin_seq.wrapping_add(last_offset) >= daemon.next_origin_seq
-            })
-    }))
+            });
+    });
+    result.ok().map(|()| is_unordered)
 }

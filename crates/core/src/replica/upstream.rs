@@ -151,12 +151,15 @@ impl Upstream {
         let now = context.now;
         self.feeds.receive_messages(context);
         self.exchange.receive_messages(context, Some(&self.replicated.sequencer));
-        self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, item| {
-            let payload = match item.get_payload_ref() {
-                Some(payload) => self.exchange.handle_item(context, sequencer, item, payload, &self.streams.served),
-                None => Some(&[][..]),
-            };
-            self.streams.fan_out_item(now, item, payload);
+        self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, items| {
+            self.exchange.prepare_items(context, sequencer, items);
+            for item in items {
+                let payload = match item.get_payload_ref() {
+                    Some(payload) => self.exchange.handle_item(context, sequencer, item, payload, &self.streams.served),
+                    None => Some(&[][..]),
+                };
+                self.streams.fan_out_item(now, item, payload);
+            }
         });
         let (applied_seq, deliverable_seq) = (self.replicated.applied_seq, ring.get_deliverable_seq());
         self.deliverable_times.drain(..self.deliverable_times.partition_point(|&(seq, _)| seq <= applied_seq));
@@ -177,7 +180,7 @@ impl Upstream {
         {
             self.leaf_detector.queue_request(ControlRecord::ContinueDepartures);
         }
-        store.archive.freed_payloads.drain(..).for_each(|id| self.exchange.free_payload(id));
+        self.exchange.free_payloads(&mut store.archive.freed_payloads);
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
         self.exchange.poll_timers(context, sequencer, store);
         changes

@@ -5,17 +5,13 @@ use bytes::Bytes;
 use super::Sequencer;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
-use crate::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, decode_descriptors};
+use crate::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, visit_descriptors};
 use crate::item::{Item, ORDERED_ITEM};
 use crate::routing::Route;
 
 impl Sequencer {
     pub(super) fn apply_descriptors(&mut self, body: &[u8]) -> Result<(), Malformed> {
-        let (holders, descriptors) = decode_descriptors(body)?;
-        for descriptor in descriptors {
-            self.apply_descriptor(&holders, descriptor?);
-        }
-        Ok(())
+        visit_descriptors(body, |holders, descriptor| self.apply_descriptor(holders, descriptor))
     }
 
     /// Accepts `descriptor` in place of the origin's next records, or drops it as it would drop those.

@@ -38,17 +38,15 @@ const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Group {
-    daemons: DaemonSet,
+    pub daemons: DaemonSet,
     /// Boxed, because routing does not need it.
     pub membership: Box<Membership>,
+    /// With its name, a group then fills exactly one cache line of the table.
+    #[serde(skip)]
+    _padding: u64,
 }
 
-impl Group {
-    /// Reads everything that routing reads.
-    pub fn count_daemons(&self) -> u32 {
-        self.daemons.count_slots()
-    }
-}
+const _: () = assert!(size_of::<usize>() != 8 || size_of::<(crate::routing::GroupName, Group)>() == 64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Membership {
@@ -156,7 +154,7 @@ impl Sequencer {
         let group = self.groups.find_or_insert_group(name.as_bytes(), || {
             let (index, export_number) = (self.group_indexes.allocate_index(), self.export.number);
             let membership = Membership { index, export_number, ..Membership::default() };
-            Group { daemons: DaemonSet::default(), membership: Box::new(membership) }
+            Group { daemons: DaemonSet::default(), membership: Box::new(membership), _padding: 0 }
         });
         self.export.preserve_group(name.as_bytes(), group);
         let Membership { index, members, member_slots, .. } = &mut *group.membership;

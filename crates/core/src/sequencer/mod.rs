@@ -15,6 +15,7 @@ mod fan_out;
 mod groups;
 mod invariants;
 mod payload_waits;
+mod prefetch;
 mod quorum;
 mod replicas;
 mod safe;
@@ -24,7 +25,6 @@ mod stops;
 mod topology;
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
@@ -35,13 +35,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
-use crate::descriptor::decode_descriptors;
 use crate::digest::Digest;
 use crate::group_table::GroupTable;
 use crate::host_list::HostList;
 use crate::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
 use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
-use crate::routing::{Route, iterate_frames, split_member};
+use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
 pub use corruption::Corruption;
@@ -63,8 +62,6 @@ use safe::SafeMessages;
 pub(crate) use settings::GenerationSettings;
 use stops::Stops;
 pub(crate) use topology::FULL_LEAF_SHARE;
-
-const CACHE_LINE_BYTES: usize = 64;
 
 /// A change that the ring member must act on, beyond forwarding items.
 pub(crate) enum Change {
@@ -199,20 +196,6 @@ impl Sequencer {
             checkpoints: Checkpoints::default(),
             effects: Effects::default(),
         }
-    }
-
-    /// Loads the groups that the messages in `entry` address. The cache misses of independent lookups overlap, whereas
-    /// applying one record after another would wait for each. See `journal/cache-misses.md`.
-    pub fn prefetch_groups(&self, entry: &[u8]) {
-        // Each record's length locates the next, so parsing a cold entry would also be a chain of misses.
-        black_box(entry.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-        let filter_records =
-            |expected: RecordType| iterate_frames(entry).filter(move |(record_type, _)| *record_type == expected as u8);
-        let messages = filter_records(RecordType::Message);
-        let descriptors = filter_records(RecordType::Descriptors).filter_map(|(_, body)| decode_descriptors(body).ok());
-        let routes = (messages.filter_map(|(_, record)| Route::decode(split_origin_record(record).ok()?.2).ok()))
-            .chain(descriptors.flat_map(|(_, each)| each.flatten()).map(|each| Route::from_names(0, each.names)));
-        self.groups.prefetch_buckets(routes.flat_map(Route::iterate_names), |group| group.count_daemons() as usize);
     }
 
     /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
