@@ -26,6 +26,7 @@ pub trait Output {
     /// Sets the destinations of the following [`Output::push_datagram`] calls.
     ///
     /// The datagrams up to the next call form a batch. Usually all but its last have the maximum size, which suits GSO.
+    /// Their contents depend on no input after this call, because they can share the random part of their nonces.
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]);
 
     /// Like [`Output::begin_datagrams`], for `byte_count` bytes of a leaf's stream. Another thread may send such

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | 1 | Version |
 //! | 8 | Session id, random |
-//! | 8 | First part of the nonce: a keyed digest of everything else that is sealed |
+//! | 8 | First part of the nonce: a keyed digest of everything else that is sealed, or a batch's random value |
 //! | 4 | Second part, little-endian: a counter in bits 0 to 30, and [`RECIPIENT_FLAG`] |
 //! | any | Ciphertext |
 //! | 16 | Tag |
@@ -12,9 +12,10 @@
 //! The key is derived from the cluster key, the version, the session id and the sender's address. Every header
 //! field thus determines the key or the nonce, and need not be in the associated data.
 //!
-//! A process that is restored from a memory snapshot repeats its session and its counter. Because of the digest, it repeats
-//! a nonce only with the same plaintext, which reveals nothing new. See `journal/snapshot-restore.md`.
+//! A process that is restored from a memory snapshot repeats its session and its counter. Because of the first part, it
+//! repeats a nonce only with the same plaintext, which reveals nothing new. See `journal/snapshot-restore.md`.
 
+mod hardware_random;
 mod opener;
 mod replay;
 mod sealer;

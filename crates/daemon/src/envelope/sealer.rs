@@ -8,6 +8,7 @@ use ring::aead::LessSafeKey;
 use siphasher::sip::SipHasher24;
 use zerocopy::IntoBytes;
 
+use super::hardware_random::draw_hardware_random;
 use super::{
     EncodedAddress, Header, RECIPIENT_FLAG, SessionId, VERSION, derive_session_key, encode_address, get_associated_data,
 };
@@ -18,6 +19,8 @@ use crate::config::ClusterKey;
 pub(super) const MAX_SESSION_BYTES: u64 = 1 << 38;
 /// Covers the block that encrypts the tag and the last, partial block.
 const DATAGRAM_COST_BYTES: u64 = 32;
+/// On some processors, a hardware random value takes longer than the digest of a smaller datagram.
+const MIN_RANDOM_BATCH_BYTES: usize = 1024;
 
 /// Secret keys that only the sender needs, because a receiver takes the digest as part of an opaque nonce.
 #[derive(Clone)]
@@ -53,6 +56,8 @@ pub struct Sealer {
     session_id: SessionId,
     key: LessSafeKey,
     digest_keys: DigestKeys,
+    /// Replaces the digests of the open batch, which take about as long as its encryption.
+    batch_random: Option<u64>,
     pub(super) next_counter: u32,
     pub(super) sealed_bytes: u64,
 }
@@ -62,7 +67,16 @@ impl Sealer {
     pub fn new(cluster_key: ClusterKey, address: SocketAddr) -> Self {
         let session_id = draw_unique_value().to_le_bytes();
         let key = derive_session_key(&cluster_key, address, session_id);
-        Self { cluster_key, address, session_id, key, digest_keys: DigestKeys::new(), next_counter: 0, sealed_bytes: 0 }
+        Self {
+            cluster_key,
+            address,
+            session_id,
+            key,
+            digest_keys: DigestKeys::new(),
+            batch_random: None,
+            next_counter: 0,
+            sealed_bytes: 0,
+        }
     }
 
     pub fn start_new_session(&mut self) {
@@ -73,6 +87,13 @@ impl Sealer {
         if cluster_key != self.cluster_key {
             *self = Self::new(cluster_key, self.address);
         }
+    }
+
+    /// Starts a batch whose first datagram has `first_bytes`. The plaintexts up to the next call must already be
+    /// determined, so that a process that is restored within the batch seals the same ones.
+    #[inline]
+    pub fn begin_batch(&mut self, first_bytes: usize) {
+        self.batch_random = if first_bytes >= MIN_RANDOM_BATCH_BYTES { draw_hardware_random() } else { None };
     }
 
     /// Appends to `output` one datagram whose plaintext is the concatenation of `parts`.
@@ -89,7 +110,10 @@ impl Sealer {
         self.next_counter += 1;
         self.sealed_bytes += (output.len() - start) as u64 + DATAGRAM_COST_BYTES;
         let recipient = recipient.map(encode_address);
-        let digest = self.digest_keys.compute_digest(counter, recipient.as_ref(), &output[start..]);
+        let digest = match self.batch_random {
+            Some(value) => value.to_le_bytes(),
+            None => self.digest_keys.compute_digest(counter, recipient.as_ref(), &output[start..]),
+        };
         let header = Header { version: VERSION, session_id: self.session_id, digest, counter: counter.into() };
         output[start - size_of::<Header>()..start].copy_from_slice(header.as_bytes());
         let associated_data = get_associated_data(recipient.as_ref());

@@ -86,6 +86,23 @@ fn restored_sealer_repeats_a_nonce_only_for_an_identical_datagram() {
     assert_eq!(seal_restored(None, &[]), datagrams[0]);
 }
 
+/// The snapshot is taken at the end of a batch, whose random value the next one must not use.
+#[test]
+fn restored_sealer_repeats_no_nonce_in_a_later_batch() {
+    let mut snapshot = Sealer::new(OLD_KEY, SENDER);
+    snapshot.begin_batch(1424);
+    let mut nonces = std::collections::BTreeSet::new();
+    for (byte, length) in (0..100).flat_map(|byte| [(byte, 100), (byte, 1424)]) {
+        let mut restored = snapshot.clone();
+        restored.begin_batch(length);
+        for _ in 0..3 {
+            let mut datagram = Vec::new();
+            restored.seal_datagram(None, [&vec![byte; length], &[]], &mut datagram);
+            assert!(nonces.insert(*Header::ref_from_prefix(&datagram).unwrap().0.get_nonce().as_ref()));
+        }
+    }
+}
+
 #[test]
 fn digest_does_not_reveal_equal_plaintexts() {
     let mut sealer = Sealer::new(OLD_KEY, SENDER);

@@ -79,6 +79,9 @@ impl Sender {
             [destination] if !destination.ip().is_multicast() => Some(destination),
             _ => None,
         };
+        if self.runs.is_empty() {
+            self.sealer.begin_batch(header.len() + body.len());
+        }
         let start = self.buffer.len();
         self.sealer.seal_datagram(recipient, [header, body], &mut self.buffer);
         let end = self.buffer.len();
