@@ -34,10 +34,10 @@ EXAMPLES: dict[str, list[Any]] = {
 
 
 @contextmanager
-def start_cluster(daemon_count: int) -> Iterator[tuple[Any, ExitStack]]:
+def start_cluster(daemon_count: int, settings: str = "") -> Iterator[tuple[Any, ExitStack]]:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = support.Cluster(RELEASE_DIRECTORY / "ordercast", directory, daemon_count, "")
+        cluster = support.Cluster(RELEASE_DIRECTORY / "ordercast", directory, daemon_count, settings)
         stack.callback(cluster.kill_daemons)
         cluster.wait_until_formed()
         yield cluster, stack
@@ -153,10 +153,13 @@ def measure_transfer(program: list[Any]) -> Iterator[tuple[str, str]]:
             yield f"Transfer {row_count} rows, ms", f"{(time.monotonic() - start_time) * 1000:.0f}"
 
 
+def print_table(columns: dict[str, dict[str, str]]) -> None:
+    print(f"\n| | {' | '.join(columns)} |")
+    for label in next(iter(columns.values())):
+        print(f"| {label} | {' | '.join(column[label] for column in columns.values())} |", flush=True)
+
+
 if __name__ == "__main__":
     for name in sys.argv[2:] or ["exchange", "rejoin", "elections", "failover", "transfer"]:
         programs = EXAMPLES if name == "transfer" else DRIVERS
-        columns = [dict(globals()[f"measure_{name}"](program)) for program in programs.values()]
-        print(f"\n| | {' | '.join(programs)} |")
-        for label in columns[0]:
-            print(f"| {label} | {' | '.join(column[label] for column in columns)} |", flush=True)
+        print_table({heading: dict(globals()[f"measure_{name}"](program)) for heading, program in programs.items()})
