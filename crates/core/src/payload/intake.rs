@@ -1,24 +1,20 @@
-//! An upstream's path from its daemons' records to the log: it takes them in batches, has each batch's payloads backed
-//! up, and then releases its descriptors and other records in their order.
+//! An upstream's path from its daemons' records to the log: it paces them into batches, and releases those in their order
+//! once each is backed up.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
-use smallvec::SmallVec;
 
-use super::add_recipients;
-use super::backups::{Backups, Candidate};
-use super::links::{LinkMessage, Links, get_max_transfer_time};
-use super::splitter::{Message, Splitter, Submission};
-use super::store::PayloadStore;
+use super::backups::Backups;
+use super::batch::{Batch, Peers};
+use super::splitter::Splitter;
 use super::window::IntakeWindow;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::delay_estimator::DelayEstimator;
-use crate::descriptor::{Holders, write_descriptors};
 use crate::failure_detector::Lateness;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
@@ -32,52 +28,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SAMPLED_BATCH_BYTES: usize = 64 << 10;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
-
-/// What the intake uses of its replica.
-pub(super) struct Peers<'a> {
-    pub sequencer: &'a Sequencer,
-    pub slot: Slot,
-    pub store: &'a mut PayloadStore,
-    pub links: &'a mut Links,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CopyState {
-    Sent(Time),
-    /// Another backup has been sent the batch instead. This one's answer still counts.
-    Late,
-    Held,
-}
-
-struct BackupCopy {
-    slot: Slot,
-    address: SocketAddr,
-
-    /// The replicas to which it pushes the batch.
-    column: u8,
-    state: CopyState,
-}
-
-struct Batch {
-    number: u64,
-    /// The sequencer's position when it was taken.
-    position: u64,
-    submissions: Vec<Submission>,
-    byte_count: usize,
-    /// Includes this upstream's own, unless it is about to stop.
-    copies: SmallVec<[BackupCopy; 8]>,
-    first_ack_delay: Option<Duration>,
-}
-
-impl Batch {
-    fn iterate_messages(&self) -> impl Iterator<Item = &Message> {
-        self.submissions.iter().filter_map(|submission| submission.message.as_ref())
-    }
-
-    fn count_copies(&self, is_match: impl Fn(CopyState) -> bool) -> usize {
-        self.copies.iter().filter(|copy| is_match(copy.state)).count()
-    }
-}
 
 /// A batch that has no position yet.
 struct UnorderedBatch {
@@ -129,12 +79,8 @@ impl Intake {
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
         let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
         let batch = &mut self.batches[index];
-        // A delay since the first copy would include the waits for bypassed backups, and lengthen the next ones.
-        if let Some(copy) = batch.copies.iter_mut().find(|copy| copy.address == peer)
-            && let CopyState::Sent(sent_at) = std::mem::replace(&mut copy.state, CopyState::Held)
-            && batch.first_ack_delay.is_none()
-        {
-            let delay = *batch.first_ack_delay.insert(context.now - sent_at);
+        if let Some(sent_at) = batch.record_ack(context.now, peer) {
+            let delay = context.now - sent_at;
             self.backups.ack_delay.record_sample(delay);
             // A large batch, and any behind it, is late on every host.
             if batch.byte_count > MAX_SAMPLED_BATCH_BYTES {
@@ -145,15 +91,9 @@ impl Intake {
         }
     }
 
-    /// Bypasses that backup now. The timeout of a large batch is seconds, for each backup in turn.
     pub(super) fn handle_backup_refusal(&mut self, context: &mut Context, peer: SocketAddr, number: u64) {
         let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
-        let mut copies = self.batches[index].copies.iter_mut();
-        if let Some(copy) = copies.find(|copy| copy.address == peer && matches!(copy.state, CopyState::Sent(_))) {
-            copy.state = CopyState::Late;
-            self.backups.avoid_backup(context, copy.slot);
-            context.counters.backup_bypass_count += 1;
-        }
+        self.batches[index].handle_refusal(context, &mut self.backups, peer);
     }
 
     pub(super) fn poll_records(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, load: Load) {
@@ -172,14 +112,12 @@ impl Intake {
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
             }
         }
-        let mut batches = std::mem::take(&mut self.batches);
-        batches.iter_mut().for_each(|batch| self.send_copies(context, peers, batch));
-        while let Some(batch) = batches.front()
-            && self.release_batch(context, peers, batch)
+        self.batches.iter_mut().for_each(|batch| batch.send_copies(context, peers, &mut self.backups));
+        while let Some(batch) = self.batches.front()
+            && batch.release_records(context, peers.sequencer, self.released.get_tail())
         {
-            batches.pop_front();
+            self.batches.pop_front();
         }
-        self.batches = batches;
     }
 
     /// Returns the size of the next batch, which is zero while the window is full.
@@ -237,132 +175,14 @@ impl Intake {
         if submissions.is_empty() {
             return;
         }
-        let (number, position) = (self.batch_count, sequencer.position);
-        let byte_count = submissions.iter().map(|submission| submission.records.len()).sum();
-        let own_copy = BackupCopy {
-            slot: peers.slot,
-            address: context.config.address,
-            column: self.backups.get_column(peers.slot),
-            state: CopyState::Held,
-        };
-        let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
-        let mut batch = Batch { number, position, submissions, byte_count, copies, first_ack_delay: None };
+        let last_record = submissions[submissions.len() - 1].last_record;
+        let batch = Batch::send_submissions(context, peers, &mut self.backups, self.batch_count, submissions);
+        let byte_count = batch.byte_count;
         self.batch_count += 1;
-        for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
-            if let Some(recipients) = peers.store.insert_own(message.id, position, &message.payload) {
-                recipients.insert(peers.slot);
-                message.recipients =
-                    add_recipients(sequencer, &sequencer.route_message(message.get_route()), recipients);
-            }
-        }
-        let own_column = batch.copies.first().map(|copy| copy.column);
-        self.send_copies(context, peers, &mut batch);
-        if let Some(column) = own_column {
-            for message in batch.iterate_messages() {
-                let recipients = self.select_recipients(&batch, message, column);
-                peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
-            }
-        }
-        let last_record = batch.submissions[batch.submissions.len() - 1].last_record;
         self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
-        if !batch.copies.iter().all(|copy| copy.state == CopyState::Held) && byte_count < MAX_BATCH_BYTES / 2 {
+        if batch.is_awaiting_backups() && byte_count < MAX_BATCH_BYTES / 2 {
             self.next_batch_at = now + self.get_batch_interval(context);
         }
         self.batches.push_back(batch);
-    }
-
-    /// Sends the payloads of `batch` to further backups, until `commit_copies` hold them or are not late.
-    fn send_copies(&mut self, context: &mut Context, peers: &mut Peers, batch: &mut Batch) {
-        let (now, sequencer) = (context.now, peers.sequencer);
-        batch.copies.retain(|copy| sequencer.is_holder_since(copy.slot, batch.position));
-        // Until one has arrived, further copies of a large batch would only divide a slow link among more.
-        let copied_bytes = if batch.first_ack_delay.is_none() { batch.byte_count * batch.copies.len() } else { 0 };
-        let transfer_time = get_max_transfer_time(copied_bytes);
-        for copy in &mut batch.copies {
-            if let CopyState::Sent(sent_at) = copy.state
-                && context.check_deadline(
-                    self.backups.get_bypass_time(context, sent_at, batch.first_ack_delay) + transfer_time,
-                )
-            {
-                copy.state = CopyState::Late;
-                self.backups.avoid_backup(context, copy.slot);
-                context.counters.backup_bypass_count += 1;
-            }
-        }
-        let previous_count = batch.copies.len();
-        while batch.iterate_messages().next().is_some()
-            && !sequencer.replicas.followers.is_empty()
-            && batch.count_copies(|state| state != CopyState::Late) < context.config.settings.commit_copies
-        {
-            let is_usable = |slot| {
-                let (holders, copy_count) =
-                    (batch.copies.iter().map(|copy| copy.slot), context.config.settings.commit_copies);
-                sequencer.is_holder_since(slot, batch.position)
-                    && !self.backups.fills_domain(sequencer, slot, holders, copy_count)
-                    && batch.copies.iter().all(|copy| copy.slot != slot)
-                    && !peers.links.get_link(sequencer, slot).is_window_full()
-            };
-            let Some(&Candidate { slot, address, .. }) = self.backups.select_backup(now, is_usable) else { break };
-            // A substitute takes over the pushes of the backup that it replaces.
-            let is_free =
-                |column: &u8| batch.copies.iter().all(|copy| copy.state == CopyState::Late || copy.column != *column);
-            let column = [self.backups.get_column(slot)].into_iter().chain(0..u8::MAX).find(is_free).unwrap_or(0);
-            batch.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now) });
-        }
-        for copy in &batch.copies[previous_count..] {
-            let link = peers.links.get_link(sequencer, copy.slot);
-            for message @ Message { id, payload, .. } in batch.iterate_messages() {
-                let recipients = self.select_recipients(batch, message, copy.column).collect();
-                link.queue_message(&LinkMessage::Payload {
-                    id: *id,
-                    position: batch.position,
-                    recipients,
-                    bytes: payload,
-                });
-            }
-            link.send_now(&LinkMessage::BackupRequest(batch.number));
-            context.wake_at(self.backups.get_bypass_time(context, now, batch.first_ack_delay));
-        }
-    }
-
-    /// Iterates over the recipients of `message` in `column`, other than the holders of `batch`.
-    fn select_recipients<'a>(
-        &'a self,
-        batch: &'a Batch,
-        message: &'a Message,
-        column: u8,
-    ) -> impl Iterator<Item = Slot> + 'a {
-        let recipients =
-            message.recipients.iter().copied().filter(move |&slot| self.backups.get_column(slot) == column);
-        recipients.filter(|&slot| batch.copies.iter().all(|copy| copy.slot != slot))
-    }
-
-    /// Returns whether the batch's records have been released. Without enough backups, its payloads stay in the log.
-    fn release_batch(&mut self, context: &Context, peers: &Peers, batch: &Batch) -> bool {
-        let copy_count = context.config.settings.commit_copies;
-        let held = batch.copies.iter().filter(|copy| copy.state == CopyState::Held);
-        let holders =
-            Holders { position: batch.position, slots: held.map(|copy| copy.slot).take(copy_count).collect() };
-        let is_backed_up = holders.slots.len() == copy_count && !peers.sequencer.replicas.followers.is_empty();
-        if !is_backed_up
-            && batch.count_copies(|state| state != CopyState::Late) >= copy_count
-            && batch.count_copies(|state| matches!(state, CopyState::Sent(_))) > 0
-        {
-            return false;
-        }
-        let is_external = |submission: &Submission| is_backed_up && submission.message.is_some();
-        let output = self.released.get_tail();
-        for run in batch.submissions.chunk_by(|first, second| is_external(first) == is_external(second)) {
-            if is_external(&run[0]) {
-                write_descriptors(
-                    output,
-                    &holders,
-                    run.iter().flat_map(|each| &each.message).map(Message::get_descriptor),
-                );
-            } else {
-                run.iter().for_each(|submission| output.extend_from_slice(&submission.records));
-            }
-        }
-        true
     }
 }

@@ -5,6 +5,7 @@
 //! replica keeps what it gets in its `store`, and its `fetcher` asks the holders for what it lacks.
 
 mod backups;
+mod batch;
 mod fetcher;
 mod intake;
 mod links;
@@ -220,7 +221,7 @@ impl PayloadExchange {
     /// Moves the records of `streams` through the intake, as far as the cluster's `load` allows.
     pub fn poll_intake(&mut self, context: &mut Context, sequencer: &Sequencer, streams: &mut Streams, load: Load) {
         if let Some(slot) = self.slot {
-            let mut peers = intake::Peers { sequencer, slot, store: &mut self.store, links: &mut self.links };
+            let mut peers = batch::Peers { sequencer, slot, store: &mut self.store, links: &mut self.links };
             self.intake.poll_records(context, &mut peers, streams, load);
         }
     }
