@@ -42,3 +42,6 @@ impl IntakeWindow {
         self.byte_count = byte_count.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,7 +1,7 @@
 //! What clients see when daemons pause, crash, stop, are partitioned or are overloaded, in the default configuration.
 
 use ordercast_checker::End;
-use ordercast_core::status::{Event, State};
+use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{Cluster, Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters};
 use ordercast_wire::request::Service;
 
@@ -15,11 +15,15 @@ const HOST_COUNT: usize = 30;
 /// Returns the parameters for a number of hosts.
 type BuildParameters = fn(usize) -> Parameters;
 
-/// Declares each function as two tests: with the automatic `replica_count`, and without followers.
-macro_rules! test_both_data_paths {
+/// Declares each function as three tests: with the automatic `replica_count`, which makes each of [`HOST_COUNT`] daemons a
+/// replica, with followers that serve leaves, and without followers.
+macro_rules! test_each_topology {
     ($($name:ident),* $(,)?) => {
         mod with_followers {
             $(#[test] fn $name() { super::$name(super::build_parameters) })*
+        }
+        mod with_followers_and_leaves {
+            $(#[test] fn $name() { super::$name(super::build_leaf_parameters) })*
         }
         mod without_followers {
             $(#[test] fn $name() { super::$name(|host_count| super::disable_followers(super::build_parameters(host_count))) })*
@@ -27,10 +31,9 @@ macro_rules! test_both_data_paths {
     };
 }
 
-test_both_data_paths!(
+test_each_topology!(
     leaf_failure_delays_only_safe_messages,
     ring_member_failure_costs_at_most_300_ms_and_two_reformations,
-    ring_member_pause_among_400_daemons_suspends_none_of_its_leaves,
     graceful_stop_loses_no_send_and_costs_at_most_100_ms,
     four_crashes_disconnect_only_their_own_clients,
     crash_of_a_failure_domain_disconnects_only_its_own_clients,
@@ -43,8 +46,27 @@ test_both_data_paths!(
     churn_and_reconnects_cause_no_reformation
 );
 
+/// Makes two fifths of the daemons leaves.
+fn build_leaf_parameters(host_count: usize) -> Parameters {
+    let mut parameters = build_parameters(host_count);
+    parameters.tuning.replica_count = Some(host_count / 5 * 3);
+    parameters
+}
+
 fn start_cluster(build_parameters: BuildParameters) -> LoadedCluster {
-    LoadedCluster::start_default(build_parameters(HOST_COUNT))
+    start_workload(build_parameters, WorkloadParameters::new(2 * HOST_COUNT))
+}
+
+/// The result's `leaves` lists the followers last.
+fn start_workload(build_parameters: BuildParameters, workload: WorkloadParameters) -> LoadedCluster {
+    let mut loaded = LoadedCluster::start_workload(build_parameters(HOST_COUNT), workload);
+    let followers = loaded.simulation.cluster.list_hosts_with_role(Role::Replica);
+    loaded.leaves.sort_by_key(|host| followers.contains(host));
+    if (1..loaded.leaves.len()).contains(&followers.len()) {
+        // The leaves have just moved to the followers, and a new path has a longer silence limit.
+        loaded.simulation.run_for(500 * MILLISECOND);
+    }
+    loaded
 }
 
 /// Pauses `host` for 2 s, and asserts that its clients stay connected and are current within 1 s.
@@ -74,7 +96,7 @@ fn leaf_failure_delays_only_safe_messages(build_parameters: BuildParameters) {
     for (safe_probability, max_wait) in [(0.0, 15 * MILLISECOND), (0.05, 300 * MILLISECOND)] {
         for is_crash in [false, true] {
             let workload = WorkloadParameters { safe_probability, ..WorkloadParameters::new(2 * HOST_COUNT) };
-            let loaded = LoadedCluster::start_workload(build_parameters(HOST_COUNT), workload);
+            let loaded = start_workload(build_parameters, workload);
             let leaf = loaded.leaves[5];
             let outcome = if is_crash { run_crash(loaded, &[leaf]) } else { run_pause(loaded, leaf) };
             outcome.assert_max_reformations(0);
@@ -95,12 +117,15 @@ fn ring_member_failure_costs_at_most_300_ms_and_two_reformations(build_parameter
     }
 }
 
-fn ring_member_pause_among_400_daemons_suspends_none_of_its_leaves(build_parameters: BuildParameters) {
-    let loaded = LoadedCluster::start_default(build_parameters(400));
-    let member = loaded.ring[3];
-    let outcome = run_pause(loaded, member);
-    outcome.assert_max_reformations(2);
-    outcome.assert_max_wait(&[member], 300 * MILLISECOND);
+#[test]
+fn ring_member_pause_among_400_daemons_suspends_none_of_its_leaves() {
+    for parameters in [build_parameters(400), disable_followers(build_parameters(400))] {
+        let loaded = LoadedCluster::start_default(parameters);
+        let member = loaded.ring[3];
+        let outcome = run_pause(loaded, member);
+        outcome.assert_max_reformations(2);
+        outcome.assert_max_wait(&[member], 300 * MILLISECOND);
+    }
 }
 
 #[test]
@@ -255,7 +280,7 @@ fn large_payloads_do_not_prolong_the_failure_of_ring_members(build_parameters: B
     for (member_count, max_wait) in [(1, 300 * MILLISECOND), (4, 500 * MILLISECOND)] {
         let workload =
             WorkloadParameters { large_payload_probability: 0.02, ..WorkloadParameters::new(2 * HOST_COUNT) };
-        let mut loaded = LoadedCluster::start_workload(build_parameters(HOST_COUNT), workload);
+        let mut loaded = start_workload(build_parameters, workload);
         loaded.simulation.run_for(SECOND);
         let minority = [&loaded.ring[..member_count], &loaded.leaves[..member_count - 1]].concat();
         loaded.run_fault(Fault::Partition(minority.clone()), 2 * SECOND);
@@ -269,7 +294,8 @@ fn idle_leaf_gets_few_heartbeats_and_is_suspended_within_two_timeouts(build_para
     let mut simulation = Simulation::form_cluster(build_parameters(HOST_COUNT));
     simulation.run_for(10 * SECOND);
     let ring = simulation.cluster.list_ring_members();
-    let leaf = (0..HOST_COUNT).find(|host| !ring.contains(host)).expect("there is a leaf");
+    let hosts = [Role::Leaf, Role::Replica].map(|role| simulation.cluster.list_hosts_with_role(role));
+    let leaf = hosts.concat()[0];
     simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
     let is_suspended = |cluster: &Cluster| cluster.get_status(ring[0]).active_daemon_count < HOST_COUNT;
     simulation.wait_until("the leaf is suspended", 200 * MILLISECOND, is_suspended);
@@ -313,7 +339,7 @@ fn churn_and_reconnects_cause_no_reformation(build_parameters: BuildParameters) 
         mean_interval: 30 * MILLISECOND / 1000,
         ..WorkloadParameters::new(3000)
     };
-    let mut loaded = LoadedCluster::start_workload(build_parameters(HOST_COUNT), workload);
+    let mut loaded = start_workload(build_parameters, workload);
     loaded.simulation.reconnect_all_clients();
     let outcome = loaded.finish_run();
     outcome.assert_max_reformations(0);

@@ -1,9 +1,13 @@
 //! How long the ring takes to replace its failed members, when its links have little spare capacity.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ordercast_core::Time;
+use ordercast_core::status::Event;
 use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
+    WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -59,6 +63,15 @@ fn busy_ring_replaces_its_members_within_2_s() {
     }
 }
 
+fn list_first_promoted_hosts(cluster: &Cluster, start: Time) -> Vec<HostIndex> {
+    let promoted =
+        cluster.events.iter().filter(|reported| reported.time > start).find_map(|reported| match &reported.event {
+            Event::Reformation { added, .. } if !added.is_empty() => Some(added),
+            _ => None,
+        });
+    promoted.into_iter().flatten().map(|name| parse_host_name(name)).collect()
+}
+
 /// Seven members cannot carry this log of 56 MB/s, so their transmit queues drop many of the learners' copies. The leader's
 /// link has the longest queue.
 #[test]
@@ -66,7 +79,7 @@ fn overloaded_ring_replaces_its_members_within_2_s() {
     let (host_count, group_count, send_interval) = (81, 9, SECOND / 14_000);
     // In the second case, the learners fall far behind before they can request a repair.
     for (seed, blocked_time, replica_count) in
-        [(0, Duration::ZERO, Some(9)), (1, SECOND, Some(9)), (0, Duration::ZERO, None)]
+        [(0, Duration::ZERO, Some(9)), (1, SECOND, Some(9)), (0, Duration::ZERO, None), (1, SECOND, None)]
     {
         let mut parameters = Parameters { seed, ..build_parameters(host_count) };
         parameters.tuning.replica_count = replica_count;
@@ -97,6 +110,7 @@ fn overloaded_ring_replaces_its_members_within_2_s() {
         let request_rule = LinkRule::impair_outbound(&loaded.leaves, Filter::Kind("RepairRequest"), BLOCKED);
         let request_fault = simulation.cluster.inject_fault(Fault::Noise(vec![request_rule]));
         run_load(simulation, blocked_time);
+        let first_replacements = list_first_promoted_hosts(&simulation.cluster, crashed_at);
         simulation.cluster.heal_fault(request_fault);
         while simulation.cluster.list_ring_members().iter().filter(|host| !crashed.contains(host)).count() < 9 {
             assert!(simulation.cluster.get_time() - crashed_at < 2 * SECOND, "the ring is incomplete, seed = {seed}");
@@ -104,8 +118,15 @@ fn overloaded_ring_replaces_its_members_within_2_s() {
         }
         println!("replaced in {:.0?}", simulation.cluster.get_time() - crashed_at);
         let outcome = loaded.finish_run();
-        outcome.assert_only_affected(crashed);
-        outcome.assert_max_reformations(2);
+        if replica_count.is_some() || blocked_time.is_zero() {
+            outcome.assert_only_affected(crashed);
+            outcome.assert_max_reformations(2);
+        } else {
+            // A follower needs no repair until it is a member, so the first two are promoted and then stop the token.
+            outcome.assert_only_affected(&[&crashed[..], &first_replacements].concat());
+            assert_eq!(outcome.list_disconnected_hosts(), BTreeSet::from_iter(crashed.iter().copied()));
+            outcome.assert_max_reformations(4);
+        }
     }
 }
 

@@ -4,6 +4,7 @@ mod backups;
 mod fetches;
 mod followers;
 mod holders;
+mod intake_window;
 mod payload_loss;
 mod resubmission;
 mod setup;
