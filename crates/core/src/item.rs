@@ -208,6 +208,19 @@ impl Item {
         }
     }
 
+    /// Like [`Self::get_memory_bytes`], before [`Self::detach_from_entry`]. Each admission repeats every unreleased safe
+    /// payload, and all those items share one body.
+    #[inline]
+    pub fn get_unshared_bytes(&self) -> usize {
+        match &self.content {
+            // The id is the position of the payload's first item.
+            Content::Frame { item_type: SAFE_PAYLOAD_ITEM, fields: [id, _], .. } if *id != self.position => {
+                size_of::<Self>()
+            }
+            _ => self.get_memory_bytes(),
+        }
+    }
+
     /// A payload outside the log counts too, so that the limits hold on each of its holders.
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {

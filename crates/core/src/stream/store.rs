@@ -23,7 +23,7 @@ impl ItemStore {
     pub fn push_item(&mut self, item: Item) {
         // `iterate_after` searches by position.
         assert!(self.recent.back().is_none_or(|last| last.position < item.position));
-        self.recent_bytes += item.get_memory_bytes();
+        self.recent_bytes += item.get_unshared_bytes();
         self.recent.push_back(item);
     }
 
@@ -50,7 +50,7 @@ impl ItemStore {
                 return true;
             }
             let Some(mut item) = self.recent.pop_front() else { break };
-            self.recent_bytes -= item.get_memory_bytes();
+            self.recent_bytes -= item.get_unshared_bytes();
             work_bytes += item.get_memory_bytes();
             if has_suspended {
                 item.destinations = item.destinations.iterate_intersection(&sequencer.suspended_daemons).collect();

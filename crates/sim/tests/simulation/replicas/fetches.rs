@@ -1,5 +1,6 @@
 //! A payload that no push has brought is fetched, only the streams that need it wait, and every payload is freed.
 
+use ordercast_core::status::State;
 use ordercast_sim::{Fault, Filter, LinkCapacity, LinkRule, Trigger, WorkloadParameters};
 use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
@@ -203,4 +204,25 @@ fn leaf_stays_with_an_upstream_whose_fetch_is_only_slow() {
     let fetch_count = fetch_counts[recipient.upstream];
     assert!(fetch_count == 1 && fetch_counts.iter().sum::<u64>() <= 2, "fetch_counts = {fetch_counts:?}");
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 1);
+}
+
+/// The recipient's stream holds back the release, so each admission repeats the safe payload.
+#[test]
+fn admissions_do_not_multiply_the_retained_bytes_of_a_safe_message() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    let hosts = Vec::from_iter(cluster.leaves[1..].iter().copied().filter(|&leaf| leaf != recipient.host).take(5));
+    let crash = cluster.inject_fault(Fault::Crash(hosts.clone()));
+    cluster.run_for(SUSPENSION_TIME);
+    cluster.block_payloads(&[recipient.upstream]);
+    cluster.send_agreed_messages(1, 1000);
+    cluster.send_message(Service::Safe, MAX_PAYLOAD_BYTES);
+    cluster.run_for(50 * MILLISECOND);
+    cluster.heal_fault(crash);
+    cluster.run_for(300 * MILLISECOND);
+    assert!(hosts.iter().all(|&host| cluster.simulation.cluster.get_status(host).state == State::Active));
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 1);
+    let retained_bytes = cluster.get_counters(cluster.ring[0]).retained_bytes as usize;
+    assert!((MAX_PAYLOAD_BYTES..2 * MAX_PAYLOAD_BYTES).contains(&retained_bytes), "retained_bytes = {retained_bytes}");
+    assert_delivery_count(&cluster.finish_run(), sender, recipient, 2);
 }
