@@ -170,9 +170,10 @@ At 1,000, 6 of 32 did before and 3 after. With the default retention, none of th
 Its streams took reordering for loss, which also hid the delay from the leaf shares. [Such a member now leaves the ring](lossy-members.md#random-delays), after 0.6 s in the scripted runs.
 With that rule, 20,000 seeds from 12,100,000 and 1,000 slow-link seeds from 12,200,022 passed. It fired only once in them, so they show that it does no harm, and `random_delays.rs` shows that it works.
 
-**Seed 8695392 (P6.4) still fails,** as it does on e1f78ac. A member of a ring of three lost all of its streams' datagrams, and then half of its others. It suspended its two healthy leaves after 6.6 suspicion timeouts,
+**Seed 8695392 (P6.4)** failed on e1f78ac too. A member of a ring of three lost all of its streams' datagrams, and then half of its others. It suspended its two healthy leaves after 6.6 suspicion timeouts,
 and another member reached the first after about 10. The seed's `removal_timeout` is only 9, so their clients got `no_quorum`. With that wait doubled, the seed passes. The default is 100.
 Moving a leaf at once if it reports a silent upstream, and never sending that request to the upstream itself, saved only one of the two. Neither change was kept.
+[The campaigns with followers](#the-campaigns-with-followers) have the fix.
 
 In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 runs replaced a slow member. All 29 mutations were detected on 5bd6424, and again on 5d4f5af. All 31 were on de013f5, and again on 8ead978.
 
@@ -187,6 +188,17 @@ In the campaign on 5bd6424, a share changed 14,341 times in 3,119 runs, and 755 
 **Wrong guess:** that the slow member caused the hundreds of Mbit/s of drops in `full_links.rs`. While the backlog drains, each of the eight fast members drops 100 to 160 Mbit/s at its queue of 4 MiB, mostly of its streams.
 
 By inspection, a random run can hardly show two generations that overlap for want of a moved leaf's wait: over a sixth of the hosts would have to move while they are unreachable. A scripted test checks the wait itself.
+
+### The campaigns with followers
+
+Each seed below passes on a later commit only because its course has changed. Each was therefore traced on the commit that the table names.
+
+| Seed and commit | Cause | Fix | Scripted test |
+| --- | --- | --- | --- |
+| 101523 on 954f290 | A crashed leaf's first acknowledgement arrived after 488 ms. As the stream's only sample it became the shortest round trip, which added 1 s to each timeout. The leaf was resumed, and blocked its successor's admission | A long first sample counts only if the next confirms it | `late_first_acknowledgement_does_not_resume_a_crashed_leaf` |
+| 108383 on 954f290 | Each admission repeats every unreleased safe payload. Those items share one body, but each counted it: 16 of the 19 MB. The first guess was a lagging follower | They count it only once the archive has copied it | `admissions_do_not_multiply_the_retained_bytes_of_a_safe_message` |
+| 30385 on 614c0ad, with `MIN_BROADCAST_HOP_TIME` = 0 | The threshold only set the course. Full backups refused a 1 MB message silently, and each cost a timeout of seconds | 0018820, with which that commit passes | `large_message_that_the_backups_refuse_does_not_wait_for_timeouts` |
+| 8695392 on 1cb7496 | Leaves gave `no_quorum` although members of a ring with a quorum received their requests for another upstream | A member answers such a request, and the leaf then waits for its move or its removal | `leaf_that_reaches_a_ring_with_a_quorum_waits_for_its_removal` |
 
 ### The retention check
 

@@ -133,7 +133,7 @@ impl Lifecycle {
                 participant.is_removed = true;
             }
             if participant.has_quorum() {
-                self.available_at = self.available_at.max(participant.heard_at);
+                self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
                 self.is_available = context.now - participant.heard_at < 5 * suspicion_timeout;
             }
             let has_failed = !participant.delivery.has_seen_quorum

@@ -35,6 +35,8 @@ pub(crate) struct Participant {
     progress_at: Time,
     /// When a working upstream was last heard.
     pub heard_at: Time,
+    /// When the last [`Control::Admitted`] arrived. A failure of the upstream alone is no loss of the quorum.
+    pub confirmed_at: Time,
     request_at: Time,
     /// Whether `contact` has refused the request for admission.
     is_refused: bool,
@@ -79,6 +81,7 @@ impl Participant {
             started_at: context.now,
             progress_at: context.now,
             heard_at: context.now,
+            confirmed_at: Time(0),
             request_at: context.now,
             is_refused: false,
             is_removed: false,
@@ -199,6 +202,9 @@ impl Participant {
                 self.replica.handle_decision(context, config);
             }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
+            (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {
+                self.confirmed_at = context.now
+            }
             (Control::Stopping(report), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_stop_report(report))
             }

@@ -50,6 +50,8 @@ pub(crate) struct Sender {
     /// Whether new data must wait, because the channels that share the link have too much in flight.
     pub is_link_full: bool,
     pub round_trip: DelayEstimator,
+    /// Whether the acknowledgement of any `timed_batch` has arrived.
+    has_timed_ack: bool,
     /// The offsets and send time of the batch whose acknowledgement gives the next round-trip sample.
     timed_batch: Option<(Range<u64>, Time)>,
     /// How much longer than the estimated round trip the peer may currently hold an acknowledgement.
@@ -84,6 +86,7 @@ impl Sender {
             is_queueing: false,
             is_link_full: false,
             round_trip: DelayEstimator::default(),
+            has_timed_ack: false,
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
             timeout_at: Time::NEVER,
@@ -180,13 +183,21 @@ impl Sender {
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(batch, _)| batch.end <= received_offset) {
-            self.round_trip.record_sample(context.now - sent_at);
+            self.record_round_trip(context, context.now - sent_at);
             self.is_queueing = context.now - sent_at > self.round_trip.get_min() + context.get_suspicion_timeout() / 10;
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
         self.timeout_count = 0;
         self.restart_timer(context);
         Ok(())
+    }
+
+    /// The shortest round trip extends the peer's timeouts. One late acknowledgement, which a peer that has since failed
+    /// can have sent, must not set it, so a long first sample counts only if the next one confirms it.
+    fn record_round_trip(&mut self, context: &Context, sample: Duration) {
+        if std::mem::replace(&mut self.has_timed_ack, true) || sample < context.get_suspicion_timeout() {
+            self.round_trip.record_sample(sample);
+        }
     }
 
     fn restart_timer(&mut self, context: &Context) {

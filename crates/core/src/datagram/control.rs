@@ -93,6 +93,10 @@ pub(crate) enum Control {
     /// Answers a datagram for an earlier incarnation: the sender is now in this generation, which has a quorum.
     /// A ring member of another generation must verify its own quorum again.
     ActiveGeneration(u64),
+    /// Answers a [`Control::Reattach`]: the generation has a quorum, and will either serve or remove this incarnation.
+    Admitted {
+        incarnation: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

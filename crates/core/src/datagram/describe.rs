@@ -41,7 +41,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Claim(_) | Control::Denial(_) => "Probe",
         Control::Redirect(_) | Control::Offer { .. } => "Offer",
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
-        Control::Reattach { .. } => "Reattach",
+        Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",
         Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
         Control::Decided(_) => "Decided",
         Control::Ring { message, .. } => match message {

@@ -128,6 +128,9 @@ impl Member {
         let sequencer = &self.upstream.replicated.sequencer;
         match sequencer.find_slot(incarnation) {
             Some(slot) => {
+                if sequencer.has_quorum && self.is_working(context) {
+                    context.send_control(address, &Control::Admitted { incarnation });
+                }
                 let conditions = self.circulation.get_conditions(context);
                 let other_slot = context
                     .random

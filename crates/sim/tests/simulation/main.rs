@@ -16,6 +16,7 @@ mod host_changes;
 mod intake_fairness;
 mod large_group_tables;
 mod large_ring;
+mod leaf_contact;
 mod log_safety;
 mod mass_changes;
 mod member_blame;
