@@ -406,9 +406,16 @@ fn idle_daemon_accepts_a_burst_after_a_host_list_change() {
 
 /// Tests the check: `Noise` is not exported, so it stands for a bug that disconnects clients of the next generation.
 #[test]
-#[should_panic(expected = "no fault explains it")]
-fn lost_ring_excuses_no_later_disconnect_in_the_next_generation() {
-    let mut parameters = Parameters { seed: 1, ..build_ring_parameters(15, 3) };
+fn lost_ring_explains_no_later_disconnect_in_the_next_generation() {
+    for seed in 0..4 {
+        let panic = std::panic::catch_unwind(|| disconnect_leaf_after_lost_ring(seed)).expect_err("the check passed");
+        let message = panic.downcast_ref::<String>().expect("the check's message is formatted");
+        assert!(message.contains("no fault explains it"), "seed {seed}: {message}");
+    }
+}
+
+fn disconnect_leaf_after_lost_ring(seed: u64) {
+    let mut parameters = Parameters { seed, ..build_ring_parameters(15, 3) };
     parameters.settings.removal_timeout = 3 * SECOND;
     let mut loaded = LoadedCluster::start_default(parameters);
     loaded.run_fault(Fault::Crash(loaded.ring[..2].to_vec()), MILLISECOND);

@@ -1,13 +1,13 @@
 //! With followers and long hops, a token holder also orders the records of the other members.
 
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_uniform_loss, get_wait};
 
 /// Starts a ring of 9 with 3 followers, and hops of 2 ms.
-fn start_cluster() -> LoadedCluster {
-    let mut parameters = build_parameters(12);
+fn start_cluster(seed: u64) -> LoadedCluster {
+    let mut parameters = Parameters { seed, ..build_parameters(12) };
     (parameters.network.delay, parameters.tuning.replica_count) = (2 * MILLISECOND, Some(12));
     let workload = WorkloadParameters { safe_probability: 0.0, ..WorkloadParameters::new(24) };
     let mut simulation = ordercast_sim::Simulation::form_cluster(parameters);
@@ -15,22 +15,30 @@ fn start_cluster() -> LoadedCluster {
     LoadedCluster::load_simulation(simulation, workload)
 }
 
-/// Between members, the backups take up to 3 hops, and the commit 2. The sender's own visit would be up to 9 hops away.
+/// Between members, the backups take up to 4 hops, of which the batch interval is 2, and the commit takes 2. With 4
+/// hops to a token holder that is 10 at worst. The sender's own visit would be up to 9 hops away.
 #[test]
-fn record_waits_at_most_four_hops_for_a_token_holder() {
-    let loaded = start_cluster();
-    let ring = loaded.ring.clone();
-    let deliveries = loaded.finish_run().list_deliveries();
-    let included = deliveries
-        .iter()
-        .filter(|(sample, hosts)| sample.service == Service::Agreed && hosts.iter().all(|host| ring.contains(host)));
-    let max_wait = included.map(|(sample, _)| get_wait(sample)).max().expect("a message was delivered");
-    assert!(max_wait <= 19 * MILLISECOND, "a message waited {max_wait:?}");
+fn record_waits_about_four_hops_for_a_token_holder() {
+    for seed in 0..8 {
+        let loaded = start_cluster(seed);
+        let ring = loaded.ring.clone();
+        let deliveries = loaded.finish_run().list_deliveries();
+        let included = deliveries.iter().filter(|(sample, hosts)| {
+            sample.service == Service::Agreed && hosts.iter().all(|host| ring.contains(host))
+        });
+        let mut waits = Vec::from_iter(included.map(|(sample, _)| get_wait(sample)));
+        waits.sort_unstable();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+        assert!(p50 <= 13 * MILLISECOND, "seed {seed}: the median wait is {p50:?}");
+        assert!(p99 <= 18 * MILLISECOND, "seed {seed}: the p99 is {p99:?}");
+        // A record that arrives just after the token needs a second holder.
+        assert!(max <= 24 * MILLISECOND, "seed {seed}: a message waited {max:?}");
+    }
 }
 
 #[test]
 fn lost_late_and_repeated_messages_lose_no_record_across_a_reformation() {
-    let mut loaded = start_cluster();
+    let mut loaded = start_cluster(0);
     let filter = Filter::Kind("ForwardedRecords");
     let delay = Impairment::Delay { probability: 0.3, min: MILLISECOND, max: 50 * MILLISECOND };
     let duplication = Impairment::Duplication { probability: 0.3, max_delay: 50 * MILLISECOND };
