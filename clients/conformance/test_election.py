@@ -54,8 +54,10 @@ def test_leader_that_stops_receiving_has_no_token_when_successor_starts(start_cl
 
 def test_renewals_extend_the_term_and_are_no_events(start_cluster, connect_client):
     (socket_path,) = start_cluster().socket_paths
+    # The leader does not renew while the test starts a process, which can take longer than the lease.
+    sender = connect_client(socket_path)
     leader, token = open_leader(connect_client, socket_path, lease=2)
-    connect_client(socket_path).send(["dispatch#election"], b"malformed")
+    sender.send(["dispatch#election"], b"malformed")
     with pytest.raises(ClientError, match="timeout"):
         leader.receive(2.5)
     assert leader.run_command("get_fencing_token", name="dispatch") == token

@@ -91,7 +91,8 @@ fn default_key_file_that_is_not_private_is_refused() {
     directory.expect_refusal(text, &["key_file", "keygen", ".ordercast.key", "0644"]);
     fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
     // Only root can change the owner, and only root could read the file afterward.
-    if std::os::unix::fs::chown(&path, Some(65_534), None).is_ok() {
+    let other_user = std::os::unix::fs::MetadataExt::uid(&fs::metadata(&path).unwrap()) + 1000;
+    if std::os::unix::fs::chown(&path, Some(other_user), None).is_ok() {
         directory.expect_refusal(text, &[".ordercast.key", "another user"]);
     }
 }
