@@ -137,8 +137,9 @@ fn describe_event(event: &Event) -> String {
         Event::Demotion { daemon, reason } => {
             format!("demotion of {} ({})", escape_text(daemon), VariantName(reason))
         }
-        Event::SlowHost { lateness_us, mean_lateness_us } => format!(
-            "this host is too slow for a replica: {lateness_us} us late, against a mean of {mean_lateness_us} us"
+        Event::SlowReplica { daemon, score, threshold, delay_us, loss_permille } => format!(
+            "{} is slow: score {score} above {threshold}, from a delay of {delay_us} us and a loss of {loss_permille} in 1000",
+            escape_text(daemon)
         ),
         Event::Resumption { daemon } => format!("resumption of {}", escape_text(daemon)),
         Event::Removal { daemon, reason } => format!("removal of {} ({})", escape_text(daemon), VariantName(reason)),
@@ -157,9 +158,6 @@ fn describe_event(event: &Event) -> String {
         }
         Event::Refusal(refusal) => refusal.to_string(),
         Event::MulticastFallback => "multicast datagrams do not arrive, so the ring uses unicast".to_owned(),
-        Event::LeafShareChange { percent } => {
-            format!("this ring member takes {percent}% of the usual number of leaves")
-        }
         Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

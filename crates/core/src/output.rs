@@ -41,6 +41,9 @@ pub trait Output {
     /// Asks that the datagrams pushed so far leave now, because they include the token.
     fn flush_datagrams(&mut self);
 
+    /// The total size of the pushed datagrams, once for each destination.
+    fn get_pushed_bytes(&self) -> u64;
+
     /// A hint that [`Output::deliver_frame`] is about to be called for these clients.
     fn prefetch_clients(&mut self, _clients: &[ClientKey]) {}
 

@@ -201,6 +201,10 @@ impl Participant {
                 self.is_rolled_back |= member.is_some_and(|member| member.is_rolled_back());
                 self.replica.handle_decision(context, config);
             }
+            (Control::Ping(ping), _) => self.replica.lateness_meter.handle_ping(context, source, ping),
+            (Control::LatenessReport { incarnation, lateness }, Some(member)) => {
+                member.handle_lateness_report(context.now, incarnation, lateness)
+            }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {
                 self.confirmed_at = context.now

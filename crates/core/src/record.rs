@@ -134,10 +134,6 @@ pub(crate) enum StateChange {
     Remove(RemovalReason),
     /// Makes a follower a leaf. A suspension or a removal does that too.
     Demote(DemotionReason),
-    /// Demotes followers on slow hosts, but only while there are more replicas than this.
-    DemoteSlow {
-        min_replica_count: u16,
-    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -179,8 +175,6 @@ pub(crate) enum ControlRecord {
     RingChange(RingChange),
     /// Makes leaves that have loaded a snapshot replicas.
     AddFollowers(Vec<Attachment>),
-    /// Sets a ring member's `leaf_share`, and moves leaves accordingly.
-    SetLeafShare(Attachment, u8),
     ReportStop(StopReport),
     /// Makes every replica store its digest under this number, and report it.
     Checkpoint(u64),

@@ -203,9 +203,9 @@ pub enum ReformationReason {
     BrokenLink,
     /// The removed member is stopping gracefully.
     GracefulStop,
-    /// The removed member lost or reordered many datagrams. Check its link, its MTU and multicast routing.
+    /// The removed member lost many datagrams. Check its link, its MTU and multicast routing.
     PacketLoss,
-    /// The removed member stopped applying the log.
+    /// The removed member was far later than the others, or stopped applying the log.
     SlowMember,
 }
 
@@ -230,12 +230,10 @@ pub enum SuspensionReason {
 pub enum DemotionReason {
     /// Its reports do not arrive.
     Unresponsive,
-    /// Its link lost datagrams, or it was much slower than the other replicas.
-    Degraded,
+    /// See [`Event::SlowReplica`].
+    Slow,
     /// It applies the log too slowly.
     Lagging,
-    /// Its host is far later than the others. Its own log has the figures.
-    SlowHost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,11 +272,14 @@ pub enum Event {
         daemon: String,
         reason: DemotionReason,
     },
-    /// This replica asks to become a leaf, because its backups answer this much later than at best.
-    SlowHost {
-        lateness_us: u64,
-        /// Of the other replicas.
-        mean_lateness_us: u64,
+    /// The leader takes the role from a replica whose `score` is above `threshold`. Only the leader reports it.
+    SlowReplica {
+        daemon: String,
+        score: u32,
+        threshold: u32,
+        /// The inputs of the score: the mean excess delay of the replica's pings, and their loss.
+        delay_us: u32,
+        loss_permille: u16,
     },
     Removal {
         daemon: String,
@@ -318,11 +319,6 @@ pub enum Event {
     /// Nothing is ordered, because the ring cannot verify its quorum before the lease expires. Only the leader reports it.
     SlowRing {
         lease_ms: u64,
-    },
-    /// This ring member now asks for `percent` of the usual number of leaves. Less than 100 means that its link or CPU
-    /// has limited the cluster.
-    LeafShareChange {
-        percent: u32,
     },
     /// This daemon now runs by these settings of its cluster.
     SettingsChange(DynamicSettings),

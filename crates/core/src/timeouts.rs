@@ -53,6 +53,30 @@ impl Timeouts {
     pub const PROMISE_WAIT: Timeout = Timeout::from_millis(40);
 }
 
+/// Slow replicas.
+impl Timeouts {
+    pub const PING_INTERVAL: Timeout = Timeout::from_millis(10);
+    pub const IDLE_PING_INTERVAL: Timeout = Timeout::from_millis(500);
+    /// A ping counts as lost while it has had no reply for this much longer than the shortest round trip.
+    pub const PING_TIMEOUT: Timeout = Timeout::from_millis(60);
+    /// The mean delay of pings that each role tolerates among replicas that are not late at all.
+    pub const FOLLOWER_LATENESS: Timeout = Timeout::from_millis(2);
+    pub const MEMBER_LATENESS: Timeout = Timeout::from_millis(5);
+    pub const LATENESS_REPORT_INTERVAL: Timeout = Timeout::from_millis(100);
+    pub const LATENESS_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
+    /// How long after an unusual load a replica is not slow.
+    pub const LOAD_EXEMPTION: Timeout = Timeout::from_millis(700);
+    /// While the token is this late, a member pings even without traffic.
+    pub const LATE_TOKEN: Timeout = Timeout::from_millis(35);
+    /// A promise states which part of the pings in the first period was late by the second.
+    pub const RECENT_PING_PERIOD: Timeout = Timeout::from_millis(150);
+    pub const LATE_PING: Timeout = Timeout::from_millis(20);
+    /// How long a slow member stays for its replacement, if the ring can do without it.
+    pub const REPLACEMENT_WAIT: Timeout = Timeout::from_millis(400);
+    /// The first wait of a daemon that has lost its role.
+    pub const MIN_PROMOTION_BACKOFF: Timeout = Timeout::from_millis(500);
+}
+
 /// The quorum lease.
 impl Timeouts {
     pub const BASE_LEASE: Timeout = Timeout::from_millis(1200);
@@ -104,6 +128,10 @@ assert_shorter!(8 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
 // Neither an idle ring nor deferred input looks like a failure, or gets a pre-vote granted.
 assert_shorter!(IDLE_HOLD, MAX_INPUT_DEFERRAL => SUCCESSOR_SILENCE);
 assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);
+// An idle ring causes no pings, and a stalled one has enough of them by its reformation.
+assert_shorter!(IDLE_HOLD => LATE_TOKEN);
+assert_shorter!(LATE_TOKEN, 4 * PING_INTERVAL, LATE_PING => MIN_SILENCE_LIMIT);
+assert_shorter!(IDLE_PING_INTERVAL, LATENESS_REPORT_INTERVAL => LATENESS_REPORT_LIFETIME);
 // A lease outlasts the longest silence limit, the reformation that follows, and the two rounds that renew it.
 assert_shorter!(MAX_SILENCE_LIMIT, 2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => BASE_LEASE);
 assert_shorter!(2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => REDUCED_LEASE);

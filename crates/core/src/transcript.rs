@@ -115,6 +115,10 @@ struct DatagramRecorder {
 }
 
 impl Output for DatagramRecorder {
+    fn get_pushed_bytes(&self) -> u64 {
+        0
+    }
+
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
         self.destinations = destinations.to_vec();
     }

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use ordercast_core::status::{Event, ReformationReason};
-use ordercast_sim::{Report, TraceLevel, get_host_name, run_seed};
+use ordercast_core::status::Event;
+use ordercast_sim::{Report, TraceLevel, run_seed};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -38,10 +38,7 @@ struct Totals {
     virtual_time: Duration,
     delivery_count: u64,
     iteration_count: u64,
-    /// How often a ring member has changed its share of the leaves, and in how many runs.
-    share_change_count: usize,
-    share_change_run_count: u64,
-    /// Runs in which a promotion has removed a member that had reduced its share.
+    /// Runs in which the leader has found a replica slow.
     replacement_run_count: u64,
     /// The wall time and the seed.
     slowest_run: (Duration, u64),
@@ -55,14 +52,8 @@ impl Totals {
         self.virtual_time += Duration::from_nanos(report.end_time.0);
         self.delivery_count += report.analysis.summary.delivery_count;
         self.iteration_count += report.iteration_count;
-        let changes = report.events.iter().filter(|reported| matches!(reported.event, Event::LeafShareChange { .. }));
-        let slow_names = Vec::from_iter(changes.map(|reported| get_host_name(reported.host)));
-        self.share_change_count += slow_names.len();
-        self.share_change_run_count += u64::from(!slow_names.is_empty());
-        self.replacement_run_count += u64::from(report.events.iter().any(|reported| {
-            matches!(&reported.event, Event::Reformation { reason: ReformationReason::Promotion, removed, .. }
-                if removed.iter().any(|name| slow_names.contains(name)))
-        }));
+        self.replacement_run_count +=
+            u64::from(report.events.iter().any(|reported| matches!(reported.event, Event::SlowReplica { .. })));
         for (kind, count) in &report.datagram_counts {
             *self.datagram_counts.entry(kind).or_default() += count;
         }
@@ -105,8 +96,7 @@ fn main() -> ExitCode {
     let Totals { passed_count, failed_seeds, virtual_time, delivery_count, iteration_count, .. } = &totals;
     println!("datagrams: {:?}", totals.datagram_counts);
     println!("{virtual_time:.0?} of virtual time, {iteration_count} iterations, {delivery_count} deliveries");
-    println!("{} changes of a leaf share in {} runs", totals.share_change_count, totals.share_change_run_count);
-    println!("a slow member was replaced in {} runs", totals.replacement_run_count);
+    println!("a replica was slow in {} runs", totals.replacement_run_count);
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);
     println!("{passed_count} seeds passed and {} failed in {:.1?}", failed_seeds.len(), start.elapsed());
     if failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -53,6 +53,11 @@ impl Output for HostOutput<'_> {
 
     fn flush_datagrams(&mut self) {}
 
+    fn get_pushed_bytes(&self) -> u64 {
+        let usage = self.transport.network.usages[self.host];
+        usage.sent_bytes + usage.dropped_bytes
+    }
+
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]) {
         self.output_count += 1;
         self.clients.receive_frame(self.now, self.host, client, frame);

@@ -1,5 +1,5 @@
-//! A random schedule that makes the links of ring members too slow for their leaves, so that those move to other
-//! members. Further faults then strike during a move, or during the replacement of a slow member.
+//! A random schedule that makes the links of ring members too slow for their leaves, so that the leader
+//! replaces them. Further faults then strike during a replacement.
 
 use std::time::Duration;
 
@@ -7,21 +7,19 @@ use fastrand::Rng;
 use ordercast_core::status::Event;
 
 use crate::quorum_faults::{draw_sides, split_generations};
-use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset};
+use crate::random::{draw_duration, draw_element, draw_log_duration, draw_subset};
 use crate::random_faults::FaultSchedule;
 use crate::{Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger};
 
-const SHARE_CHANGE: Trigger = Trigger::Event(|event| matches!(event, Event::LeafShareChange { .. }));
+const SLOW_REPLICA: Trigger = Trigger::Event(|event| matches!(event, Event::SlowReplica { .. }));
 /// A slower link could not carry a full window within the token timeout.
 const MIN_BYTES_PER_SUSPICION_TIMEOUT: u64 = 1 << 20;
 
 pub(crate) fn run_slow_link_faults(rng: &mut Rng, simulation: &mut Simulation) {
     let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
     let slow_links = slow_down_links(rng, simulation);
-    if draw_chance(rng, 0.3) {
+    for _ in 0..rng.usize(1..=3) {
         disturb_replacement(rng, simulation);
-    } else {
-        disturb_moves(rng, simulation);
     }
     // A light load suffices for the rest, and is much faster to simulate.
     let workload = simulation.get_workload_mut();
@@ -39,32 +37,14 @@ pub(crate) fn run_slow_link_faults(rng: &mut Rng, simulation: &mut Simulation) {
     }
 }
 
-fn disturb_moves(rng: &mut Rng, simulation: &mut Simulation) {
-    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
-    for _ in 0..rng.usize(2..=6) {
-        let Some([member, _]) = simulation.run_until_trigger(SHARE_CHANGE, 12 * suspicion_timeout) else { break };
-        // The first changes of a share often move no leaf, and most faults would end the series.
-        if rng.bool() {
-            run_brief_fault(rng, simulation, member);
-        }
-    }
-}
-
-/// Makes the first member that reduces its share delay its streams and the token too, so that the leader replaces it.
 fn disturb_replacement(rng: &mut Rng, simulation: &mut Simulation) {
     let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
-    let Some([member, _]) = simulation.run_until_trigger(SHARE_CHANGE, 12 * suspicion_timeout) else { return };
-    let delay = suspicion_timeout / 3;
-    let impairment = Impairment::Delay { probability: 1.0, min: delay, max: delay };
-    let rules =
-        ["Token", "StreamDown"].map(|kind| LinkRule::impair_outbound(&[member], Filter::Kind(kind), impairment));
-    let slowdown = simulation.cluster.inject_fault(Fault::Noise(rules.into()));
+    let Some([leader, _]) = simulation.run_until_trigger(SLOW_REPLICA, 12 * suspicion_timeout) else { return };
     let trigger = Trigger::Datagram(draw_element(rng, &["TransferDown", "Prepare", "Accept", "Decided"]));
-    if let Some(hosts) = simulation.run_until_trigger(trigger, 50 * suspicion_timeout) {
-        let host = draw_element(rng, &[member, hosts[0], hosts[1]]);
+    if let Some(hosts) = simulation.run_until_trigger(trigger, 20 * suspicion_timeout) {
+        let host = draw_element(rng, &[leader, hosts[0], hosts[1]]);
         run_brief_fault(rng, simulation, host);
     }
-    simulation.cluster.heal_fault(slowdown);
 }
 
 fn run_brief_fault(rng: &mut Rng, simulation: &mut Simulation, member: HostIndex) {

@@ -60,8 +60,6 @@ pub(crate) struct Sender {
     timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
-    /// When such a request last reported reordering.
-    pub reordering_reported_at: Option<Time>,
     /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
     retransmitted_offsets: Range<u64>,
     /// When the first gap was last retransmitted.
@@ -92,7 +90,6 @@ impl Sender {
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
-            reordering_reported_at: None,
             retransmitted_offsets: 0..0,
             retransmitted_at: Time(0),
             advanced_at: Time(0),
@@ -262,9 +259,7 @@ impl Sender {
             .collect();
         // Neither reordering nor scattered loss is congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
-        if is_reordered {
-            self.reordering_reported_at = Some(context.now);
-        } else if lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
+        if !is_reordered && lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
             self.halve_congestion_window();
         }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::dynamic_settings::SettingsProposal;
+use crate::failure_detector::{LatenessReport, Ping};
 use crate::record::StopReport;
 use crate::reformation::ReformationMessage;
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
@@ -96,6 +97,12 @@ pub(crate) enum Control {
     /// Answers a [`Control::Reattach`]: the generation has a quorum, and will either serve or remove this incarnation.
     Admitted {
         incarnation: u64,
+    },
+    Ping(Ping),
+    /// From a replica to the leader.
+    LatenessReport {
+        incarnation: u64,
+        lateness: LatenessReport,
     },
 }
 

@@ -9,7 +9,7 @@ use crate::version::{VersionRange, decode_versioned};
 pub const DATAGRAM_KINDS: &[&str] = &[
     "Probe", "Offer", "Join", "Reattach", "Removed", "Decided", "Token", "Progress", "RepairRequest", "PreVote",
     "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown", "TransferUp",
-    "FeedDown", "FeedUp", "Link", "ForwardedRecords", "Heartbeat",
+    "FeedDown", "FeedUp", "Link", "ForwardedRecords", "Heartbeat", "Ping", "LatenessReport",
 ];
 
 /// Returns the name of a datagram's message type. Closely related types share one name.
@@ -43,6 +43,8 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",
         Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
+        Control::Ping(_) => "Ping",
+        Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
         Control::Ring { message, .. } => match message {
             RingMessage::Token(_) => "Token",

@@ -1,16 +1,16 @@
 //! Decides that a daemon is silent, slow or lossy. `placement` and the sequencer act on the result.
 
-mod health;
 mod lateness;
 mod leaf_detector;
 mod leaf_verdict;
-mod link_check;
 mod payload_wait;
 mod progress_tracker;
+mod slow_replica;
+mod stalled_member;
 mod state_change_batcher;
 
-pub(crate) use health::Health;
-pub(crate) use lateness::Lateness;
+pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
-pub(crate) use link_check::LinkCheck;
+pub(crate) use slow_replica::SlowReplicaDetector;
+pub(crate) use stalled_member::StalledMemberDetector;
 pub(crate) use state_change_batcher::StateChangeBatcher;

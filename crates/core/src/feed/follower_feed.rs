@@ -5,10 +5,7 @@ use std::time::Duration;
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::{peek_frame, split_frame};
 
-use super::{
-    ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, has_recent_loss,
-    send_paced_data,
-};
+use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
@@ -23,10 +20,6 @@ use crate::status::{DemotionReason, SuspensionReason};
 /// In silence limits: how long a follower may leave its feed unanswered, and how far it may lag.
 const REPORT_LIMIT_COUNT: u32 = 3;
 const LAG_LIMIT_COUNT: u32 = 3;
-/// In suspicion timeouts: the `degraded_time` at which a follower is demoted. One delay counts for at most a second.
-const DEGRADED_TIMEOUT_COUNT: u32 = 15;
-/// A degraded feed has this many times the mean peak delay of all daemons.
-const SLOW_DELAY_FACTOR: u32 = 3;
 
 pub(super) struct FollowerFeed {
     pub channel: Channel,
@@ -35,8 +28,6 @@ pub(super) struct FollowerFeed {
     is_suspect: bool,
     opened_at: Time,
     peak_delay: PeakDelay,
-    /// The time for which this feed has been degraded and most others have not, less the remaining time.
-    degraded_time: Duration,
     /// The last entry that the follower has or is being sent. `None` until it has stated that.
     sent_seq: Option<u64>,
     /// Whether the next entry has left this replica's log.
@@ -70,7 +61,6 @@ impl FollowerFeed {
             is_suspect: feed.is_suspect,
             opened_at: now,
             peak_delay: PeakDelay::default(),
-            degraded_time: Duration::ZERO,
             sent_seq: None,
             is_entry_missing: false,
             sent_epoch: 0,
@@ -209,38 +199,16 @@ impl FollowerFeed {
         silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now) + burst_delay))
     }
 
-    /// Whether the feed loses datagrams in either direction, or is far slower than the average daemon.
-    pub fn is_degraded(&self, context: &Context, conditions: &RingConditions) -> bool {
-        let mean_delay = conditions.load.unwrap_or_default().get_mean_peak_delay();
-        let max_delay = self.channel.sender.round_trip.get_min()
-            + context.get_suspicion_timeout() / 10
-            + SLOW_DELAY_FACTOR * mean_delay;
-        self.peak_delay.get_delay(context.now) > max_delay
-            || has_recent_loss(context, &self.channel)
-            || self.report.has_lost_data
-    }
-
-    /// `is_outlier` is whether the feed is degraded, and the feeder or the whole network is not the likelier cause.
-    pub fn update_degraded_time(&mut self, context: &Context, elapsed: Duration, is_outlier: bool) {
-        self.degraded_time = if is_outlier {
-            (self.degraded_time + elapsed).min(2 * DEGRADED_TIMEOUT_COUNT * context.get_suspicion_timeout())
-        } else {
-            self.degraded_time.saturating_sub(elapsed)
-        };
-    }
-
     fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
         self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
     }
 
-    /// `is_feeder_suspect` is whether most of this replica's feeds are degraded.
     pub fn assess_follower(
         &self,
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
         burst_delay: Duration,
-        is_feeder_suspect: bool,
     ) -> ChangeRequests {
         let mut requests = ChangeRequests::default();
         if self.is_report_current(context, conditions) {
@@ -248,8 +216,6 @@ impl FollowerFeed {
         }
         let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
         let silence = self.measure_silence(context, burst_delay);
-        // The feeder then probably loses its own role first.
-        let feeder_delay = if is_feeder_suspect { DEGRADED_TIMEOUT_COUNT * limit } else { Duration::ZERO };
         let are_most_lagging = conditions.load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
@@ -258,20 +224,16 @@ impl FollowerFeed {
             _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
                 StateChange::Demote(DemotionReason::Unresponsive)
             }
-            _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit + feeder_delay => {
+            _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit => {
                 // A report answers a status, which a stalled feed does not deliver.
                 let is_stalled = self.reported_at.is_some()
                     && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
                 StateChange::Demote(if is_stalled { DemotionReason::Lagging } else { DemotionReason::Unresponsive })
             }
             _ if self.is_entry_missing
-                || (self.get_lag(context) > LAG_LIMIT_COUNT * limit + burst_delay + feeder_delay
-                    && !are_most_lagging) =>
+                || (self.get_lag(context) > LAG_LIMIT_COUNT * limit + burst_delay && !are_most_lagging) =>
             {
                 StateChange::Demote(DemotionReason::Lagging)
-            }
-            _ if self.degraded_time > DEGRADED_TIMEOUT_COUNT * context.get_suspicion_timeout() => {
-                StateChange::Demote(DemotionReason::Degraded)
             }
             _ => {
                 requests.is_imminent[ChangeKind::Suspend as usize] |= silence > limit * 2 / 3;
@@ -289,8 +251,6 @@ impl FollowerFeed {
         let peak_delay = self.peak_delay.get_delay(context.now).min(2 * context.get_suspicion_timeout());
         let feed_delay_us = (peak_delay.as_micros() as u32).saturating_mul(load.daemon_count.into());
         load.total_peak_delay_us = load.total_peak_delay_us.max(feed_delay_us);
-        load.degraded_feed_count =
-            load.degraded_feed_count.saturating_add(self.is_degraded(context, conditions).into());
         match () {
             _ if !self.is_report_current(context, conditions) => {
                 Load { daemon_count: load.daemon_count, ..Load::default() }

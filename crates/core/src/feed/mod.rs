@@ -51,8 +51,6 @@ pub(crate) struct FeedReport {
     pub applied_seq: u64,
     pub load: Load,
     pub requests: ChangeRequests,
-    /// See [`has_recent_loss`]. It concerns the follower's end of the feed.
-    pub has_lost_data: bool,
     /// The last `lease_round` that each of those daemons has echoed.
     pub echoes: Vec<(Attachment, u64)>,
 }
@@ -76,21 +74,6 @@ pub(crate) fn send_paced_data(context: &mut Context, channel: &mut Channel, send
         *send_at = context.now + interval.min(MAX_SEND_INTERVAL);
     }
     channel.poll_timers(context);
-}
-
-/// Whether the other end of a feed has just requested missing data.
-pub(crate) fn has_recent_loss(context: &Context, channel: &Channel) -> bool {
-    channel
-        .sender
-        .loss_reported_at
-        .is_some_and(|reported_at| context.now - reported_at < context.get_suspicion_timeout())
-}
-
-/// Otherwise the network or the load is the cause, and no change of roles would help.
-fn is_degradation_rare(sequencer: &Sequencer, conditions: &RingConditions) -> bool {
-    conditions
-        .load
-        .is_some_and(|load| 3 * u32::from(load.degraded_feed_count) <= sequencer.replicas.followers.count_slots())
 }
 
 /// The followers' control records that wait for the token, or for this replica's own feed.
@@ -126,8 +109,6 @@ pub(crate) struct Feeds {
     /// The epoch that this replica has applied.
     epoch: u32,
     assessed_at: Time,
-    /// The sequencer's position at that time.
-    assessed_position: u64,
 }
 
 impl Feeds {
@@ -148,10 +129,6 @@ impl Feeds {
     pub fn find_channel(&mut self, source: SocketAddr, header: &ChannelHeader) -> Option<&mut Channel> {
         let mut channels = self.feeds.iter_mut().map(|feed| &mut feed.channel);
         channels.find(|channel| channel.peer == source && channel.is_addressed_by(header))
-    }
-
-    pub fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
-        self.feeds.iter().map(|feed| &feed.channel)
     }
 
     pub fn receive_messages(&mut self, context: &mut Context) {
@@ -196,15 +173,6 @@ impl Feeds {
         self.feeds.iter().flat_map(|feed| feed.report.echoes.iter().copied())
     }
 
-    fn are_most_degraded(&self, context: &Context, conditions: &RingConditions) -> bool {
-        self.feeds.iter().filter(|feed| feed.is_degraded(context, conditions)).count() > self.feeds.len().div_ceil(2)
-    }
-
-    /// Whether this replica is the likeliest cause of its degraded feeds.
-    pub fn is_feeder_degraded(&self, context: &Context, sequencer: &Sequencer, conditions: &RingConditions) -> bool {
-        self.are_most_degraded(context, conditions) && is_degradation_rare(sequencer, conditions)
-    }
-
     /// Returns the followers' requests, and those about the followers. It runs each time that the ring has made progress.
     /// `burst_delay` is how long this replica's own bursts may delay its data.
     pub fn assess_followers(
@@ -216,22 +184,12 @@ impl Feeds {
     ) -> ChangeRequests {
         let elapsed = context.now - std::mem::replace(&mut self.assessed_at, context.now);
         let has_stalled = conditions.is_stall(context, elapsed);
-        let is_feeder_suspect = self.are_most_degraded(context, conditions);
-        let are_few_degraded = !is_feeder_suspect && is_degradation_rare(sequencer, conditions);
-        // Without traffic a degraded feed delays nobody, and one large message can be its cause.
-        let has_traffic = std::mem::replace(&mut self.assessed_position, sequencer.position) < sequencer.position;
-        // Nothing shows which end of a sole feed is the cause, so the feeder's own feeder must decide first.
-        let counted_time = elapsed.min(context.get_suspicion_timeout()) / if self.feeds.len() == 1 { 2 } else { 1 };
         let mut requests = ChangeRequests::default();
         for feed in &mut self.feeds {
             if has_stalled {
                 feed.timers_started_at = context.now;
             }
-            let is_outlier = are_few_degraded && feed.is_degraded(context, conditions);
-            if has_traffic || !is_outlier {
-                feed.update_degraded_time(context, counted_time, is_outlier);
-            }
-            requests.merge(feed.assess_follower(context, sequencer, conditions, burst_delay, is_feeder_suspect));
+            requests.merge(feed.assess_follower(context, sequencer, conditions, burst_delay));
         }
         requests
     }

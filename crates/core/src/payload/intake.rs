@@ -15,7 +15,6 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::delay_estimator::DelayEstimator;
-use crate::failure_detector::Lateness;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::stream::Streams;
@@ -25,7 +24,6 @@ const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_RELEASED_BYTES: usize = 256 << 10;
 /// How soon records that backpressure has held back are examined again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_SAMPLED_BATCH_BYTES: usize = 64 << 10;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
 
@@ -52,8 +50,6 @@ pub(crate) struct Intake {
     /// When it last has.
     ordered_at: Time,
     window: IntakeWindow,
-    pub lateness: Lateness,
-    large_batch_acked_at: Time,
 }
 
 impl Intake {
@@ -82,12 +78,6 @@ impl Intake {
         if let Some(sent_at) = batch.record_ack(context.now, peer) {
             let delay = context.now - sent_at;
             self.backups.ack_delay.record_sample(delay);
-            // A large batch, and any behind it, is late on every host.
-            if batch.byte_count > MAX_SAMPLED_BATCH_BYTES {
-                self.large_batch_acked_at = context.now;
-            } else if sent_at > self.large_batch_acked_at {
-                self.lateness.record_sample(context, delay - self.backups.ack_delay.get_min());
-            }
         }
     }
 

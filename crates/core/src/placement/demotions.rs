@@ -1,4 +1,4 @@
-//! The leader's memory of recent failures, from which the planner's backoffs derive.
+//! The leader's backoffs: how long a daemon that has lost its role gets no other.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -8,73 +8,63 @@ use hashbrown::{HashMap, HashSet};
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
-use crate::record::StateChange;
-use crate::ring::ChangeRequests;
 use crate::sequencer::{Daemon, Sequencer};
-use crate::status::DemotionReason;
+use crate::timeouts::Timeouts;
 
 /// After this long without a failure, a backoff starts again from the shortest.
 const BACKOFF_EXPIRY: Duration = Duration::from_secs(120);
-/// For each of the last three times that a host was slow, how long it gets no follower.
-const SLOW_HOST_BACKOFF: Duration = Duration::from_secs(30);
-/// How long after a daemon's failure other failure domains are preferred, even slow ones.
+const MAX_DOUBLING_COUNT: u32 = 6;
+/// A leaf has no score, so only a new term as a follower shows whether a slow host has recovered. That delays every
+/// safe message, so such a backoff starts this many doublings higher.
+const SLOW_DOUBLING_COUNT: u32 = 5;
+/// How long after a daemon's failure other failure domains are preferred.
 const DOMAIN_AVOIDANCE_TIME: Duration = Duration::from_secs(15);
-/// In suspicion timeouts: how long after a failure a slow member stays, because the recovery needs the links.
-const RECOVERY_TIMEOUT_COUNT: u32 = 40;
 
 #[derive(Default)]
 struct Backoff {
     last_at: Time,
     /// Since the last gap of [`BACKOFF_EXPIRY`].
     count: u32,
+    is_slow: bool,
 }
 
 impl Backoff {
-    fn record_failure(&mut self, now: Time) {
-        self.count = if now - self.last_at < BACKOFF_EXPIRY { self.count.saturating_add(1) } else { 1 };
-        self.last_at = now;
+    fn record_failure(&mut self, now: Time, is_slow: bool) {
+        let count = if now - self.last_at < BACKOFF_EXPIRY { self.count.saturating_add(1) } else { 1 };
+        *self = Self { last_at: now, count, is_slow };
     }
 
     /// At most `max_count` failures count.
     fn has_ended(&self, context: &Context, max_count: u32) -> bool {
-        let exponent = self.count.min(max_count).saturating_sub(1).min(6);
-        context.now >= self.last_at + 5 * context.get_suspicion_timeout() * (1 << exponent)
+        let count = self.count.min(max_count);
+        let slow_count = if self.is_slow && count > 0 { SLOW_DOUBLING_COUNT } else { 0 };
+        let doubling_count = count.saturating_sub(1).saturating_add(slow_count).min(MAX_DOUBLING_COUNT);
+        context.now >= self.last_at + context.get_duration(Timeouts::MIN_PROMOTION_BACKOFF) * (1 << doubling_count)
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Demotions {
-    /// The times that each daemon was suspended, demoted or replaced, or failed as a learner.
+    /// The times that each daemon was suspended or demoted, or failed as a learner.
     daemons: HashMap<Slot, Backoff>,
-    /// The hosts whose follower was demoted as slow.
-    slow_hosts: HashMap<IpAddr, Backoff>,
-    /// The replacements of slow members, which gain nothing if every candidate is slow too.
-    replacements: Backoff,
-    /// The last suspension, demotion or failed transfer.
-    failed_at: Time,
+    /// The series of slow members in which each had just replaced the last. The cause then moves with the role.
+    replacements: Option<Backoff>,
 }
 
 impl Demotions {
-    pub fn record_demotion(&mut self, now: Time, slot: Slot) {
-        self.daemons.entry(slot).or_default().record_failure(now);
-        self.failed_at = now;
+    pub fn record_demotion(&mut self, now: Time, slot: Slot, is_slow: bool) {
+        self.daemons.entry(slot).or_default().record_failure(now, is_slow);
     }
 
-    pub fn record_replacement(&mut self, now: Time, slot: Slot) {
-        self.daemons.entry(slot).or_default().record_failure(now);
-        self.replacements.record_failure(now);
+    /// `is_new_member` is whether the last reformation had promoted that member.
+    pub fn record_replacement(&mut self, now: Time, is_new_member: bool) {
+        let mut backoff = self.replacements.take().filter(|_| is_new_member).unwrap_or_default();
+        backoff.record_failure(now, false);
+        self.replacements = Some(backoff);
     }
 
-    pub fn record_slow_host(&mut self, now: Time, host: IpAddr) {
-        self.slow_hosts.retain(|_, backoff| now - backoff.last_at < BACKOFF_EXPIRY);
-        self.slow_hosts.entry(host).or_default().record_failure(now);
-    }
-
-    /// A leaf has no score, so only a new trial shows whether its host has recovered. That costs every safe message.
-    pub fn is_host_slow(&self, context: &Context, host: IpAddr) -> bool {
-        self.slow_hosts
-            .get(&host)
-            .is_some_and(|backoff| context.now - backoff.last_at < SLOW_HOST_BACKOFF * backoff.count.min(3))
+    pub fn can_replace_member(&self, context: &Context, is_new_member: bool) -> bool {
+        !is_new_member || self.replacements.as_ref().is_none_or(|backoff| backoff.has_ended(context, u32::MAX))
     }
 
     pub fn get_last_time(&self, slot: Slot) -> Option<Time> {
@@ -86,23 +76,14 @@ impl Demotions {
         self.daemons.get(&slot).is_none_or(|backoff| backoff.has_ended(context, daemon.failure_count))
     }
 
-    pub fn can_replace_member(&self, context: &Context) -> bool {
-        context.now - self.failed_at >= RECOVERY_TIMEOUT_COUNT * context.get_suspicion_timeout()
-            && self.replacements.has_ended(context, u32::MAX)
-    }
-
-    /// Degraded followers share the backoff of slow members, because the cause can be a load that moves with the leaves.
-    pub fn limit_optional_demotions(&mut self, context: &Context, requests: &mut ChangeRequests) {
-        requests.due.retain(|&(change, attachment)| {
-            if change != StateChange::Demote(DemotionReason::Degraded) {
-                return true;
-            }
-            let is_allowed = self.can_replace_member(context);
-            if is_allowed {
-                self.record_replacement(context.now, attachment.slot);
-            }
-            is_allowed
-        });
+    /// The other daemons on the host of a slow one are slow too.
+    pub fn list_slow_hosts(&self, context: &Context, sequencer: &Sequencer) -> HashSet<IpAddr> {
+        (self.daemons.iter().filter(|(_, backoff)| backoff.is_slow))
+            .filter_map(|(&slot, _)| {
+                sequencer.find_daemon(slot).filter(|daemon| !self.can_promote(context, slot, daemon))
+            })
+            .map(|daemon| daemon.identity.address.ip())
+            .collect()
     }
 
     /// Daemons in one domain often share the cause of a failure, such as their host's link.

@@ -31,10 +31,10 @@ pub(crate) fn compute_replica_count(config: &Config) -> usize {
     config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
 }
 
-/// Returns how many replicas remain however many are slow. If more left, the load on the others would make those slow too.
-pub(crate) fn compute_min_replica_count(config: &Config, sequencer: &Sequencer) -> u16 {
+/// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
+pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
-    (replica_count - replica_count / 6) as u16
+    sequencer.replicas.all.count_slots() as usize > replica_count - replica_count.div_ceil(6)
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
@@ -55,10 +55,11 @@ pub(super) fn select_followers(
     }
     // Unless `replica_count` demands it, a second replica on a host would only add to the load on its link.
     let is_one_per_host = replica_count <= count_hosts(context.config);
+    let slow_hosts = demotions.list_slow_hosts(context, sequencer);
     let mut candidates = Vec::from_iter((sequencer.iterate_daemons()).filter(|&(slot, daemon)| {
         sequencer.is_promotable_leaf(slot)
             && demotions.can_promote(context, slot, daemon)
-            && !(is_one_per_host && demotions.is_host_slow(context, daemon.identity.address.ip()))
+            && !(is_one_per_host && slow_hosts.contains(&daemon.identity.address.ip()))
     }));
     let (mut host_counts, mut domain_counts) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
     let mut counted = Vec::from_iter(sequencer.replicas.all.iterate_slots());

@@ -2,9 +2,7 @@
 
 mod demotions;
 mod follower_selection;
-mod leaf_share;
 mod planner;
 
-pub(crate) use follower_selection::{compute_min_replica_count, compute_replica_count};
-pub(crate) use leaf_share::LeafShare;
+pub(crate) use follower_selection::compute_replica_count;
 pub(crate) use planner::Planner;

@@ -1,22 +1,22 @@
 //! The leader's choice of ring members: it promotes daemons, and takes stopping, slow or lossy members off the ring.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::demotions::Demotions;
-use super::follower_selection::{compute_replica_count, select_followers};
+use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers};
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{ChannelHeader, Malformed};
-use crate::failure_detector::Health;
+use crate::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::failure_domains::{count_by_domain, interleave_domains};
-use crate::record::ControlRecord;
+use crate::record::{ControlRecord, StateChange};
 use crate::reformation::{Plan, get_min_member_count, restore_members};
 use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number};
 use crate::ring::{Circulation, Peer, Ring};
-use crate::sequencer::{Daemon, FULL_LEAF_SHARE, Sequencer};
-use crate::status::ReformationReason;
+use crate::sequencer::{Daemon, Sequencer};
+use crate::status::{DemotionReason, ReformationReason};
+use crate::timeouts::Timeouts;
 
 /// Further transfers wait while the snapshots in progress add up to this.
 const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
@@ -28,10 +28,6 @@ const MAX_LEARNERS_PER_MEMBER: usize = 8;
 const TYPICAL_GROUP_BYTES: usize = 200;
 /// A transfer is abandoned once the log that is kept for it has this size.
 const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
-/// A member with this `leaf_share` or less is replaced while the token is slow. See `journal/leaf-shares.md`.
-const MAX_SLOW_SHARE: u8 = FULL_LEAF_SHARE / 2;
-/// In suspicion timeouts: how long both must last, because the token is also slow until the moves have taken effect.
-const SLOW_TIMEOUT_COUNT: u32 = 20;
 
 #[derive(Default)]
 pub(crate) struct Planner {
@@ -41,11 +37,14 @@ pub(crate) struct Planner {
     transfer_count: u64,
     snapshot_bytes: usize,
     pub demotions: Demotions,
-    health: Health,
+    pub slow_replicas: SlowReplicaDetector,
+    stalled_members: StalledMemberDetector,
+    /// No further follower is demoted as slow before this, so that the last demotion is applied first.
+    follower_demotion_at: Time,
+    /// Since when a member has been slow.
+    slow_since: Option<Time>,
     /// When a learner was first ready in this epoch.
     ready_at: Option<Time>,
-    /// Since when a member's share has been small and the token slow.
-    slow_since: Option<Time>,
     /// The `seq` of an entry that some member has, and the deadline for its commit.
     commit_target: Option<(u64, Time)>,
     tick_at: Time,
@@ -57,17 +56,11 @@ pub(crate) struct Planner {
 }
 
 fn get_peer(daemon: &Daemon) -> Peer {
-    Peer { incarnation: daemon.identity.incarnation, address: daemon.identity.address }
+    Peer::from(&daemon.identity)
 }
 
 fn get_domain(sequencer: &Sequencer, peer: Peer) -> &str {
     sequencer.find_slot(peer.incarnation).map_or("", |slot| &sequencer.get_daemon(slot).identity.failure_domain)
-}
-
-/// Returns the index of the member with the smallest share, if that is at most [`MAX_SLOW_SHARE`].
-fn find_slow_index(sequencer: &Sequencer, members: &[Peer]) -> Option<usize> {
-    let (leaf_share, index) = members.iter().map(|&peer| sequencer.get_leaf_share(peer.incarnation)).zip(0..).min()?;
-    (leaf_share <= MAX_SLOW_SHARE).then_some(index)
 }
 
 /// Spreads each domain's members evenly around the ring, and keeps the leader.
@@ -132,8 +125,9 @@ impl Planner {
         });
         let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
         let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
-        let fault = self.health.find_fault(context, ring, circulation, !self.transfers.is_empty());
-        let fault = fault.and_then(|(index, reason)| Some((*ring.config.members.get(index)?, reason)));
+        let fault = self.poll_faults(context, ring, upstream, circulation);
+        let replicated = &mut upstream.replicated;
+        let sequencer = &replicated.sequencer;
         let faulty = fault.map(|(peer, _)| peer).filter(|peer| members.contains(peer));
         members.retain(|&peer| Some(peer) != faulty);
         let is_committing = self.check_commit_progress(context, ring, circulation);
@@ -150,22 +144,10 @@ impl Planner {
         // After a failure, a snapshot would compete with the backlog that the stall has left.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
-        // Fewer leaves do not help a member that delays the token. It stays until its replacement is ready.
-        let reported_index = circulation.summary.and_then(|summary| summary.load.slow_member_index).map(usize::from);
-        let slow_index = (reported_index.or_else(|| find_slow_index(sequencer, &members)))
-            .filter(|&index| members.len() == context.config.settings.ring_size && index < members.len());
-        let is_replacement_due =
-            self.check_slow_time(context, circulation, slow_index.is_some()) || reported_index.is_some();
-        // Any promotion would replace that member, also one that only spreads the ring over failure domains.
-        if slow_index.is_some() && !self.demotions.can_replace_member(context) {
-            return None;
-        }
         // A follower has the state of a member already.
         let mut promoted = Vec::new();
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
-            let replaced = slow_index.filter(|_| is_replacement_due).map(|index| members[index]);
-            let staying = members.iter().copied().filter(|&peer| Some(peer) != replaced);
-            let mut learners = self.select_learners(context, sequencer, staying);
+            let mut learners = self.select_learners(context, sequencer, members.iter().copied());
             let is_follower = |peer: &mut Peer| {
                 sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
             };
@@ -184,6 +166,10 @@ impl Planner {
         }
         let sequencer = &replicated.sequencer;
         let max_lag = circulation.get_token_timeout(context) / 2;
+        // One reformation then replaces the slow member, unless the transfer takes long.
+        let is_waiting = |since| context.now - since < context.get_duration(Timeouts::REPLACEMENT_WAIT);
+        let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
+        let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
         let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
         ready.extend(promoted);
@@ -198,22 +184,61 @@ impl Planner {
             restore_members(&mut members, leaving.into_iter().filter_map(add_index), min_member_count);
         }
         let reason = match fault {
-            Some((peer, reason)) if !members.contains(&peer) => reason,
+            Some((peer, reason)) if !members.contains(&peer) => {
+                self.demotions.record_replacement(context.now, ring.is_new_member(&peer));
+                reason
+            }
             _ if stopping.iter().any(|peer| !members.contains(peer)) => ReformationReason::GracefulStop,
             _ if ready.is_empty() && members.len() == ring.get_member_count() => return None,
             _ => ReformationReason::Promotion,
         };
-        if let Some(index) = slow_index {
-            self.demotions.record_replacement(context.now, sequencer.find_slot(members.remove(index).incarnation)?);
-        }
         while members.len() > context.config.settings.ring_size {
             let counts = count_by_domain(&members, |peer| get_domain(sequencer, peer));
-            let rank_member =
-                |peer| (counts[get_domain(sequencer, peer)], Reverse(sequencer.get_leaf_share(peer.incarnation)));
-            members.remove((0..members.len()).max_by_key(|&index| rank_member(members[index]))?);
+            members.remove((0..members.len()).max_by_key(|&index| counts[get_domain(sequencer, members[index])])?);
+        }
+        // The fault for which a learner was prepared has ended.
+        if members == ring.config.members {
+            (self.transfers, self.ready_at) = (Vec::new(), None);
+            return None;
         }
         order_members(sequencer, &mut members);
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason })
+    }
+
+    /// Demotes a slow follower, and returns a member that must leave the ring.
+    fn poll_faults(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        upstream: &mut Upstream,
+        circulation: &Circulation,
+    ) -> Option<(Peer, ReformationReason)> {
+        let sequencer = &upstream.replicated.sequencer;
+        let (followers, members): (Vec<_>, Vec<_>) = (self.slow_replicas.list_slow_replicas(context, sequencer))
+            .into_iter()
+            .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
+        if let Some(follower) = followers.first()
+            && context.now >= self.follower_demotion_at
+            && can_spare_replica(context.config, sequencer)
+        {
+            self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
+            let (change, attachment) =
+                (StateChange::Demote(DemotionReason::Slow), sequencer.get_attachment(follower.slot));
+            upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+        }
+        let slow_since = self.slow_since.take().unwrap_or(context.now);
+        for member in members {
+            let peer = get_peer(sequencer.get_daemon(member.slot));
+            if self.demotions.can_replace_member(context, ring.is_new_member(&peer)) {
+                self.slow_since = Some(slow_since);
+                return Some((
+                    peer,
+                    if member.is_lossy { ReformationReason::PacketLoss } else { ReformationReason::SlowMember },
+                ));
+            }
+        }
+        let index = self.stalled_members.find_stalled_index(context, ring, circulation, !self.transfers.is_empty())?;
+        Some((*ring.config.members.get(index)?, ReformationReason::SlowMember))
     }
 
     /// The transfers end once this member has applied the record.
@@ -242,14 +267,6 @@ impl Planner {
             transfer.poll_output(context, ring, &replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
         }
-    }
-
-    /// Returns whether a member's share has been small, and the token slow, for [`SLOW_TIMEOUT_COUNT`].
-    fn check_slow_time(&mut self, context: &Context, circulation: &Circulation, has_small_share: bool) -> bool {
-        let suspicion_timeout = context.get_suspicion_timeout();
-        let is_slow = has_small_share && circulation.get_rotation_time() > suspicion_timeout / 3;
-        self.slow_since = self.slow_since.or(Some(context.now)).filter(|_| is_slow);
-        self.slow_since.is_some_and(|since| context.now - since > SLOW_TIMEOUT_COUNT * suspicion_timeout)
     }
 
     /// Returns whether each entry is committed within two token timeouts.
@@ -285,7 +302,7 @@ impl Planner {
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
             let is_unreachable = transfer.get_silence(now) > 10 * context.get_suspicion_timeout();
             if has_failed || is_unreachable {
-                self.demotions.record_demotion(now, slot);
+                self.demotions.record_demotion(now, slot, false);
             }
             !has_failed && !is_unreachable
         });
@@ -348,13 +365,16 @@ impl Planner {
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
-                let domain = daemon.identity.failure_domain.as_str();
-                let domain_rank = (affected_domains.contains(domain), Reverse(sequencer.get_domain_share(domain)));
+                let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
                 // No transfer tests a follower, and one that has failed unnoticed would stop the next ring.
                 let is_lagging =
                     daemon.feed.is_some() && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0];
-                let failure_rank = (daemon.failure_count, self.demotions.get_last_time(slot));
-                (is_lagging, count_domain(daemon), daemon.feed.is_none(), domain_rank, failure_rank)
+                let failure_rank = (
+                    daemon.failure_count,
+                    self.slow_replicas.get_score(context, slot),
+                    self.demotions.get_last_time(slot),
+                );
+                (is_lagging, count_domain(daemon), daemon.feed.is_none(), is_domain_affected, failure_rank)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

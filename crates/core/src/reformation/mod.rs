@@ -2,9 +2,9 @@
 
 mod broadcast;
 mod coordinator;
+mod cut;
 mod heartbeats;
-mod probe;
-mod proposal;
+mod members;
 mod redundancy;
 #[cfg(test)]
 mod tests;
@@ -33,10 +33,12 @@ pub(crate) struct Promise {
     pub known_hop: u64,
     pub accepted: Option<(Ballot, RingConfig)>,
     pub is_successor_silent: bool,
-    /// A silence that has just ended causes a probe for loss, but blames neither member.
-    pub was_successor_silent: bool,
+    /// See [`RecentRounds`](crate::failure_detector::RecentRounds).
+    pub late_permille: u16,
     /// Whether the entry after `aru` has been requested many times without an answer.
     pub is_repair_failing: bool,
+    /// Whether the member knows of an entry after `aru`.
+    pub has_gap: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,8 +144,9 @@ impl Reformation {
                             known_hop: ring.known_hop,
                             accepted: self.accepted.clone(),
                             is_successor_silent,
-                            was_successor_silent: circulation.was_successor_silent(context),
+                            late_permille: ring.recent_rounds.late_permille,
                             is_repair_failing: ring.is_repair_failing(),
+                            has_gap: ring.log.iterate_incomplete(1).next().is_some(),
                         },
                     )
                 }))

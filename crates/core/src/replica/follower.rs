@@ -9,13 +9,8 @@ use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
-use crate::feed::{
-    DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, has_recent_loss, send_paced_data,
-};
-use crate::placement::compute_min_replica_count;
-use crate::record::StateChange;
-use crate::ring::{Ring, RingConditions, RingConfig};
-use crate::status::Event;
+use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::ring::{Ring, RingConfig};
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
@@ -50,8 +45,6 @@ pub(super) struct Follower {
     pub first_number: u64,
     status: FeedStatus,
     assessed_visit_count: Option<u64>,
-    /// Whether it asks for its own demotion.
-    is_slow: bool,
 }
 
 impl Follower {
@@ -62,7 +55,6 @@ impl Follower {
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
-            is_slow: false,
             ring,
             upstream,
         }
@@ -139,8 +131,7 @@ impl Follower {
                 }
                 DownMessage::Status(status, total_bytes) => {
                     (self.status, *taken_bytes, *has_status) = (status, total_bytes, true);
-                    // That concerns the feeder's link.
-                    self.status.conditions.is_link_lossy = false;
+                    self.status.conditions.is_link_late = self.ring.recent_rounds.is_late();
                     self.upstream.set_lease_round(status.lease_round);
                 }
             }
@@ -196,19 +187,12 @@ impl Follower {
         {
             return;
         }
-        let mut report = FeedReport {
+        let report = FeedReport {
             applied_seq: self.upstream.replicated.applied_seq,
             requests: self.upstream.assess_daemons(context, conditions),
             load: self.upstream.measure_load(context, conditions),
-            has_lost_data: has_recent_loss(context, channel),
             echoes: self.upstream.iterate_echoes().collect(),
         };
-        let request = check_lateness(context, &self.upstream, conditions, self.is_slow);
-        self.is_slow = request.is_some();
-        let sequencer = &self.upstream.replicated.sequencer;
-        if let Some((change, slot)) = request.zip(sequencer.find_slot(self.upstream.incarnation)) {
-            report.requests.due.push((change, sequencer.get_attachment(slot)));
-        }
         write_control_records(context, &mut self.upstream, channel);
         write_message(channel.sender.get_tail(), &UpMessage::Report(report));
     }
@@ -219,27 +203,4 @@ fn write_control_records(context: &Context, upstream: &mut Upstream, channel: &m
     if !records.is_empty() {
         write_message(channel.sender.get_tail(), &UpMessage::ControlRecords(records));
     }
-}
-
-/// Returns the request for this follower's demotion if it is too slow for its role, and reports why unless `is_reported`.
-fn check_lateness(
-    context: &mut Context,
-    upstream: &Upstream,
-    conditions: &RingConditions,
-    is_reported: bool,
-) -> Option<StateChange> {
-    let sequencer = &upstream.replicated.sequencer;
-    let replica_count = sequencer.replicas.all.count_slots();
-    let (score, mean) = upstream.exchange.intake.lateness.find_excess(context, conditions.load?.lateness)?;
-    let min_replica_count = compute_min_replica_count(context.config, sequencer);
-    if replica_count <= min_replica_count.into() {
-        return None;
-    }
-    if !is_reported {
-        context.output.report_event(Event::SlowHost {
-            lateness_us: score.as_micros() as u64,
-            mean_lateness_us: mean.as_micros() as u64,
-        });
-    }
-    Some(StateChange::DemoteSlow { min_replica_count })
 }

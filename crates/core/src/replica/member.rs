@@ -6,8 +6,8 @@ use super::lease::QuorumLease;
 use super::upstream::Upstream;
 use crate::context::Context;
 use crate::datagram::{Control, Identity, RingMessage};
-use crate::failure_detector::{LinkCheck, StateChangeBatcher};
-use crate::placement::{LeafShare, Planner};
+use crate::failure_detector::{LatenessReport, StateChangeBatcher};
+use crate::placement::Planner;
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
@@ -28,8 +28,6 @@ pub(crate) struct Member {
     pub(super) reformation: Reformation,
     forwarding: Forwarding,
     batcher: StateChangeBatcher,
-    leaf_share: LeafShare,
-    link_check: LinkCheck,
     lease: QuorumLease,
 
     /// The token's `pinned_seq` at the last visit.
@@ -45,8 +43,6 @@ impl Member {
             reformation: Reformation::new(context, index),
             forwarding: Forwarding::default(),
             batcher: StateChangeBatcher::default(),
-            leaf_share: LeafShare::default(),
-            link_check: LinkCheck::default(),
             lease: QuorumLease::default(),
             planner: Planner::default(),
             pinned_seq: None,
@@ -62,7 +58,6 @@ impl Member {
         self.reformation = Reformation::new(context, index);
         self.forwarding = Forwarding::default();
         self.planner.begin_epoch();
-        self.link_check = LinkCheck::default();
         self.lease.begin_epoch();
         self.upstream.replicated.sequencer.end_export();
     }
@@ -93,18 +88,9 @@ impl Member {
             RingMessage::ForwardedRecords(records) => self.forwarding.handle_records(sender_index, records),
             RingMessage::TokenRequest => self.circulation.handle_token_request(),
             RingMessage::Reformation(message) => {
-                let was_stopped = self.reformation.is_token_stopped();
                 self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message);
-                self.retransmit_after_promise(context, was_stopped);
             }
             RingMessage::RepairRequest(_) | RingMessage::EpochQuery => {}
-        }
-    }
-
-    /// The successor can then tell the coordinator, which can be this member, whether the link works again.
-    fn retransmit_after_promise(&mut self, context: &Context, was_stopped: bool) {
-        if self.reformation.is_token_stopped() && !was_stopped {
-            self.circulation.advance_retransmission(context.now);
         }
     }
 
@@ -117,10 +103,16 @@ impl Member {
         true
     }
 
+    pub fn handle_lateness_report(&mut self, now: Time, incarnation: u64, lateness: LatenessReport) {
+        if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
+            self.planner.slow_replicas.record_report(now, slot, lateness);
+        }
+    }
+
     /// Restarts the backoff before a promotion of `incarnation`.
     pub fn delay_promotion(&mut self, now: Time, incarnation: u64) {
         if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
-            self.planner.demotions.record_demotion(now, slot);
+            self.planner.demotions.record_demotion(now, slot, false);
         }
     }
 
@@ -159,11 +151,9 @@ impl Member {
             self.circulation.poll_acknowledgement(context, &mut self.ring);
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());
-        let was_stopped = self.reformation.is_token_stopped();
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
             return Some(decision);
         }
-        self.retransmit_after_promise(context, was_stopped);
         self.apply_entries(context);
         let conditions = self.circulation.get_conditions(context);
         self.upstream.poll_intake(context, &conditions);
@@ -258,13 +248,7 @@ impl Member {
         };
         let conditions = self.circulation.get_conditions(context);
         let records = self.take_control_records(context, &conditions);
-        let sequencer = &self.upstream.replicated.sequencer;
         for record in records {
-            add_record(&record.encode());
-        }
-        if let Some(slot) = sequencer.find_slot(self.upstream.incarnation)
-            && let Some(record) = self.leaf_share.poll_change(context, sequencer, &mut self.circulation, slot)
-        {
             add_record(&record.encode());
         }
         let lease_state = &mut self.circulation.get_token_mut().lease;
@@ -275,11 +259,6 @@ impl Member {
             self.forwarding.visit_token(token, index, if has_lease { budget_bytes } else { 0 }, &mut add_record);
         self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
         let mut load = self.upstream.measure_load(context, &conditions);
-        load.queueing = self.leaf_share.measure_queueing(&self.upstream);
-        self.circulation.is_link_degraded =
-            self.link_check.check_degradation(context, &self.upstream, &self.circulation, &self.leaf_share);
-        load.slow_member_index =
-            self.ring.index.filter(|_| self.link_check.is_member_slow(context)).map(|index| index as u16);
         let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
         load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
@@ -301,8 +280,7 @@ impl Member {
         change_requests.merge(self.upstream.assess_daemons(context, conditions));
         let mut records = self.upstream.take_control_records(context.now);
         if self.ring.index == Some(0) {
-            let mut change_requests = std::mem::take(change_requests);
-            self.planner.demotions.limit_optional_demotions(context, &mut change_requests);
+            let change_requests = std::mem::take(change_requests);
             records.extend(self.batcher.build_records(
                 context,
                 &self.upstream.replicated.sequencer,
@@ -329,8 +307,7 @@ impl Member {
     fn apply_entries(&mut self, context: &mut Context) {
         for change in self.upstream.apply_entries(context, &self.ring) {
             match change {
-                Change::Demoted(slot) => self.planner.demotions.record_demotion(context.now, slot),
-                Change::SlowHost(host) => self.planner.demotions.record_slow_host(context.now, host),
+                Change::Demoted { slot, is_slow } => self.planner.demotions.record_demotion(context.now, slot, is_slow),
                 Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
                     context.send_control(address, &Control::Removed { incarnation });
                 }

@@ -15,8 +15,9 @@ use std::net::SocketAddr;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::datagram::{ChannelHeader, EntryHeader, Identity, Kind, Malformed, RingMessage};
+use crate::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::descriptor::PayloadId;
+use crate::failure_detector::LatenessMeter;
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::payload::PayloadExchange;
@@ -129,6 +130,7 @@ pub(crate) struct Replica {
     min_feed_number: u64,
     /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
     former_exchange: Option<(PayloadExchange, Time)>,
+    pub lateness_meter: LatenessMeter,
     incremental_drop: IncrementalDrop,
 }
 
@@ -141,6 +143,7 @@ impl Replica {
             announcement: None,
             min_feed_number: 0,
             former_exchange: None,
+            lateness_meter: LatenessMeter::default(),
             incremental_drop: IncrementalDrop::default(),
         }
     }
@@ -179,6 +182,7 @@ impl Replica {
     }
 
     fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
+        self.lateness_meter.clear_samples();
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
     }
@@ -262,6 +266,10 @@ impl Replica {
         sender_index: usize,
         message: RingMessage,
     ) {
+        // A promise must show a stall of this process that has just ended.
+        if matches!(message, RingMessage::Reformation(_)) {
+            self.measure_lateness(context);
+        }
         let Some(ring) = self.get_ring_mut() else { return };
         if !ring.check_epoch(context, source, generation, epoch, false) {
             return;
@@ -294,6 +302,8 @@ impl Replica {
         let epoch = config.epoch;
         ring.install_config(context, config, incarnation);
         let is_member = ring.index.is_some();
+        // The fault that has ended the last epoch may have made this replica late.
+        self.lateness_meter.clear_samples();
         self.min_transfer_number =
             self.min_transfer_number.max(get_first_transfer_number(epoch + u32::from(is_member)));
         self.stage = match std::mem::take(&mut self.stage) {
@@ -441,6 +451,28 @@ impl Replica {
         }
     }
 
+    fn measure_lateness(&mut self, context: &mut Context) {
+        let (ring, upstream) = match &mut self.stage {
+            Stage::Follower(follower) => (&mut follower.ring, &follower.upstream),
+            Stage::Member(member) => (&mut member.ring, &member.upstream),
+            _ => return,
+        };
+        if !self.lateness_meter.poll_pings(context, ring, &upstream.replicated.sequencer) {
+            return;
+        }
+        ring.recent_rounds = self.lateness_meter.measure_recent_rounds(context);
+        if let Some(lateness) = self.lateness_meter.poll_report(context) {
+            let incarnation = self.incarnation;
+            let leader = ring.config.members[0];
+            match &mut self.stage {
+                Stage::Member(member) if leader.incarnation == incarnation => {
+                    member.handle_lateness_report(context.now, incarnation, lateness)
+                }
+                _ => context.send_control(leader.address, &Control::LatenessReport { incarnation, lateness }),
+            }
+        }
+    }
+
     pub fn poll_output(&mut self, context: &mut Context) {
         let removal_timeout = context.config.settings.removal_timeout;
         let has_ended = match &mut self.stage {
@@ -478,6 +510,7 @@ impl Replica {
         if has_ended {
             self.replace_stage(context, Stage::None);
         }
+        self.measure_lateness(context);
         self.announcement.take_if(|announcement| announcement.poll_output(context));
         if let Some((exchange, _)) = &mut self.former_exchange {
             exchange.receive_messages(context, None);

@@ -140,12 +140,6 @@ impl Upstream {
         stream.is_local.then_some(&mut stream.channel)
     }
 
-    /// Iterates over the channels to this replica's leaves and followers.
-    pub fn iterate_channels(&self) -> impl Iterator<Item = &Channel> {
-        let leaves = self.streams.as_slice().iter().filter(|stream| !stream.is_local);
-        leaves.map(|stream| &stream.channel).chain(self.feeds.iterate_channels())
-    }
-
     /// Applies a bounded part of the committed log, and returns the changes that the caller may also have to act on.
     pub(super) fn apply_entries(&mut self, context: &mut Context, ring: &Ring) -> Vec<Change> {
         let now = context.now;
@@ -347,7 +341,6 @@ impl Upstream {
         load.is_backlog_full |= self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
         load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
         load.has_intake = !self.replicated.sequencer.replicas.followers.is_empty();
-        load.lateness = self.exchange.intake.lateness.build_report(context);
         load.merge(self.feeds.measure_load(context, conditions))
     }
 }

@@ -19,7 +19,7 @@ impl ChangeKind {
 
     pub fn classify_change(change: StateChange) -> Self {
         match change {
-            StateChange::Suspend(_) | StateChange::Demote(_) | StateChange::DemoteSlow { .. } => Self::Suspend,
+            StateChange::Suspend(_) | StateChange::Demote(_) => Self::Suspend,
             StateChange::Resume => Self::Resume,
             StateChange::Remove(_) => Self::Remove,
         }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use super::acknowledgements::{Acknowledgements, MIN_BROADCAST_HOP_TIME};
 use super::pacer::Pacer;
 use super::window::{MAX_VISIT_BYTES, Window};
-use super::{Load, Ring, RingConditions, Summary, Token, get_fragment_bytes};
+use super::{Load, Ring, RingConditions, Summary, Token};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
-use crate::delay_estimator::DelayEstimator;
+use crate::status::Event;
 use crate::timeouts::Timeouts;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
@@ -24,10 +24,6 @@ const FORWARDING_HOP_COUNT: u64 = 3;
 const INITIAL_HOP_TIME: Duration = Duration::from_millis(1);
 /// A ring of one has no hop to pace its token while backpressure holds back its records.
 const THROTTLED_VISIT_INTERVAL: Duration = Duration::from_millis(1);
-/// One token retransmission or repair request can be spurious. This many indicate loss.
-const MIN_LOSSY_ATTEMPT_COUNT: u32 = 2;
-/// A slow hop has this many times the delay of the fastest. Random delays or loss on every link give a smaller ratio.
-const SLOW_HOP_FACTOR: u32 = 6;
 
 struct ReceivedToken {
     token: Box<Token>,
@@ -51,19 +47,14 @@ pub(crate) struct Circulation {
     received_hop: u64,
     /// The token that the successor has not acknowledged.
     sent: Option<SentToken>,
-    /// When the successor last acknowledged a token after so long that it had counted as silent.
-    late_ack_at: Option<Time>,
     /// When the token last arrived in this epoch.
     previous_received_at: Option<Time>,
     window: Window,
     pacer: Pacer,
     /// Smoothed rotation time divided by the number of members, so that it carries over to a ring of another size.
     hop_time: Duration,
-    /// From passing a token to its acknowledgement. Unlike [`Ring::round_trip`], it includes retransmissions.
-    pass_time: DelayEstimator,
-    /// One bit for each of the last 8 tokens that this member passed in this epoch, set if the token or a repair
-    /// needed [`MIN_LOSSY_ATTEMPT_COUNT`] attempts.
-    retry_history: u8,
+    /// See [`RingConditions::is_link_late`].
+    is_link_late: bool,
     /// Consecutive tokens that were retransmitted. Their acknowledgements give no round-trip sample, so each lengthens
     /// the next token's timeout instead, as in Karn's algorithm.
     backoff_count: u32,
@@ -77,9 +68,7 @@ pub(crate) struct Circulation {
     /// From the token at the last visit.
     is_ring_busy: bool,
     has_learners: bool,
-    pub is_multicast_disabled: bool,
-    /// Whether this member asks the leader to take it off the ring.
-    pub is_link_degraded: bool,
+    is_multicast_disabled: bool,
 }
 
 impl Circulation {
@@ -94,15 +83,13 @@ impl Circulation {
             received: (index == 0).then_some(ReceivedToken { token, received_at: now, is_held: false }),
             received_hop: u64::from(index == 0),
             sent: None,
-            late_ack_at: None,
             previous_received_at: None,
             window: Window::default(),
             pacer: Pacer::default(),
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
                 .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
-            pass_time: DelayEstimator::default(),
-            retry_history: 0,
+            is_link_late: false,
             backoff_count: 0,
             request_at: None,
             is_requested: false,
@@ -111,7 +98,6 @@ impl Circulation {
             is_ring_busy: false,
             has_learners: false,
             is_multicast_disabled: false,
-            is_link_degraded: false,
         }
     }
 
@@ -132,7 +118,7 @@ impl Circulation {
             load: self.summary.map(|summary| summary.load),
             silence_limit: self.load.get_silence_limit(context.get_suspicion_timeout()),
             rotation_time: self.get_rotation_time(),
-            is_link_lossy: self.retry_history.count_ones() >= 2,
+            is_link_late: self.is_link_late,
             is_ring_busy: self.is_ring_busy,
             has_learners: self.has_learners,
         }
@@ -143,30 +129,6 @@ impl Circulation {
         let unacknowledged = self.sent.as_ref().filter(|sent| ring.known_hop < sent.hop);
         unacknowledged
             .is_some_and(|sent| context.now - sent.sent_at > context.get_duration(Timeouts::SUCCESSOR_SILENCE))
-    }
-
-    /// Whether such a silence has ended within the time of a pre-vote, and may therefore have caused it.
-    pub fn was_successor_silent(&self, context: &Context) -> bool {
-        self.late_ack_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::SUCCESSOR_SILENCE))
-    }
-
-    /// Makes the next retransmission of an unacknowledged token due at `now`.
-    pub fn advance_retransmission(&mut self, now: Time) {
-        if let Some(sent) = &mut self.sent {
-            sent.retry_at = now;
-        }
-    }
-
-    /// How much longer than the path's round trip the successor usually takes to acknowledge the token.
-    fn get_pass_delay(&self) -> Duration {
-        self.pass_time.get_mean() - self.pass_time.get_min()
-    }
-
-    /// Whether the hop to the successor delays the token far more than the fastest hop does.
-    pub fn is_own_hop_slow(&self, context: &Context) -> bool {
-        let Some(summary) = self.summary else { return false };
-        let min_delay = Duration::from_micros(summary.min_pass_delay_us.into());
-        self.get_pass_delay() > SLOW_HOP_FACTOR * min_delay + context.get_suspicion_timeout() / 20
     }
 
     /// The highest hop that the token can reach before this member passes it again.
@@ -247,13 +209,6 @@ impl Circulation {
             if sent.retry_count == 0 {
                 ring.round_trip.record_sample(context.now - sent.sent_at);
             }
-            self.pass_time.record_sample(context.now - sent.sent_at);
-            if context.now - sent.sent_at > context.get_duration(Timeouts::SUCCESSOR_SILENCE) {
-                self.late_ack_at = Some(context.now);
-            }
-            let has_retried =
-                sent.retry_count >= MIN_LOSSY_ATTEMPT_COUNT || ring.has_requested_repair(MIN_LOSSY_ATTEMPT_COUNT);
-            self.retry_history = self.retry_history << 1 | u8::from(has_retried);
         }
         let Some(sent) = &mut self.sent else { return };
         let timeout =
@@ -360,22 +315,23 @@ impl Circulation {
         assert!(ring.is_caught_up());
         assert_eq!(ring.index, Some(self.index));
         let visit_bytes = entries.iter().map(Vec::len).sum();
-        let fragment_count = entries.iter().map(|entry| entry.len().div_ceil(get_fragment_bytes(context)) as u64).sum();
         for entry in entries {
             token.seq += 1;
             ring.log.insert_entry(now, token.seq, entry.into());
         }
         let entry_seqs = first_seq..token.seq + 1;
         self.window.record_visit(&mut token, visit_bytes);
-        ring.loss_meter.record_visit(context, &mut token, fragment_count);
         let is_idle = token.commit_seq == token.seq && !is_busy && !std::mem::take(&mut self.is_requested);
         token.idle_hop_count = if is_idle { token.idle_hop_count.saturating_add(1) } else { 0 };
 
-        if token.is_multicast_disabled != self.is_multicast_disabled {
+        self.is_multicast_disabled |= token.is_multicast_disabled;
+        let uses_multicast = context.config.tuning.multicast_address.is_some() && !self.is_multicast_disabled;
+        if uses_multicast && ring.multicast_check.has_failed(context) {
             self.is_multicast_disabled = true;
-            ring.loss_meter.discard_samples();
+            context.output.report_event(Event::MulticastFallback);
         }
-        ring.queueing_delay = self.load.queueing.get_total().min(self.get_rotation_time());
+        self.is_link_late = ring.recent_rounds.is_late();
+        ring.max_member_delay = Duration::from_micros(self.summary.map_or(0, |summary| summary.max_delay_us).into());
         let report = self.build_report(context, ring, progress_seq, load);
         token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));
         token.is_multicast_disabled = self.is_multicast_disabled;
@@ -456,11 +412,9 @@ impl Circulation {
         Summary {
             min_progress: (progress_seq, self.index as u16),
             max_progress_seq: progress_seq,
-            loss: ring.loss_meter.build_report(self.index as u16),
-            degraded_index: self.is_link_degraded.then_some(self.index as u16),
+            max_delay_us: ring.recent_rounds.delay_us,
             min_receive_buffer_bytes: context.config.tuning.receive_buffer_bytes,
             path_delay_us: (ring.round_trip.get_min() / 2).as_micros() as u32,
-            min_pass_delay_us: self.get_pass_delay().as_micros() as u32,
             load,
         }
     }

@@ -9,7 +9,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 
-const LOSSY_LINK_FACTOR: u32 = 4;
+const LATE_LINK_FACTOR: u32 = 4;
 /// In suspicion timeouts: how long a channel's path counts as new.
 const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
 
@@ -20,8 +20,8 @@ pub(crate) struct RingConditions {
     /// See [`Load::get_silence_limit`].
     pub silence_limit: Duration,
     pub rotation_time: Duration,
-    /// Whether tokens or repairs often need several attempts, which suggests that this daemon's link loses datagrams.
-    pub is_link_lossy: bool,
+    /// Whether many of this daemon's latest pings were lost or late.
+    pub is_link_late: bool,
     /// See [`Token::is_ring_busy`](super::Token::is_ring_busy).
     pub is_ring_busy: bool,
     pub has_learners: bool,
@@ -37,8 +37,8 @@ impl RingConditions {
         opened_at: Time,
         is_suspect: bool,
     ) -> Duration {
-        // A daemon that loses datagrams itself is the likelier cause, and will probably leave the ring first.
-        let mut limit = self.silence_limit * if self.is_link_lossy { LOSSY_LINK_FACTOR } else { 1 };
+        // A daemon that is late itself is the likelier cause, and will probably lose its role first.
+        let mut limit = self.silence_limit * if self.is_link_late { LATE_LINK_FACTOR } else { 1 };
         // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
         let is_path_new = channel.heard_at.is_none()
             || context.now - opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();

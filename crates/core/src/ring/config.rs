@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use serde::{Deserialize, Serialize};
 
+use crate::datagram::Identity;
 use crate::record::{ControlRecord, RingChange};
 use crate::status::ReformationReason;
 
@@ -12,6 +13,12 @@ use crate::status::ReformationReason;
 pub(crate) struct Peer {
     pub incarnation: u64,
     pub address: SocketAddr,
+}
+
+impl From<&Identity> for Peer {
+    fn from(identity: &Identity) -> Self {
+        Self { incarnation: identity.incarnation, address: identity.address }
+    }
 }
 
 /// The value that a reformation decides.

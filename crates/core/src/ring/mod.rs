@@ -7,7 +7,7 @@ mod conditions;
 mod config;
 mod forwarding;
 mod log;
-mod loss;
+mod multicast;
 mod pacer;
 mod repair;
 mod token;
@@ -23,7 +23,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::delay_estimator::DelayEstimator;
-use crate::status::ReformationReason;
+use crate::failure_detector::RecentRounds;
 use acknowledgements::Acknowledgements;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
@@ -32,10 +32,9 @@ pub(crate) use config::{Peer, RingConfig};
 pub(crate) use forwarding::{ForwardedRecords, Forwarding};
 pub(crate) use log::FragmentSet;
 use log::{Fragment, Log};
-use loss::LossMeter;
-pub(crate) use loss::LossReport;
+use multicast::MulticastCheck;
 use repair::Repair;
-pub(crate) use token::{LeaseState, Load, Queueing, Summary, Token};
+pub(crate) use token::{LeaseState, Load, Summary, Token};
 
 /// Entries that every member holds are kept up to this size, for a learner that is about to be promoted.
 const LOG_TAIL_BYTES: usize = 2 << 20;
@@ -62,16 +61,16 @@ pub(crate) struct Ring {
     pub progress_at: Time,
     /// The highest entry of this epoch whose first transmission has begun to arrive, and when it did.
     last_entry: (u64, Time),
-    /// When a reformation after a token timeout last kept every member.
-    pub grace_period_started_at: Option<Time>,
     /// Measured on the hop to the successor.
     pub round_trip: DelayEstimator,
     /// Lengthens this epoch's reformation timeouts. A path longer than the token's longest retry interval gives no sample.
     pub retry_margin: Duration,
     pub repair: Repair,
-    /// The sum of the members' queueing delays at this member's last visit, as far as they also delayed the token.
-    pub queueing_delay: Duration,
-    loss_meter: LossMeter,
+    /// This replica's latest pings.
+    pub recent_rounds: RecentRounds,
+    /// The longest delay of a member's latest ping, at this member's last visit.
+    pub max_member_delay: Duration,
+    multicast_check: MulticastCheck,
     /// The members of the epoch before, which serve the entries up to the cut.
     previous_members: Vec<Peer>,
     /// The indexes in `config.members` of those that `previous_members` lacks.
@@ -92,12 +91,12 @@ impl Ring {
             known_hop: 0,
             progress_at: now,
             last_entry: (0, now),
-            grace_period_started_at: None,
             round_trip: DelayEstimator::default(),
             retry_margin: Duration::ZERO,
             repair: Repair::default(),
-            queueing_delay: Duration::ZERO,
-            loss_meter: LossMeter::default(),
+            recent_rounds: RecentRounds::default(),
+            max_member_delay: Duration::ZERO,
+            multicast_check: MulticastCheck::default(),
             previous_members: Vec::new(),
             promoted_indexes: Vec::new(),
             epoch_notice_at: now,
@@ -125,12 +124,9 @@ impl Ring {
         self.acknowledgements = (self.index)
             .and_then(|index| Acknowledgements::create_for_ring(&context.config.settings, config.members.len(), index));
         (self.known_hop, self.progress_at, self.retry_margin) = (0, now, Duration::ZERO);
-        (self.is_learner, self.repair.preferred_index, self.loss_meter) = (false, None, LossMeter::default());
-        if config.reason == ReformationReason::TokenTimeout && config.members == self.config.members {
-            self.grace_period_started_at = Some(now);
-        }
+        (self.is_learner, self.repair.preferred_index, self.multicast_check) = (false, None, MulticastCheck::default());
         self.previous_members = std::mem::replace(&mut self.config, config).members;
-        let is_promoted = |&index: &usize| !self.previous_members.contains(&self.config.members[index]);
+        let is_promoted = |&index: &usize| self.is_new_member(&self.config.members[index]);
         self.promoted_indexes = (0..self.get_member_count()).filter(is_promoted).collect();
     }
 
@@ -141,6 +137,11 @@ impl Ring {
     /// A reformation can add members whatever its `reason` is.
     pub fn has_promoted_member(&self) -> bool {
         !self.promoted_indexes.is_empty()
+    }
+
+    /// Whether the last reformation has promoted the member `peer`.
+    pub fn is_new_member(&self, peer: &Peer) -> bool {
+        !self.previous_members.contains(peer)
     }
 
     fn get_predecessor_index(&self) -> Option<usize> {
@@ -263,12 +264,11 @@ impl Ring {
             self.repair.request_margin.record_spurious_request();
         }
         self.log.insert_fragment(now, fragment)?;
+        self.multicast_check.record_fragment(now, header.is_repair);
         if !header.is_repair {
             if seq > self.last_entry.0 {
                 self.last_entry = (seq, now);
             }
-            self.loss_meter
-                .record_fragment(seq, Some(header.sender_index.get().into()) == self.get_predecessor_index());
             if self.log.replace_is_requested(seq, false) {
                 self.repair.request_margin.record_spurious_request();
             }

@@ -63,7 +63,7 @@ impl Ring {
     }
 
     /// Whether the entry after `aru` has been requested at least `request_count` times without an answer.
-    pub(super) fn has_requested_repair(&mut self, request_count: u32) -> bool {
+    fn has_requested_repair(&mut self, request_count: u32) -> bool {
         self.log.iterate_incomplete(1).any(|(_, entry)| entry.request_count >= request_count)
     }
 

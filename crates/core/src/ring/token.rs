@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::ChangeRequests;
 use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
-use super::{ChangeRequests, LossReport};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::timeouts::Timeouts;
 
@@ -27,9 +27,6 @@ pub(crate) struct Token {
     pub rotation_bytes: usize,
     /// The records that waited at all members at their last visits. A member's share of the window follows its part.
     pub backlog_bytes: usize,
-    /// The fragments of all entries in this epoch, and of the previous holder's.
-    pub fragment_count: u64,
-    pub visit_fragment_count: u64,
     /// The leaves to which the members also send their entries. The leader sets this.
     pub learners: Vec<Slot>,
     /// The members keep the entries after this one, to repair the gaps of `learners`. The leader sets this.
@@ -86,36 +83,6 @@ pub(crate) struct LeaseState {
     pub omitted_time: Duration,
 }
 
-/// How long the data of one replica waits in queues, or the sum over several.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Queueing {
-    total_delay_us: u32,
-    member_count: u16,
-}
-
-impl Queueing {
-    pub fn new(delay: Duration) -> Self {
-        Self { total_delay_us: delay.as_micros() as u32, member_count: 1 }
-    }
-
-    fn merge(self, other: Self) -> Self {
-        Self {
-            total_delay_us: self.total_delay_us.saturating_add(other.total_delay_us),
-            member_count: self.member_count.saturating_add(other.member_count),
-        }
-    }
-
-    pub fn get_total(self) -> Duration {
-        Duration::from_micros(self.total_delay_us.into())
-    }
-
-    /// Returns the mean delay of the members that are not in `part`, if there are any.
-    pub fn compute_mean_without(self, part: Self) -> Option<Duration> {
-        let member_count = self.member_count.saturating_sub(part.member_count);
-        self.get_total().saturating_sub(part.get_total()).checked_div(member_count.into())
-    }
-}
-
 /// How well a member and its leaves keep up. It controls the admission of client records.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
@@ -133,13 +100,6 @@ pub(crate) struct Load {
     pub dense_upstream_count: u16,
     /// Whether the upstreams limit their records themselves, so that the ring need not.
     pub has_intake: bool,
-    /// The feeds that lose datagrams or are slow.
-    pub degraded_feed_count: u16,
-    /// A member without leaves that delays both the token and its feeds.
-    pub slow_member_index: Option<u16>,
-    pub queueing: Queueing,
-    /// See [`Lateness`](crate::failure_detector::Lateness).
-    pub lateness: Queueing,
 }
 
 impl Load {
@@ -152,10 +112,6 @@ impl Load {
             is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
             dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
             has_intake: self.has_intake || other.has_intake,
-            degraded_feed_count: self.degraded_feed_count.saturating_add(other.degraded_feed_count),
-            slow_member_index: self.slow_member_index.or(other.slow_member_index),
-            queueing: self.queueing.merge(other.queueing),
-            lateness: self.lateness.merge(other.lateness),
         }
     }
 
@@ -184,14 +140,11 @@ pub(crate) struct Summary {
     /// The pair ends with the index of the member.
     pub min_progress: (u64, u16),
     pub max_progress_seq: u64,
-    pub loss: LossReport,
-    /// A member that has found its own link to be the cause of its leaves' lag.
-    pub degraded_index: Option<u16>,
+    /// See [`Ring::max_member_delay`](super::Ring::max_member_delay).
+    pub max_delay_us: u32,
     pub min_receive_buffer_bytes: usize,
     /// The sum of the hops' delays without queueing: the part of a rotation that no reduction of load can remove.
     pub path_delay_us: u32,
-    /// How much longer than its path's round trip the fastest hop takes to acknowledge the token.
-    pub min_pass_delay_us: u32,
     pub load: Load,
 }
 
@@ -200,11 +153,9 @@ impl Summary {
         Summary {
             min_progress: self.min_progress.min(other.min_progress),
             max_progress_seq: self.max_progress_seq.max(other.max_progress_seq),
-            loss: self.loss.merge(other.loss),
-            degraded_index: self.degraded_index.or(other.degraded_index),
+            max_delay_us: self.max_delay_us.max(other.max_delay_us),
             min_receive_buffer_bytes: self.min_receive_buffer_bytes.min(other.min_receive_buffer_bytes),
             path_delay_us: self.path_delay_us.saturating_add(other.path_delay_us),
-            min_pass_delay_us: self.min_pass_delay_us.min(other.min_pass_delay_us),
             load: self.load.merge(other.load),
         }
     }

@@ -4,14 +4,14 @@ use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, FULL_LEAF_SHARE, Feed, Sequencer};
+use super::{Change, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::item::ClusterItem;
 use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
-use crate::status::{DemotionReason, Event, RemovalReason};
+use crate::status::{Event, RemovalReason};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Daemon {
@@ -39,8 +39,6 @@ pub(crate) struct Daemon {
     pub attachment_number: u64,
     /// Whether a failure caused the attachment, and may have affected this daemon too.
     pub is_suspect: bool,
-    /// As a ring member, it gets leaves in proportion to this. From 1 to [`FULL_LEAF_SHARE`].
-    pub leaf_share: u8,
     /// Suspensions and demotions, from which the backoffs derive.
     pub failure_count: u32,
     /// Acknowledgements while it was suspended. Each shows that it is catching up, or is current.
@@ -171,7 +169,6 @@ impl Sequencer {
             feed: None,
             attachment_number: 0,
             is_suspect: false,
-            leaf_share: FULL_LEAF_SHARE,
             failure_count: 0,
             ack_count: 0,
             next_origin_seq: identity.first_origin_seq,
@@ -241,10 +238,7 @@ impl Sequencer {
             StateChange::Resume => ViewCause::Resumed,
             StateChange::Remove(RemovalReason::GracefulStop) => ViewCause::DaemonStopped,
             StateChange::Remove(_) => ViewCause::DaemonFailed,
-            StateChange::Demote(reason) => return self.demote_followers(slots, reason, 0),
-            StateChange::DemoteSlow { min_replica_count } => {
-                return self.demote_followers(slots, DemotionReason::SlowHost, min_replica_count);
-            }
+            StateChange::Demote(reason) => return self.demote_followers(slots, reason),
         };
         if let StateChange::Suspend(reason) = change {
             self.update_waiting_daemons(reason, slots);
@@ -260,7 +254,7 @@ impl Sequencer {
             events.push(match change {
                 StateChange::Suspend(reason) => {
                     self.suspended_daemons.insert(slot);
-                    self.demote_daemon(slot);
+                    self.demote_daemon(slot, false);
                     Event::Suspension { daemon, reason }
                 }
                 StateChange::Resume => {
@@ -272,7 +266,7 @@ impl Sequencer {
                     self.waiting_daemons.remove(slot);
                     Event::Removal { daemon, reason }
                 }
-                StateChange::Demote(_) | StateChange::DemoteSlow { .. } => unreachable!("a demotion causes no view"),
+                StateChange::Demote(_) => unreachable!("a demotion causes no view"),
             });
         }
         events.into_iter().for_each(|event| self.emit_cluster_item(ClusterItem::Event(event), None));
@@ -287,9 +281,9 @@ impl Sequencer {
         self.update_topology();
     }
 
-    pub(super) fn demote_daemon(&mut self, slot: Slot) {
+    pub(super) fn demote_daemon(&mut self, slot: Slot, is_slow: bool) {
         self.get_daemon_mut(slot).failure_count += 1;
-        self.effects.changes.push(Change::Demoted(slot));
+        self.effects.changes.push(Change::Demoted { slot, is_slow });
     }
 
     pub(super) fn begin_stop(&mut self, slot: Slot) {

@@ -25,7 +25,7 @@ mod stops;
 mod topology;
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -61,16 +61,16 @@ use replicas::Replicas;
 use safe::SafeMessages;
 pub(crate) use settings::GenerationSettings;
 use stops::Stops;
-pub(crate) use topology::FULL_LEAF_SHARE;
 
 /// A change that the ring member must act on, beyond forwarding items.
 pub(crate) enum Change {
     /// The daemon has a new attachment.
     Attached(Slot),
     /// The daemon was suspended, or taken off the ring for a fault.
-    Demoted(Slot),
-    /// A follower was demoted for a cause that the other daemons on its host share.
-    SlowHost(IpAddr),
+    Demoted {
+        slot: Slot,
+        is_slow: bool,
+    },
     Removed {
         slot: Slot,
         incarnation: u64,
@@ -124,8 +124,6 @@ pub(crate) struct Sequencer {
     /// Whether the followers have changed within the present record.
     #[serde(skip)]
     is_topology_stale: bool,
-    /// See [`Self::get_domain_share`].
-    reduced_domain_shares: HashMap<String, u8>,
     /// The names of recently removed daemons with the positions of their removals, oldest first.
     removals: VecDeque<(String, u64)>,
     /// The position of the latest removal that `removals` no longer lists.
@@ -179,7 +177,6 @@ impl Sequencer {
             attachment_count: 0,
             replicas: Replicas::default(),
             is_topology_stale: false,
-            reduced_domain_shares: HashMap::new(),
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
             groups: GroupTable::default(),
@@ -252,8 +249,7 @@ impl Sequencer {
             ControlRecord::Admit(identity) => self.admit_daemon(identity),
             ControlRecord::Acknowledge(positions) => self.record_acks(&positions),
             ControlRecord::ChangeState(change, attachments) => {
-                let is_for_active =
-                    matches!(change, StateChange::Suspend(_) | StateChange::Demote(_) | StateChange::DemoteSlow { .. });
+                let is_for_active = matches!(change, StateChange::Suspend(_) | StateChange::Demote(_));
                 let slots = attachments
                     .into_iter()
                     .filter(|&attachment| self.is_current(attachment))
@@ -269,9 +265,6 @@ impl Sequencer {
             }
             ControlRecord::AddFollowers(attachments) => self.add_followers(&attachments),
             ControlRecord::RingChange(change) => self.change_ring(change),
-            ControlRecord::SetLeafShare(attachment, share) if self.is_current(attachment) => {
-                self.set_leaf_share(attachment.slot, share)
-            }
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
             ControlRecord::ContinueDepartures => self.continue_departures(),

@@ -108,17 +108,12 @@ impl Sequencer {
         }
     }
 
-    pub(super) fn demote_followers(&mut self, slots: &DaemonSet, reason: DemotionReason, min_replica_count: u16) {
-        let max_count = self.replicas.all.count_slots().saturating_sub(min_replica_count.into()) as usize;
-        for slot in Vec::from_iter(slots.iterate_intersection(&self.replicas.followers).take(max_count)) {
+    pub(super) fn demote_followers(&mut self, slots: &DaemonSet, reason: DemotionReason) {
+        for slot in Vec::from_iter(slots.iterate_intersection(&self.replicas.followers)) {
             let daemon = self.get_daemon(slot).identity.name.clone();
             self.emit_cluster_item(ClusterItem::Event(Event::Demotion { daemon, reason }), None);
             self.remove_follower(slot);
-            self.demote_daemon(slot);
-            if reason == DemotionReason::SlowHost {
-                let host = self.get_daemon(slot).identity.address.ip();
-                self.effects.changes.push(Change::SlowHost(host));
-            }
+            self.demote_daemon(slot, reason == DemotionReason::Slow);
         }
         self.update_topology();
     }

@@ -1,9 +1,7 @@
-//! The assignment of daemons to upstreams, at admission, at each change of the replicas, and when a share changes.
+//! The assignment of daemons to upstreams, at admission and at each change of the replicas.
 
 use std::cmp::Reverse;
 use std::net::IpAddr;
-
-use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::{Change, Daemon, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
@@ -11,14 +9,11 @@ use crate::item::{ClusterItem, RingState};
 use crate::record::{RingChange, StateChange};
 use crate::status::{ReformationReason, RemovalReason, SuspensionReason};
 
-pub(crate) const FULL_LEAF_SHARE: u8 = 8;
-
 /// A replica that can take leaves, and the slots of those that it has.
 struct Upstream {
     incarnation: u64,
     failure_domain: String,
     host: Option<IpAddr>,
-    leaf_share: usize,
     max_leaf_count: usize,
     /// Its part of the leaves, rounded up.
     max_kept_count: usize,
@@ -29,24 +24,17 @@ impl Upstream {
     fn has_capacity(&self) -> bool {
         self.leaves.len() < self.max_leaf_count
     }
-
-    /// The number of leaves with one more, relative to the share.
-    fn get_next_load(&self) -> usize {
-        ((self.leaves.len() + 1) << 16) / self.leaf_share
-    }
 }
 
-/// Divides `leaf_count` among `upstreams` by their shares. The remainder goes to those that would lose the most leaves.
+/// Divides `leaf_count` among `upstreams`. The remainder goes to those that would lose the most leaves.
 fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
-    let total_share: usize = upstreams.iter().map(|upstream| upstream.leaf_share).sum();
-    let (mut upstreams, mut remainder) = (Vec::from_iter(upstreams), leaf_count);
+    let (upstream_count, mut upstreams) = (upstreams.len().max(1), Vec::from_iter(upstreams));
     for upstream in &mut upstreams {
-        upstream.max_leaf_count = leaf_count * upstream.leaf_share / total_share;
-        upstream.max_kept_count = (leaf_count * upstream.leaf_share).div_ceil(total_share);
-        remainder -= upstream.max_leaf_count;
+        upstream.max_leaf_count = leaf_count / upstream_count;
+        upstream.max_kept_count = leaf_count.div_ceil(upstream_count);
     }
     upstreams.sort_by_key(|upstream| Reverse(upstream.leaves.len().saturating_sub(upstream.max_leaf_count)));
-    upstreams.into_iter().take(remainder).for_each(|upstream| upstream.max_leaf_count += 1);
+    upstreams.into_iter().take(leaf_count % upstream_count).for_each(|upstream| upstream.max_leaf_count += 1);
 }
 
 /// Returns the least loaded upstream in the failure domain of `daemon` that has room for a leaf.
@@ -55,7 +43,7 @@ fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> 
     (0..upstreams.len())
         .filter(|&index| upstreams[index].failure_domain == daemon.identity.failure_domain)
         .filter(|&index| upstreams[index].has_capacity())
-        .min_by_key(|&index| upstreams[index].get_next_load())
+        .min_by_key(|&index| upstreams[index].leaves.len())
 }
 
 impl Sequencer {
@@ -82,7 +70,6 @@ impl Sequencer {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
                 host: daemon.map(|daemon| daemon.identity.address.ip()),
-                leaf_share: self.get_leaf_share(incarnation).into(),
                 max_leaf_count: 0,
                 max_kept_count: 0,
                 leaves: Vec::new(),
@@ -106,7 +93,7 @@ impl Sequencer {
         (upstreams, unassigned_leaves)
     }
 
-    /// Returns the only upstream on the host of the daemon in `slot`. Their stream uses no link, whatever its share.
+    /// Returns the only upstream on the host of the daemon in `slot`. Their stream uses no link.
     fn find_host_upstream(&self, upstreams: &[Upstream], slot: Slot) -> Option<usize> {
         if self.replicas.followers.is_empty() {
             return None;
@@ -126,7 +113,7 @@ impl Sequencer {
             .find_host_upstream(&upstreams, slot)
             .or_else(|| find_near_upstream(&upstreams, daemon))
             .map(|index| &upstreams[index])
-            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.get_next_load()));
+            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.leaves.len()));
         self.attach_daemon(slot, upstream.map_or(daemon.upstream, |upstream| upstream.incarnation));
     }
 
@@ -157,8 +144,6 @@ impl Sequencer {
                 continue;
             };
             self.end_replication(slot);
-            self.record_domain_share(slot);
-            self.get_daemon_mut(slot).leaf_share = FULL_LEAF_SHARE;
             if self.get_daemon(slot).needs_lost_payload {
                 blocked.insert(slot);
             } else if self.get_daemon(slot).is_stopping {
@@ -166,7 +151,7 @@ impl Sequencer {
             } else if !change.retired.contains(&incarnation) {
                 silent.insert(slot);
             } else if change.reason != ReformationReason::Promotion {
-                self.demote_daemon(slot);
+                self.demote_daemon(slot, false);
                 demoted.insert(slot);
             }
         }
@@ -186,33 +171,6 @@ impl Sequencer {
         }
         self.assign_feeders(true);
         self.effects.changes.push(Change::RingChanged);
-    }
-
-    pub fn get_leaf_share(&self, incarnation: u64) -> u8 {
-        self.find_slot(incarnation).map_or(FULL_LEAF_SHARE, |slot| self.get_daemon(slot).leaf_share)
-    }
-
-    /// The latest `leaf_share` of a member in `failure_domain`.
-    pub fn get_domain_share(&self, failure_domain: &str) -> u8 {
-        self.reduced_domain_shares.get(failure_domain).copied().unwrap_or(FULL_LEAF_SHARE)
-    }
-
-    fn record_domain_share(&mut self, slot: Slot) {
-        let daemon = self.get_daemon(slot);
-        let (failure_domain, leaf_share) = (daemon.identity.failure_domain.clone(), daemon.leaf_share);
-        self.reduced_domain_shares.remove(&failure_domain);
-        if leaf_share < FULL_LEAF_SHARE && self.reduced_domain_shares.len() < MAX_DAEMON_COUNT {
-            self.reduced_domain_shares.insert(failure_domain, leaf_share);
-        }
-    }
-
-    pub(super) fn set_leaf_share(&mut self, slot: Slot, leaf_share: u8) {
-        if !self.ring_members.contains(&self.get_daemon(slot).identity.incarnation) {
-            return;
-        }
-        self.get_daemon_mut(slot).leaf_share = leaf_share.clamp(1, FULL_LEAF_SHARE);
-        self.record_domain_share(slot);
-        self.balance_leaves();
     }
 
     /// Moves the leaves of stopping followers, while those still answer fetches and relay the log.
@@ -268,7 +226,7 @@ impl Sequencer {
         }
         for slot in distant_leaves {
             let upstream =
-                upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_capacity(), upstream.get_next_load()));
+                upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_capacity(), upstream.leaves.len()));
             self.attach_leaf(slot, upstream.expect("a ring has a member"));
         }
         moved.extend(unassigned);

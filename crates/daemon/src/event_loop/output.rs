@@ -35,6 +35,10 @@ impl Output for NodeOutput<'_> {
         self.sender.flush_datagrams();
     }
 
+    fn get_pushed_bytes(&self) -> u64 {
+        self.sender.pushed_bytes
+    }
+
     fn prefetch_clients(&mut self, clients: &[ClientKey]) {
         self.clients.prefetch_clients(clients);
     }

@@ -48,8 +48,8 @@ fn log_event(event: &Event) {
         }
         Event::Suspension { daemon, reason } => warn!(daemon, ?reason, "daemon suspended"),
         Event::Demotion { daemon, reason } => warn!(daemon, ?reason, "replica demoted to a leaf"),
-        Event::SlowHost { lateness_us, mean_lateness_us } => {
-            warn!(lateness_us, mean_lateness_us, "this host is too slow for a replica, so the daemon becomes a leaf")
+        Event::SlowReplica { daemon, score, threshold, delay_us, loss_permille } => {
+            warn!(daemon, score, threshold, delay_us, loss_permille, "replica is too slow for its role")
         }
         Event::Resumption { daemon } => info!(daemon, "daemon resumed"),
         Event::Removal { daemon, reason } => info!(daemon, ?reason, "daemon removed"),
@@ -85,9 +85,6 @@ fn log_event(event: &Event) {
         }
         Event::MulticastFallback => {
             warn!("multicast does not arrive, so the ring uses unicast; check multicast routing and IGMP snooping");
-        }
-        Event::LeafShareChange { percent } => {
-            info!(percent, "share of leaves changed; below 100, this host is slower than the other ring members");
         }
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");

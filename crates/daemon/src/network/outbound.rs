@@ -20,6 +20,9 @@ pub struct Outbound {
     fan_out_thread: Option<FanOutThread>,
     /// The destination of the open batch, if the thread is to send it.
     fan_out_destination: Option<SocketAddr>,
+    destination_count: usize,
+    /// See [`ordercast_core::Output::get_pushed_bytes`].
+    pub pushed_bytes: u64,
 }
 
 impl Outbound {
@@ -30,6 +33,8 @@ impl Outbound {
             is_fan_out_enabled: false,
             fan_out_thread: None,
             fan_out_destination: None,
+            destination_count: 0,
+            pushed_bytes: 0,
         }
     }
 
@@ -39,13 +44,14 @@ impl Outbound {
     }
 
     pub fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
-        self.fan_out_destination = None;
+        (self.fan_out_destination, self.destination_count) = (None, destinations.len());
         self.direct.begin_datagrams(destinations);
     }
 
     /// Like [`Self::begin_datagrams`], for `byte_count` bytes of a stream. A small batch follows the large ones that
     /// still wait, because its receiver would take the gap for a loss.
     pub fn begin_stream_batch(&mut self, destination: SocketAddr, byte_count: usize) {
+        self.destination_count = 1;
         let is_large = byte_count >= MIN_FAN_OUT_BYTES;
         if is_large && self.is_fan_out_enabled && self.fan_out_thread.is_none() {
             self.fan_out_thread = FanOutThread::spawn_thread(Arc::clone(&self.fan_out_sender))
@@ -61,6 +67,7 @@ impl Outbound {
     }
 
     pub fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        self.pushed_bytes += ((header.len() + body.len()) * self.destination_count) as u64;
         match (self.fan_out_destination, &mut self.fan_out_thread) {
             (Some(destination), Some(thread)) => thread.push_datagram(destination, header, body),
             _ => self.direct.push_datagram(header, body),

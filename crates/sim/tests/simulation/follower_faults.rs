@@ -170,14 +170,10 @@ fn build_cpu_limit(host: HostIndex) -> Fault {
 /// `position` is `None` for a ring member.
 fn assert_loss_of_role(position: Option<FeedPosition>, build_fault: impl Fn(HostIndex) -> Fault) {
     let mut loaded = start_cluster();
-    // No slow daemon is replaced within 4 s of a failure, or of the start.
-    loaded.simulation.get_workload_mut().mean_interval *= 20;
-    loaded.simulation.run_for(3 * SECOND);
-    loaded.simulation.get_workload_mut().mean_interval /= 20;
     let host = position.map_or(loaded.ring[4], |position| find_follower(&mut loaded, position));
     println!("{:?} on {position:?}", build_fault(host));
     loaded.simulation.cluster.inject_fault(build_fault(host));
-    wait_until_replaced(&mut loaded, host, 5 * SECOND);
+    wait_until_replaced(&mut loaded, host, SECOND);
     loaded.simulation.cluster.heal_all_faults();
     let outcome = loaded.finish_run();
     outcome.assert_no_disconnect();

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ordercast_core::Time;
-use ordercast_core::status::Event;
 use ordercast_sim::{
     Cluster, ConnectionIndex, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters,
     Parameters, Trigger, WorkloadParameters,
@@ -11,7 +10,8 @@ use ordercast_sim::{
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_uniform_loss, disable_followers,
+    LoadedCluster, MILLISECOND, Outcome, SECOND, build_member_loss, build_parameters, build_uniform_loss,
+    disable_followers,
 };
 
 /// A ring of 9 with 8 leaves on each member.
@@ -34,8 +34,6 @@ struct Interval {
     dropped_permille: u64,
     /// How many leaves end the interval with another upstream than they began it with.
     moved_count: usize,
-    /// For each member of the initial ring, at the end of the interval.
-    leaf_counts: Vec<usize>,
 }
 
 fn build_fast_parameters(host_count: usize) -> Parameters {
@@ -95,7 +93,6 @@ impl LoadedCluster {
         self.simulation.run_for(duration);
         let (counts, usages, upstreams) = take_sample(self);
 
-        let count_leaves = |&member| upstreams.iter().filter(|&&upstream| upstream == Some(member)).count();
         let usages = start_usages.iter().zip(&usages);
         let sent_bytes = usages.clone().map(|(start, end)| end.sent_bytes - start.sent_bytes);
         let dropped_bytes: u64 = usages.map(|(start, end)| end.dropped_bytes - start.dropped_bytes).sum();
@@ -103,7 +100,6 @@ impl LoadedCluster {
             dropped_permille: 1000 * dropped_bytes / sent_bytes.clone().sum::<u64>(),
             refused_count: counts.refused - start_counts.refused,
             moved_count: start_upstreams.iter().zip(&upstreams).filter(|(before, after)| before != after).count(),
-            leaf_counts: self.ring.iter().map(count_leaves).collect(),
         };
         println!(
             "{:?}: {:.0} accepted/s, Mbit/s sent {:?}, {interval:?}",
@@ -122,29 +118,36 @@ impl LoadedCluster {
         intervals.find(|each| (each.refused_count, each.moved_count) == (0, 0)).expect("7 s suffice for the moves")
     }
 
-    fn count_share_changes(&self) -> usize {
-        let events = self.simulation.cluster.events.iter();
-        events.filter(|reported| matches!(reported.event, Event::LeafShareChange { .. })).count()
+    /// Checks the history, and that the ring has not changed and no daemon was suspended.
+    fn finish_without_blame(self) {
+        self.finish_with_demotions(&[]);
     }
 
-    /// Checks the history, and that the ring has not changed and no daemon was suspended.
-    fn finish_without_blame(mut self) {
+    /// The same, except for the replacement of `slow_members`.
+    fn finish_with_demotions(mut self, slow_members: &[HostIndex]) {
         self.set_send_rate(100);
         let outcome = self.finish_run();
-        outcome.assert_max_reformations(0);
-        outcome.assert_only_affected(&[]);
+        outcome.assert_max_reformations(2 * slow_members.len());
+        outcome.assert_only_affected(slow_members);
+        outcome.assert_no_disconnect();
+        assert_eq!(outcome.count_suspensions(), 0);
     }
+}
+
+/// Returns the slow members, once a complete ring without them carries the load.
+fn relieve_slow_members(loaded: &mut LoadedCluster, indexes: &[usize], capacity: LinkCapacity) -> Vec<HostIndex> {
+    loaded.slow_down_members(indexes, capacity);
+    loaded.wait_until_relieved();
+    let slow_members = Vec::from_iter(indexes.iter().map(|&index| loaded.ring[index]));
+    let ring = loaded.simulation.cluster.list_ring_members();
+    assert!(ring.len() == 9 && slow_members.iter().all(|host| !ring.contains(host)), "{slow_members:?} of {ring:?}");
+    slow_members
 }
 
 fn assert_slow_members_are_relieved(indexes: &[usize], capacity: LinkCapacity) {
     let mut loaded = LoadedCluster::start_on_fast_links();
-    loaded.slow_down_members(indexes, capacity);
-    let Interval { leaf_counts, .. } = loaded.wait_until_relieved();
-    for (index, &leaf_count) in leaf_counts.iter().enumerate() {
-        let expected_counts = if indexes.contains(&index) { 2..8 } else { 8..11 };
-        assert!(expected_counts.contains(&leaf_count), "member {index} of {leaf_counts:?}");
-    }
-    loaded.finish_without_blame();
+    let slow_members = relieve_slow_members(&mut loaded, indexes, capacity);
+    loaded.finish_with_demotions(&slow_members);
 }
 
 #[test]
@@ -173,70 +176,42 @@ fn overload_of_equal_links_moves_no_leaf() {
     let mut loaded = LoadedCluster::start_with_groups(disable_followers(build_fast_parameters(HOST_COUNT)), 1);
     loaded.set_send_rate(12_000);
     assert!(loaded.run_interval(3 * SECOND).refused_count > 0, "the load must exceed FAST_LINK");
-    assert_eq!(loaded.count_share_changes(), 0);
     loaded.finish_without_blame();
 }
 
 #[test]
-fn pause_of_a_member_or_a_leaf_changes_no_share() {
+fn pause_of_a_member_or_a_leaf_demotes_no_other_member() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     let (member, leaf) = (loaded.ring[4], loaded.leaves[10]);
     for (host, duration) in [(member, 70 * MILLISECOND), (leaf, 500 * MILLISECOND), (member, 500 * MILLISECOND)] {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
         loaded.run_interval(1500 * MILLISECOND);
-        assert_eq!(loaded.count_share_changes(), 0, "after a pause of d{host} for {duration:?}");
     }
     loaded.set_send_rate(100);
     loaded.finish_run().assert_only_affected(&[member, leaf]);
 }
 
 #[test]
-fn catch_up_that_fills_a_link_changes_at_most_one_share() {
+fn catch_up_that_fills_a_link_demotes_no_member() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     // This leaf's client joins every group, which takes 450 Mbit/s. Its catch-up can fill a link for 0.7 s.
     let (member, leaf) = (loaded.ring[4], loaded.leaves[0]);
-    let pauses = [(member, 70 * MILLISECOND, 0), (leaf, 500 * MILLISECOND, 1), (member, 500 * MILLISECOND, 1)];
-    for (host, duration, max_change_count) in pauses {
+    for (host, duration) in [(member, 70 * MILLISECOND), (leaf, 500 * MILLISECOND), (member, 500 * MILLISECOND)] {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
-        let Interval { mut leaf_counts, .. } = loaded.run_interval(1500 * MILLISECOND);
-        assert!(loaded.count_share_changes() <= max_change_count, "after a pause of d{host} for {duration:?}");
-        // The long pause takes the member off the ring, and it becomes one more leaf.
-        let upstream = loaded.simulation.cluster.get_upstream(member);
-        if let Some(index) = loaded.ring.iter().position(|&host| Some(host) == upstream) {
-            leaf_counts[index] += 1;
-        }
-        let other_counts = [&leaf_counts[..4], &leaf_counts[5..]].concat();
-        assert!(other_counts.iter().all(|leaf_count| (7..=9).contains(leaf_count)), "{leaf_counts:?}");
+        loaded.run_interval(1500 * MILLISECOND);
     }
     loaded.set_send_rate(100);
     loaded.finish_run().assert_only_affected(&[member, leaf]);
-}
-
-#[test]
-fn leaves_return_one_by_one_when_the_link_recovers() {
-    let mut loaded = LoadedCluster::start_on_fast_links();
-    let slow_link = loaded.slow_down_members(&[4], SLOW_LINK);
-    loaded.wait_until_relieved();
-    loaded.simulation.cluster.heal_fault(slow_link);
-    loaded.set_send_rate(100);
-    // The share rises by an eighth every 10 s. Many leaves at once would overload a link that is still slow.
-    let intervals = Vec::from_iter((0..15).map(|_| loaded.run_interval(5 * SECOND)));
-    assert!(intervals.iter().all(|interval| interval.moved_count <= 1), "{intervals:?}");
-    assert_eq!(intervals[14].leaf_counts, [8; 9]);
-    loaded.finish_without_blame();
 }
 
 #[test]
 #[ignore = "a minute under load takes about two minutes to simulate"]
-fn link_that_stays_slow_causes_few_moves_and_no_further_refusal() {
+fn link_that_stays_slow_causes_no_further_move_or_refusal() {
     let mut loaded = LoadedCluster::start_on_fast_links();
-    loaded.slow_down_members(&[4], SLOW_LINK);
-    loaded.wait_until_relieved();
-    let intervals = Vec::from_iter((0..60).map(|_| loaded.run_interval(SECOND)));
-    assert_eq!(intervals.iter().map(|interval| interval.refused_count).sum::<u64>(), 0);
-    // Every 10 s one leaf may return, and move away again.
-    assert!(intervals.iter().map(|interval| interval.moved_count).sum::<usize>() <= 12, "{intervals:?}");
-    loaded.finish_without_blame();
+    let slow_members = relieve_slow_members(&mut loaded, &[4], SLOW_LINK);
+    let interval = loaded.run_interval(60 * SECOND);
+    assert_eq!((interval.refused_count, interval.moved_count), (0, 0));
+    loaded.finish_with_demotions(&slow_members);
 }
 
 /// A leaf echoes the lease rounds itself, through any upstream.
@@ -321,13 +296,8 @@ fn promotion_avoids_the_failure_domain_of_a_slow_member() {
         let parameters = disable_followers(Parameters { failure_domain_count, ..build_fast_parameters(HOST_COUNT) });
         let mut loaded = LoadedCluster::start_with_groups(parameters, 12);
         loaded.set_send_rate(SEND_RATE);
-        loaded.slow_down_members(&[index], SLOW_LINK);
-        loaded.run_interval(SECOND);
-        assert!(loaded.count_share_changes() > 0, "the slow member must have reduced its share");
+        let slow_member = relieve_slow_members(&mut loaded, &[index], SLOW_LINK)[0];
         loaded.set_send_rate(100);
-        let slow_member = loaded.ring[index];
-        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![slow_member]));
-        loaded.simulation.run_for(2 * SECOND);
         let ring = loaded.simulation.cluster.list_ring_members();
         let is_in_slow_domain = |host: &HostIndex| host % failure_domain_count == slow_member % failure_domain_count;
         assert!(ring.len() == 9 && !ring.iter().any(is_in_slow_domain), "d{slow_member} left {ring:?}");
@@ -382,8 +352,7 @@ fn ring_of_three_survives_a_crash_during_the_demotion_of_a_lossy_member() {
     for crashed_index in 0..3 {
         let mut loaded = start_ring_of_three(0);
         let (lossy_member, crashed_member) = (loaded.ring[2], loaded.ring[crashed_index]);
-        let rule = LinkRule::impair_inbound(&[lossy_member], Filter::Kind("Entry"), Impairment::Loss(0.15));
-        loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+        loaded.simulation.cluster.inject_fault(Fault::Noise(build_member_loss(lossy_member)));
         loaded.simulation.run_until_trigger(Trigger::Datagram("Accepted"), SECOND).expect("a demotion is under way");
         loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_member]));
         loaded.set_send_rate(100);

@@ -68,14 +68,14 @@ fn degraded_host_cannot_blame_healthy_ones() {
 
 /// The token reaches the lossy member after the pre-vote, and before its predecessor promises.
 #[test]
-fn lossy_member_is_probed_although_it_has_just_received_the_token() {
+fn lossy_member_leaves_although_it_has_just_received_the_token() {
     for seed in 0..4 {
         let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(9) });
         let (member, simulation) = (loaded.ring[4], &mut loaded.simulation);
         let [token_loss, prepare_loss, _] = [
             LinkRule::impair_inbound(&[member], Filter::Kind("Token"), BLOCKED),
             LinkRule::impair_all(Filter::Kind("Prepare"), BLOCKED),
-            LinkRule::impair_inbound(&[member], Filter::Kind("Prepare"), Impairment::Loss(0.8)),
+            LinkRule::impair_inbound(&[member], Filter::Kind("Ping"), Impairment::Loss(0.8)),
         ]
         .map(|rule| simulation.cluster.inject_fault(Fault::Noise(vec![rule])));
         let epoch = simulation.cluster.get_status(member).ring_epoch;

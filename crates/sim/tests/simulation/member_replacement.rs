@@ -12,8 +12,8 @@ use ordercast_sim::{
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
-    disable_followers,
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_member_loss, build_parameters, build_ring_parameters,
+    build_uniform_loss, disable_followers,
 };
 
 const HOST_COUNT: usize = 40;
@@ -305,8 +305,7 @@ fn replacement_of_a_lossy_member_is_not_suspended_while_it_fetches_its_gaps() {
     parameters.settings.commit_copies = 2;
     let workload = WorkloadParameters { mean_interval: MILLISECOND / 2, ..WorkloadParameters::new(24) };
     let mut loaded = LoadedCluster::start_workload(parameters, workload);
-    let loss_rule = LinkRule::impair_inbound(&[loaded.ring[2]], Filter::Kind("Entry"), Impairment::Loss(0.15));
-    loaded.simulation.cluster.inject_fault(Fault::Links(vec![loss_rule]));
+    loaded.simulation.cluster.inject_fault(Fault::Links(build_member_loss(loaded.ring[2])));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), 3 * SECOND).expect("a transfer starts");
     loaded.simulation.run_for(5 * MILLISECOND);
     let gap_rule = LinkRule::impair_inbound(&loaded.leaves, Filter::Kind("Entry"), BLOCKED);
@@ -346,13 +345,14 @@ fn assert_lost_decision_is_repeated(mut loaded: LoadedCluster) {
     let epoch = cluster.get_status(ring[0]).ring_epoch;
     let has_reformed = |host| move |cluster: &Cluster| cluster.get_status(host).ring_epoch > epoch;
     let lost_decision = cluster.inject_fault(build_uniform_loss(Filter::Kind("Decided"), 1.0));
-    let partition = cluster.inject_fault(Fault::Partition(vec![excluded]));
-    let find_coordinator = |cluster: &Cluster| ring.iter().copied().find(|&host| has_reformed(host)(cluster));
-    loaded.simulation.wait_until("a member has decided", SECOND, |cluster| find_coordinator(cluster).is_some());
-    let coordinator = find_coordinator(&loaded.simulation.cluster).expect("a member has decided");
-    let observer = if coordinator == ring[0] { ring[1] } else { ring[0] };
+    // The first member becomes the upstream of the excluded one, so it must be the one that has the decision.
+    let (coordinator, observer) = (ring[0], ring[1]);
+    let other_requests = LinkRule::impair_pair(ring[1], ring[2], Filter::Kind("PreVote"), BLOCKED);
+    let faults = [Fault::Partition(vec![excluded]), Fault::Noise(vec![other_requests])];
+    let faults = faults.map(|fault| cluster.inject_fault(fault));
+    loaded.simulation.wait_until("a member has decided", SECOND, has_reformed(coordinator));
     let lost_requests = loaded.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("PreVote"), 1.0));
-    loaded.simulation.cluster.heal_fault(partition);
+    faults.into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
     loaded.simulation.wait_until("the stream shows the new ring", SECOND, has_reformed(excluded));
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![coordinator]));
     [lost_decision, lost_requests].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));

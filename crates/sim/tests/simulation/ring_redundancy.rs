@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, WorkloadParameters};
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_member_loss, build_parameters, build_ring_parameters,
+};
 
 /// Starts enough traffic for the members to measure loss.
 fn start_busy_cluster(parameters: Parameters) -> LoadedCluster {
@@ -15,8 +17,7 @@ fn start_busy_cluster(parameters: Parameters) -> LoadedCluster {
 }
 
 fn inject_entry_loss(loaded: &mut LoadedCluster, member: HostIndex) {
-    let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), Impairment::Loss(0.15));
-    loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    loaded.simulation.cluster.inject_fault(Fault::Links(build_member_loss(member)));
 }
 
 fn block_transfers(loaded: &mut LoadedCluster) {

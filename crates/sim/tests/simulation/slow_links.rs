@@ -1,5 +1,6 @@
 //! Links that lose nothing, but are long or busy.
 
+use ordercast_core::status::{Event, ReformationReason};
 use ordercast_sim::{
     Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
@@ -118,9 +119,21 @@ fn late_fragments_count_as_no_loss() {
         let workload = WorkloadParameters { mean_interval: SECOND / 7000, ..WorkloadParameters::new(24) };
         let mut loaded = LoadedCluster::start_workload(parameters, workload);
         let delay = Impairment::Delay { probability: 0.3, min: 5 * MILLISECOND, max: 50 * MILLISECOND };
-        let rule = LinkRule::impair_inbound(&[loaded.ring[4]], Filter::All, delay);
+        let member = loaded.ring[4];
+        let rule = LinkRule::impair_inbound(&[member], Filter::All, delay);
         loaded.run_fault(Fault::Noise(vec![if is_inbound { rule } else { rule.reverse_direction() }]), 5 * SECOND);
-        loaded.finish_run().assert_max_reformations(0);
+        let outcome = loaded.finish_run();
+        // The delay may cost the member its role.
+        let reports_loss = |event: &Event| {
+            matches!(
+                event,
+                Event::SlowReplica { loss_permille: 1.., .. }
+                    | Event::Reformation { reason: ReformationReason::PacketLoss, .. }
+            )
+        };
+        assert_eq!((outcome.count_events(reports_loss), outcome.count_suspensions()), (0, 0));
+        outcome.assert_max_reformations(1);
+        outcome.assert_only_affected(&[member]);
     }
 }
 

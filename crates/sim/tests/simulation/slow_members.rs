@@ -1,4 +1,4 @@
-//! Ring members that delay their streams and the token, as a host without enough CPU time does. Fewer leaves do not help.
+//! Ring members that delay all that they send, as a host without enough CPU time does.
 
 use std::time::Duration;
 
@@ -24,54 +24,43 @@ fn start_cluster() -> LoadedCluster {
     loaded
 }
 
-/// Delays the token and the streams of `member` by 35 ms.
+/// Delays the datagrams of `member` by 35 ms.
 fn build_slowdown(member: HostIndex) -> Fault {
     let impairment = Impairment::Delay { probability: 1.0, min: 35 * MILLISECOND, max: 35 * MILLISECOND };
-    let build_rule = |kind| LinkRule::impair_outbound(&[member], Filter::Kind(kind), impairment);
-    Fault::Noise(["Token", "StreamDown"].map(build_rule).into())
+    Fault::Noise(vec![LinkRule::impair_outbound(&[member], Filter::All, impairment)])
 }
 
 fn wait_until_replaced(loaded: &mut LoadedCluster, member: HostIndex, timeout: Duration) -> Duration {
-    let duration = loaded
-        .simulation
-        .wait_until("the member is replaced", timeout, |cluster| !cluster.list_ring_members().contains(&member));
+    let duration = loaded.simulation.wait_until("the member is replaced", timeout, |cluster| {
+        let ring = cluster.list_ring_members();
+        ring.len() == 5 && !ring.contains(&member)
+    });
     println!("d{member} was replaced after {duration:.1?}");
     duration
 }
 
 #[test]
-fn slow_member_or_leader_is_replaced_in_one_reformation() {
+fn slow_member_or_leader_is_replaced_within_1_s() {
     for index in [0, 2] {
         let mut loaded = start_cluster();
         let member = loaded.ring[index];
         loaded.simulation.cluster.inject_fault(build_slowdown(member));
-        wait_until_replaced(&mut loaded, member, 6 * SECOND);
-        assert_eq!(loaded.simulation.cluster.list_ring_members().len(), 5);
+        wait_until_replaced(&mut loaded, member, SECOND);
         loaded.simulation.run_for(2 * SECOND);
         let outcome = loaded.finish_run();
         outcome.assert_max_reformations(1);
-        outcome.assert_only_affected(&[]);
+        outcome.assert_only_affected(&[member]);
     }
-}
-
-#[test]
-fn slow_member_stays_for_4_s_after_a_suspension() {
-    let mut loaded = start_cluster();
-    let (member, leaf) = (loaded.ring[2], loaded.leaves[10]);
-    loaded.simulation.cluster.inject_fault(build_slowdown(member));
-    loaded.simulation.run_for(2500 * MILLISECOND);
-    loaded.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
-    assert!(wait_until_replaced(&mut loaded, member, 7 * SECOND) >= 4 * SECOND);
-    loaded.finish_run().assert_only_affected(&[leaf]);
 }
 
 #[test]
 fn replacements_back_off_if_every_candidate_is_slow() {
     let mut loaded = start_cluster();
-    let (mut member, mut durations) = (loaded.ring[2], Vec::new());
+    let (mut member, mut durations, mut slow_members) = (loaded.ring[2], Vec::new(), Vec::new());
     for _ in 0..7 {
         let ring = loaded.simulation.cluster.list_ring_members();
         let slowdown = loaded.simulation.cluster.inject_fault(build_slowdown(member));
+        slow_members.push(member);
         durations.push(wait_until_replaced(&mut loaded, member, 20 * SECOND));
         loaded.simulation.cluster.heal_fault(slowdown);
         // A delay that precedes a stream's first round trip would count as the length of its path.
@@ -82,5 +71,5 @@ fn replacements_back_off_if_every_candidate_is_slow() {
     assert!(durations[5] > 7 * SECOND && durations[6] > 15 * SECOND, "{durations:?}");
     let outcome = loaded.finish_run();
     outcome.assert_max_reformations(7);
-    outcome.assert_only_affected(&[]);
+    outcome.assert_only_affected(&slow_members);
 }

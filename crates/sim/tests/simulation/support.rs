@@ -43,6 +43,11 @@ pub fn build_uniform_loss(filter: Filter, probability: f64) -> Fault {
     Fault::Noise(vec![LinkRule::impair_all(filter, Impairment::Loss(probability))])
 }
 
+/// Returns a loss of 15% of what the ring and the failure detector send to `member`. Its streams are unaffected.
+pub fn build_member_loss(member: HostIndex) -> Vec<LinkRule> {
+    ["Entry", "Ping"].map(|kind| LinkRule::impair_inbound(&[member], Filter::Kind(kind), Impairment::Loss(0.15))).into()
+}
+
 /// A formed cluster with a running workload, and the roles that it had before any fault.
 pub struct LoadedCluster {
     pub simulation: Simulation,

@@ -4,7 +4,7 @@ use ordercast_core::status::{DemotionReason, Event, Role};
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 use ordercast_wire::request::Service;
 
-use super::setup::{LINK, REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
+use super::setup::{REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_ring_parameters};
 
 fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
@@ -104,7 +104,7 @@ fn follower_that_loses_most_large_datagrams_is_demoted() {
     cluster.inject_fault(Fault::Links(vec![rule]));
     cluster.run_for(3 * SECOND);
     let outcome = cluster.finish_run();
-    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Lagging };
+    let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Slow };
     assert!(outcome.count_events(|event| *event == demotion) > 0);
     outcome.assert_only_affected(&[follower]);
 }
@@ -115,7 +115,7 @@ fn at_most_a_sixth_of_the_replicas_leave_as_slow_hosts_at_once() {
     let leaves = cluster.leaves.clone();
     cluster.impair_links(LinkRule::impair_inbound(&leaves, Filter::Kind("TransferDown"), BLOCKED));
     let late_hosts = Vec::from_iter(cluster.followers.iter().copied().take(3));
-    cluster.impair_links(LinkRule::impair_inbound(&late_hosts, LINK, build_delay(20 * MILLISECOND)));
+    cluster.impair_links(LinkRule::impair_inbound(&late_hosts, Filter::All, build_delay(20 * MILLISECOND)));
     cluster.impair_links(LinkRule::impair_all(Filter::Kind("Token"), build_delay(10 * MILLISECOND)));
     cluster.run_for(2 * SECOND);
     let followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
@@ -130,10 +130,10 @@ fn follower_is_demoted_only_if_its_host_is_far_later_than_the_others() {
         let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
         let follower = cluster.sender.upstream;
         let late_hosts = if is_every_host_late { cluster.followers.clone() } else { vec![follower] };
-        cluster.impair_links(LinkRule::impair_inbound(&late_hosts, LINK, build_delay(10 * MILLISECOND)));
+        cluster.impair_links(LinkRule::impair_inbound(&late_hosts, Filter::All, build_delay(10 * MILLISECOND)));
         cluster.run_for(2 * SECOND);
         let outcome = cluster.finish_run();
-        let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::SlowHost };
+        let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Slow };
         if is_every_host_late {
             assert_stable_roles(&outcome);
         } else {

@@ -1,0 +1,131 @@
+//! The one rule by which a running replica loses its role: its score is far above the median of all replicas.
+//!
+//! Each replica reports its [`Lateness`] to the leader, which applies the rule and logs the score with its inputs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::lateness::{Lateness, LatenessReport};
+use crate::Time;
+use crate::context::Context;
+use crate::daemon_set::Slot;
+use crate::sequencer::Sequencer;
+use crate::status::Event;
+use crate::timeouts::Timeouts;
+
+/// A score is in percent of the lateness that a role tolerates among replicas that are not late at all.
+const TOLERATED_SCORE: u32 = 100;
+const TOLERATED_LOSS_PERMILLE: u32 = 30;
+/// A replica is slow above this multiple of the median, plus [`TOLERATED_SCORE`]. It recovers below half of that.
+const MEDIAN_FACTOR: u32 = 2;
+
+/// A replica that sends more than this multiple of its role's median is not slow. Its load would move with the role, as
+/// for a large message, a busy origin or a leaf that catches up.
+const MAX_RATE_FACTOR: u32 = 2;
+/// In bytes per millisecond. The replies to pings alone differ by about this much.
+const NEGLIGIBLE_RATE: u32 = 1000;
+
+fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
+impl Lateness {
+    fn compute_loss_score(self) -> u32 {
+        TOLERATED_SCORE * u32::from(self.loss_permille) / TOLERATED_LOSS_PERMILLE
+    }
+
+    pub(super) fn compute_score(self, tolerated_delay: Duration) -> u32 {
+        let delay_score = u128::from(TOLERATED_SCORE) * u128::from(self.delay_us) / tolerated_delay.as_micros().max(1);
+        delay_score.min(u16::MAX.into()) as u32 + self.compute_loss_score()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SlowReplica {
+    pub slot: Slot,
+    /// Whether loss is the larger part of its score.
+    pub is_lossy: bool,
+}
+
+#[derive(Default)]
+struct Report {
+    lateness: LatenessReport,
+    received_at: Time,
+    /// Until when the samples can include a time with an unusual load.
+    exempt_until: Time,
+    is_slow: bool,
+}
+
+/// Belongs to the leader of one epoch.
+#[derive(Default)]
+pub(crate) struct SlowReplicaDetector {
+    reports: BTreeMap<Slot, Report>,
+}
+
+impl SlowReplicaDetector {
+    pub fn record_report(&mut self, now: Time, slot: Slot, lateness: LatenessReport) {
+        let report = self.reports.entry(slot).or_default();
+        (report.lateness, report.received_at) = (lateness, now);
+    }
+
+    /// Orders the followers as candidates for the ring. One without a report is last.
+    pub fn get_score(&self, context: &Context, slot: Slot) -> u32 {
+        let tolerated_delay = context.get_duration(Timeouts::FOLLOWER_LATENESS);
+        self.reports.get(&slot).map_or(u32::MAX, |report| report.lateness.sustained.compute_score(tolerated_delay))
+    }
+
+    /// Returns the slow replicas, the worst first.
+    pub fn list_slow_replicas(&mut self, context: &mut Context, sequencer: &Sequencer) -> Vec<SlowReplica> {
+        let now = context.now;
+        self.reports.retain(|&slot, report| {
+            sequencer.replicas.all.contains(slot)
+                && now - report.received_at < context.get_duration(Timeouts::LATENESS_REPORT_LIFETIME)
+        });
+        // Of two replicas, each is as late as the other.
+        if self.reports.len() < (sequencer.replicas.all.count_slots() as usize / 2 + 1).max(3) {
+            return Vec::new();
+        }
+        // The replacement of a member stops the ring briefly, so it needs a clearer cause.
+        let roles = [(false, Timeouts::MEMBER_LATENESS), (true, Timeouts::FOLLOWER_LATENESS)];
+        let mut slow_replicas = Vec::new();
+        for (is_follower, tolerated_delay) in roles.map(|(role, timeout)| (role, context.get_duration(timeout))) {
+            let has_role = |slot: &Slot| sequencer.replicas.followers.contains(*slot) == is_follower;
+            let median_score = compute_median(
+                self.reports.values().map(|report| report.lateness.typical.compute_score(tolerated_delay)),
+            );
+            let threshold = MEDIAN_FACTOR * median_score + TOLERATED_SCORE;
+            let reports = self.reports.iter().filter(|(slot, _)| has_role(slot));
+            let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
+            for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
+                let LatenessReport { sustained, send_rate, .. } = report.lateness;
+                if send_rate.saturating_sub(NEGLIGIBLE_RATE) / MAX_RATE_FACTOR > median_rate {
+                    report.exempt_until = now + context.get_duration(Timeouts::LOAD_EXEMPTION);
+                }
+                let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
+                // A full queue delays datagrams before it drops any.
+                let is_exempt =
+                    now < report.exempt_until && score - sustained.compute_loss_score() > TOLERATED_SCORE / 2;
+                report.is_slow = if was_slow { score > threshold / 2 } else { score > threshold && !is_exempt };
+                if report.is_slow && !was_slow {
+                    let daemon = sequencer.get_daemon(slot).identity.name.clone();
+                    let Lateness { delay_us, loss_permille } = sustained;
+                    context.output.report_event(Event::SlowReplica {
+                        daemon,
+                        score,
+                        threshold,
+                        delay_us,
+                        loss_permille,
+                    });
+                }
+                if report.is_slow {
+                    slow_replicas
+                        .push((score, SlowReplica { slot, is_lossy: 2 * sustained.compute_loss_score() > score }));
+                }
+            }
+        }
+        slow_replicas.sort_by_key(|&(score, _)| std::cmp::Reverse(score));
+        slow_replicas.into_iter().map(|(_, replica)| replica).collect()
+    }
+}

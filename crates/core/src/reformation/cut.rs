@@ -1,0 +1,59 @@
+//! The safety-critical part of a proposal: whether the promises are a quorum, and where they cut the log.
+//!
+//! `crates/model` checks these rules.
+
+use std::collections::BTreeSet;
+
+use super::Promise;
+use crate::ring::RingConfig;
+
+pub(super) fn is_majority(has_replied: &[bool]) -> bool {
+    has_replied.iter().filter(|&&has_replied| has_replied).count() > has_replied.len() / 2
+}
+
+/// Whether the replies are a majority that includes one of every `commit_copies` consecutive members.
+/// One of them then holds every committed entry.
+pub(super) fn is_recovery_quorum(has_replied: &[bool], commit_copies: usize) -> bool {
+    let member_count = has_replied.len();
+    let window = 0..commit_copies.min(member_count);
+    is_majority(has_replied)
+        && (0..member_count).all(|start| window.clone().any(|offset| has_replied[(start + offset) % member_count]))
+}
+
+/// A member whose large datagrams are lost holds entries that no other can fetch, so a cut at its `aru` would never get
+/// a majority. If repair is failing and the members with fewer entries form a quorum, returns only their promises.
+pub(super) fn omit_sole_holders(promises: &[Option<Promise>], commit_copies: usize) -> Option<Vec<Option<Promise>>> {
+    let select_promises =
+        |max_aru| promises.iter().map(move |promise| promise.as_ref().filter(|promise| promise.aru <= max_aru));
+    let is_quorum = |max_aru| {
+        is_recovery_quorum(
+            &select_promises(max_aru).map(|promise| promise.is_some()).collect::<Vec<_>>(),
+            commit_copies,
+        )
+    };
+    // The sole holder's own repair can be failing too, at a later entry.
+    let stalled_arus: BTreeSet<_> =
+        promises.iter().flatten().filter(|promise| promise.is_repair_failing).map(|promise| promise.aru).collect();
+    let max_aru = stalled_arus.into_iter().find(|&aru| is_quorum(aru))?;
+    let omits_any = promises.iter().flatten().any(|promise| promise.aru > max_aru);
+    omits_any.then(|| select_promises(max_aru).map(Option::<&Promise>::cloned).collect())
+}
+
+pub(super) enum Cut<'a> {
+    /// A voter has accepted this proposal, so it may have been decided.
+    Accepted(&'a RingConfig),
+    /// The last entry of the epoch.
+    New(u64),
+}
+
+/// Returns the cut for a quorum of `promises`, and the index of a member that holds its entries.
+pub(super) fn choose_cut(promises: &[Option<Promise>]) -> (Cut<'_>, u16) {
+    let replies = || (0u16..).zip(promises).filter_map(|(index, promise)| Some((index, promise.as_ref()?)));
+    let accepted = replies().filter_map(|(index, promise)| Some((index, promise.accepted.as_ref()?)));
+    if let Some((holder_index, (_, proposal))) = accepted.max_by_key(|(_, (ballot, _))| *ballot) {
+        return (Cut::Accepted(proposal), holder_index);
+    }
+    let (cut_seq, holder_index) =
+        replies().map(|(index, promise)| (promise.aru, index)).max().expect("a quorum has replied");
+    (Cut::New(cut_seq), holder_index)
+}
