@@ -47,6 +47,8 @@ impl Timeouts {
     pub const IDLE_HOLD: Timeout = Timeout::from_millis(25);
     /// How long a member that is far from the token may leave its inputs unread.
     pub const MAX_INPUT_DEFERRAL: Timeout = Timeout::from_millis(20);
+    /// A member whose token waits longer than this behind its entries sends fewer. Below half of it, it sends more.
+    pub const QUEUED_TOKEN: Timeout = Timeout::from_millis(20);
     /// A member that has left the token unacknowledged for this long is reported in a reformation.
     pub const SUCCESSOR_SILENCE: Timeout = Timeout::from_millis(50);
     /// After a token timeout, the time for the promise of a member that is not known to be silent.
@@ -64,7 +66,8 @@ impl Timeouts {
     pub const MEMBER_LATENESS: Timeout = Timeout::from_millis(5);
     pub const LATENESS_REPORT_INTERVAL: Timeout = Timeout::from_millis(100);
     pub const LATENESS_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
-    /// How long after an unusual load a replica is not slow.
+    /// What a replica with an unusual load tolerates instead, and for how long after that load.
+    pub const LOADED_LATENESS: Timeout = Timeout::from_millis(45);
     pub const LOAD_EXEMPTION: Timeout = Timeout::from_millis(700);
     /// While the token is this late, a member pings even without traffic.
     pub const LATE_TOKEN: Timeout = Timeout::from_millis(35);

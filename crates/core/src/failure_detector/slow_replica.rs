@@ -19,9 +19,9 @@ const TOLERATED_LOSS_PERMILLE: u32 = 30;
 /// A replica is slow above this multiple of the median, plus [`TOLERATED_SCORE`]. It recovers below half of that.
 const MEDIAN_FACTOR: u32 = 2;
 
-/// A replica that sends more than this multiple of its role's median is not slow. Its load would move with the role, as
-/// for a large message, a busy origin or a leaf that catches up.
-const MAX_RATE_FACTOR: u32 = 2;
+/// A replica that sends more than this percentage of its role's median may have a longer queue. Its load would move with
+/// the role, as for a large message, a busy origin or a leaf that catches up.
+const USUAL_RATE_PERCENT: u64 = 150;
 /// In bytes per millisecond. The replies to pings alone differ by about this much.
 const NEGLIGIBLE_RATE: u32 = 1000;
 
@@ -100,13 +100,16 @@ impl SlowReplicaDetector {
             let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
             for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
                 let LatenessReport { sustained, send_rate, .. } = report.lateness;
-                if send_rate.saturating_sub(NEGLIGIBLE_RATE) / MAX_RATE_FACTOR > median_rate {
+                if 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
+                    > USUAL_RATE_PERCENT * u64::from(median_rate)
+                {
                     report.exempt_until = now + context.get_duration(Timeouts::LOAD_EXEMPTION);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 // A full queue delays datagrams before it drops any.
-                let is_exempt =
-                    now < report.exempt_until && score - sustained.compute_loss_score() > TOLERATED_SCORE / 2;
+                let queue_delays = tolerated_delay / 2..context.get_duration(Timeouts::LOADED_LATENESS);
+                let is_exempt = now < report.exempt_until
+                    && queue_delays.contains(&Duration::from_micros(sustained.delay_us.into()));
                 report.is_slow = if was_slow { score > threshold / 2 } else { score > threshold && !is_exempt };
                 if report.is_slow && !was_slow {
                     let daemon = sequencer.get_daemon(slot).identity.name.clone();

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use super::acknowledgements::{Acknowledgements, MIN_BROADCAST_HOP_TIME};
 use super::pacer::Pacer;
-use super::window::{MAX_VISIT_BYTES, Window};
+use super::visit_limit::{MAX_VISIT_BYTES, VisitLimit};
+use super::window::Window;
 use super::{Load, Ring, RingConditions, Summary, Token};
 use crate::Time;
 use crate::context::Context;
@@ -50,6 +51,7 @@ pub(crate) struct Circulation {
     /// When the token last arrived in this epoch.
     previous_received_at: Option<Time>,
     window: Window,
+    visit_limit: VisitLimit,
     pacer: Pacer,
     /// Smoothed rotation time divided by the number of members, so that it carries over to a ring of another size.
     hop_time: Duration,
@@ -85,6 +87,9 @@ impl Circulation {
             sent: None,
             previous_received_at: None,
             window: Window::default(),
+            visit_limit: previous
+                .filter(|previous| !previous.others.is_empty() && ring.get_member_count() > 1)
+                .map_or(VisitLimit::new(ring.get_member_count()), |previous| previous.visit_limit),
             pacer: Pacer::default(),
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
@@ -209,6 +214,8 @@ impl Circulation {
             if sent.retry_count == 0 {
                 ring.round_trip.record_sample(context.now - sent.sent_at);
             }
+            let delay = (context.now - sent.sent_at).saturating_sub(ring.round_trip.get_min());
+            self.visit_limit.record_token_delay(context, delay);
         }
         let Some(sent) = &mut self.sent else { return };
         let timeout =
@@ -294,7 +301,7 @@ impl Circulation {
         self.load = token.summary.map_or(self.load, |summary| summary.load);
         let budget_bytes = self.window.compute_budget(context, token, member_count, backlog_bytes);
         (self.is_ring_busy, self.has_learners) = (token.is_ring_busy(), !token.learners.is_empty());
-        Some(budget_bytes)
+        Some(budget_bytes.min(self.visit_limit.max_bytes))
     }
 
     /// Numbers `entries`, applies the commit rule, and sends the entries and the token.
@@ -321,6 +328,7 @@ impl Circulation {
         }
         let entry_seqs = first_seq..token.seq + 1;
         self.window.record_visit(&mut token, visit_bytes);
+        self.visit_limit.record_visit(visit_bytes);
         let is_idle = token.commit_seq == token.seq && !is_busy && !std::mem::take(&mut self.is_requested);
         token.idle_hop_count = if is_idle { token.idle_hop_count.saturating_add(1) } else { 0 };
 

@@ -11,6 +11,7 @@ mod multicast;
 mod pacer;
 mod repair;
 mod token;
+mod visit_limit;
 mod window;
 
 use std::net::SocketAddr;

@@ -13,7 +13,6 @@ const WINDOW_BYTES_PER_PATH_DELAY_US: usize = 80;
 const LOCAL_PATH_DELAY_US: u32 = 2500;
 /// A full window grows by up to this while its rotations are short, because the hops' delays then limit the rate.
 const MAX_GROWTH_BYTES: usize = 2 * BASE_WINDOW_BYTES;
-pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;
 
 /// One member's view of the window, and its terms in the token's sums from its previous visit.
 #[derive(Default)]
@@ -45,7 +44,7 @@ impl Window {
         }
         let free_bytes = window_bytes.saturating_sub(token.rotation_bytes.saturating_sub(self.visit_bytes));
         let fair_bytes = window_bytes.saturating_mul(backlog_bytes) / token.backlog_bytes.max(1);
-        free_bytes.min(fair_bytes).min(window_bytes / 2).max(window_bytes / member_count / 2).clamp(1, MAX_VISIT_BYTES)
+        free_bytes.min(fair_bytes).min(window_bytes / 2).max(window_bytes / member_count / 2).max(1)
     }
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {

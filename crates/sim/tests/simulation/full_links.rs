@@ -308,7 +308,12 @@ fn promotion_avoids_the_failure_domain_of_a_slow_member() {
 /// The payload goes to every daemon, which takes these links longer than a request may wait without congestion.
 #[test]
 fn large_safe_message_causes_no_refusal_for_other_clients() {
-    let mut parameters = build_fast_parameters(HOST_COUNT);
+    (0..6).for_each(send_large_safe_message);
+}
+
+fn send_large_safe_message(seed: u64) {
+    println!("seed = {seed}");
+    let mut parameters = Parameters { seed, ..build_fast_parameters(HOST_COUNT) };
     parameters.network.bytes_per_microsecond = 20;
     let mut loaded = LoadedCluster::start_with_groups(parameters, 12);
     let (leaf, cluster) = (loaded.leaves[3], &mut loaded.simulation.cluster);
