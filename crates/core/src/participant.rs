@@ -203,7 +203,7 @@ impl Participant {
             }
             (Control::Ping(ping), _) => self.replica.lateness_meter.handle_ping(context, source, ping),
             (Control::LatenessReport { incarnation, lateness }, Some(member)) => {
-                member.handle_lateness_report(context.now, incarnation, lateness)
+                member.handle_lateness_report(incarnation, lateness)
             }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {

@@ -65,10 +65,11 @@ impl Timeouts {
     pub const FOLLOWER_LATENESS: Timeout = Timeout::from_millis(2);
     pub const MEMBER_LATENESS: Timeout = Timeout::from_millis(5);
     pub const LATENESS_REPORT_INTERVAL: Timeout = Timeout::from_millis(100);
-    pub const LATENESS_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
-    /// What a replica with an unusual load tolerates instead, and for how long after that load.
-    pub const LOADED_LATENESS: Timeout = Timeout::from_millis(45);
-    pub const LOAD_EXEMPTION: Timeout = Timeout::from_millis(700);
+    /// What a replica with an unusual load tolerates instead, once that load is longer than a burst.
+    pub const LOADED_LATENESS: Timeout = Timeout::from_millis(25);
+    pub const MAX_LOAD_BURST: Timeout = Timeout::from_millis(2000);
+    /// The time that a replica's samples span under load.
+    pub const PING_WINDOW: Timeout = Timeout::from_millis(700);
     /// While the token is this late, a member pings even without traffic.
     pub const LATE_TOKEN: Timeout = Timeout::from_millis(35);
     /// A promise states which part of the pings in the first period was late by the second.
@@ -134,7 +135,6 @@ assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);
 // An idle ring causes no pings, and a stalled one has enough of them by its reformation.
 assert_shorter!(IDLE_HOLD => LATE_TOKEN);
 assert_shorter!(LATE_TOKEN, 4 * PING_INTERVAL, LATE_PING => MIN_SILENCE_LIMIT);
-assert_shorter!(IDLE_PING_INTERVAL, LATENESS_REPORT_INTERVAL => LATENESS_REPORT_LIFETIME);
 // A lease outlasts the longest silence limit, the reformation that follows, and the two rounds that renew it.
 assert_shorter!(MAX_SILENCE_LIMIT, 2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => BASE_LEASE);
 assert_shorter!(2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => REDUCED_LEASE);

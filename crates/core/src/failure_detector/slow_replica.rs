@@ -3,6 +3,7 @@
 //! Each replica reports its [`Lateness`] to the leader, which applies the rule and logs the score with its inputs.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::lateness::{Lateness, LatenessReport};
@@ -24,6 +25,8 @@ const MEDIAN_FACTOR: u32 = 2;
 const USUAL_RATE_PERCENT: u64 = 150;
 /// In bytes per millisecond. The replies to pings alone differ by about this much.
 const NEGLIGIBLE_RATE: u32 = 1000;
+/// A full queue can drop every report. A replica counts as lossy once the others have each sent this many more.
+const MAX_MISSED_REPORT_COUNT: u64 = 5;
 
 fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
     let mut values = Vec::from_iter(values);
@@ -52,22 +55,41 @@ pub(crate) struct SlowReplica {
 #[derive(Default)]
 struct Report {
     lateness: LatenessReport,
-    received_at: Time,
-    /// Until when the samples can include a time with an unusual load.
-    exempt_until: Time,
+    /// The detector's `report_count` when it arrived.
+    number: u64,
+    /// The last period with an unusual load, and with samples from that load.
+    load_period: Range<Time>,
     is_slow: bool,
+}
+
+impl Report {
+    fn record_unusual_load(&mut self, context: &Context) {
+        let start = if self.load_period.contains(&context.now) { self.load_period.start } else { context.now };
+        self.load_period = start..context.now + context.get_duration(Timeouts::PING_WINDOW);
+    }
+
+    /// A burst explains any queue, and a lasting load a short one. Neither explains a loss without a queue.
+    fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration) -> bool {
+        let delay = Duration::from_micros(self.lateness.sustained.delay_us.into());
+        let is_burst = context.now - self.load_period.start < context.get_duration(Timeouts::MAX_LOAD_BURST);
+        self.load_period.contains(&context.now)
+            && delay > tolerated_delay / 2
+            && (is_burst || delay < context.get_duration(Timeouts::LOADED_LATENESS))
+    }
 }
 
 /// Belongs to the leader of one epoch.
 #[derive(Default)]
 pub(crate) struct SlowReplicaDetector {
     reports: BTreeMap<Slot, Report>,
+    report_count: u64,
 }
 
 impl SlowReplicaDetector {
-    pub fn record_report(&mut self, now: Time, slot: Slot, lateness: LatenessReport) {
+    pub fn record_report(&mut self, slot: Slot, lateness: LatenessReport) {
         let report = self.reports.entry(slot).or_default();
-        (report.lateness, report.received_at) = (lateness, now);
+        self.report_count += 1;
+        (report.lateness, report.number) = (lateness, self.report_count);
     }
 
     /// Orders the followers as candidates for the ring. One without a report is last.
@@ -78,11 +100,11 @@ impl SlowReplicaDetector {
 
     /// Returns the slow replicas, the worst first.
     pub fn list_slow_replicas(&mut self, context: &mut Context, sequencer: &Sequencer) -> Vec<SlowReplica> {
-        let now = context.now;
-        self.reports.retain(|&slot, report| {
-            sequencer.replicas.all.contains(slot)
-                && now - report.received_at < context.get_duration(Timeouts::LATENESS_REPORT_LIFETIME)
-        });
+        self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
+        let max_age = MAX_MISSED_REPORT_COUNT * self.reports.len() as u64;
+        for report in self.reports.values_mut().filter(|report| self.report_count - report.number > max_age) {
+            report.lateness.sustained.loss_permille = 1000;
+        }
         // Of two replicas, each is as late as the other.
         if self.reports.len() < (sequencer.replicas.all.count_slots() as usize / 2 + 1).max(3) {
             return Vec::new();
@@ -103,13 +125,10 @@ impl SlowReplicaDetector {
                 if 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
                     > USUAL_RATE_PERCENT * u64::from(median_rate)
                 {
-                    report.exempt_until = now + context.get_duration(Timeouts::LOAD_EXEMPTION);
+                    report.record_unusual_load(context);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
-                // A full queue delays datagrams before it drops any.
-                let queue_delays = tolerated_delay / 2..context.get_duration(Timeouts::LOADED_LATENESS);
-                let is_exempt = now < report.exempt_until
-                    && queue_delays.contains(&Duration::from_micros(sustained.delay_us.into()));
+                let is_exempt = report.does_load_explain_delay(context, tolerated_delay);
                 report.is_slow = if was_slow { score > threshold / 2 } else { score > threshold && !is_exempt };
                 if report.is_slow && !was_slow {
                     let daemon = sequencer.get_daemon(slot).identity.name.clone();

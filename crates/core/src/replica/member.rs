@@ -103,9 +103,9 @@ impl Member {
         true
     }
 
-    pub fn handle_lateness_report(&mut self, now: Time, incarnation: u64, lateness: LatenessReport) {
+    pub fn handle_lateness_report(&mut self, incarnation: u64, lateness: LatenessReport) {
         if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
-            self.planner.slow_replicas.record_report(now, slot, lateness);
+            self.planner.slow_replicas.record_report(slot, lateness);
         }
     }
 

@@ -466,7 +466,7 @@ impl Replica {
             let leader = ring.config.members[0];
             match &mut self.stage {
                 Stage::Member(member) if leader.incarnation == incarnation => {
-                    member.handle_lateness_report(context.now, incarnation, lateness)
+                    member.handle_lateness_report(incarnation, lateness)
                 }
                 _ => context.send_control(leader.address, &Control::LatenessReport { incarnation, lateness }),
             }
