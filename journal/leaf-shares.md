@@ -1,5 +1,7 @@
 # Leaf shares
 
+The score of [one-detector.md](one-detector.md) has replaced this.
+
 ## Problem
 
 Two 30-minute checks on 20 hosts refused sends for minutes, and nearly all refusals fell while one host was on the ring. Its link carried 950 Mbit/s, the load needed 900, and the other hosts had 1,500 or more.

@@ -1,5 +1,7 @@
 # Finding a lossy ring member
 
+The score of [one-detector.md](one-detector.md) has replaced this.
+
 ## Problem
 
 Each member reported the share of its fragments that arrived only by repair, and the leader demoted an outlier after two checks.

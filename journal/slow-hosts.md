@@ -1,5 +1,7 @@
 # Slow hosts among the followers
 
+The score of [one-detector.md](one-detector.md) has replaced this.
+
 ## Problem
 
 On 100 hosts at 150,000 sends/s, the p99 was 114 to 162 ms for agreed and 342 to 494 ms for safe messages, with medians of about 40 and 125 ms.
