@@ -25,7 +25,11 @@ pub struct WaitArgs {
 }
 
 pub fn run_wait(args: WaitArgs) -> anyhow::Result<()> {
-    retry_until_timeout(args.timeout, || check_readiness(&args))
+    let start_time = Instant::now();
+    let voter_wait = retry_until_timeout(args.timeout, || check_readiness(&args))?;
+    // The next stop of a rolling restart could otherwise leave a quorum that depends on this daemon, and stall all sends.
+    thread::sleep(voter_wait.min(args.timeout.saturating_sub(start_time.elapsed())));
+    Ok(())
 }
 
 /// Returns the first success of `attempt`, or its last error.
@@ -40,7 +44,8 @@ pub fn retry_until_timeout<T>(timeout: Duration, attempt: impl Fn() -> anyhow::R
     }
 }
 
-fn check_readiness(args: &WaitArgs) -> anyhow::Result<()> {
+/// Returns the time until the daemon counts for quorum.
+fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     let report = args.daemon.query_status()?;
     ensure!(!report.is_reloading, "the daemon is reloading its configuration");
     if let Some(error) = report.reload_error {
@@ -55,5 +60,5 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<()> {
     if let Some(description) = describe_host_change(&status).or_else(|| describe_settings_change(&status)) {
         bail!(description);
     }
-    Ok(())
+    Ok(Duration::from_millis(status.voter_wait_ms))
 }

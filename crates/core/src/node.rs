@@ -18,7 +18,7 @@ use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::placement::compute_replica_count;
-use crate::replica::{Replica, Upstream};
+use crate::replica::{Replica, Upstream, estimate_voter_wait};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
@@ -319,6 +319,12 @@ impl Node {
         let is_listed = |name: &str| delivery.is_some_and(|delivery| delivery.hosts.contains(name));
         let active_host_count = daemons.iter().filter(|daemon| !daemon.is_suspended && is_listed(&daemon.name)).count();
         let upstream_address = participant.and_then(|participant| participant.get_upstream_address());
+        let host_count = quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count);
+        let voter_wait = participant.filter(|_| is_listed(&self.config.name)).map(|participant| {
+            let (settings, max_timeout) = (&self.config.settings, participant.identity.proposal.max_suspicion_timeout);
+            let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
+            participant.started_at + self.paused + duration - self.lifecycle.clients.caller_time
+        });
         Status {
             name: self.config.name.clone(),
             role: self.get_role(),
@@ -336,11 +342,12 @@ impl Node {
             replica_count: roles.len(),
             target_replica_count: compute_replica_count(&self.config).min(active_host_count),
             active_daemon_count,
-            configured_daemon_count: quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count),
+            configured_daemon_count: host_count,
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
             settings: self.config.settings.get_dynamic_settings(),
             has_current_settings: self.lifecycle.has_current_settings(),
+            voter_wait_ms: voter_wait.unwrap_or_default().as_millis() as u64,
             daemons,
             refusals: self.list_refusals(),
         }

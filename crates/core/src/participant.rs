@@ -30,7 +30,7 @@ pub(crate) struct Participant {
     is_uplink_local: bool,
     /// The ring member that this incarnation asks for admission: first the one whose offer it answers.
     contact: SocketAddr,
-    started_at: Time,
+    pub started_at: Time,
     /// When the last item arrived, or the last reply to a join.
     progress_at: Time,
     /// When a working upstream was last heard.

@@ -70,6 +70,8 @@ pub struct Status {
     pub settings: DynamicSettings,
     /// Whether the cluster has completed the change to this daemon's timeouts, and uses at least its protocol version.
     pub has_current_settings: bool,
+    /// An estimate of the time until this daemon, after its admission, counts for quorum.
+    pub voter_wait_ms: u64,
     pub daemons: Vec<DaemonStatus>,
     /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.
     pub refusals: Vec<Refusal>,

@@ -14,27 +14,45 @@ use std::time::Duration;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::{ReplicatedState, Upstream};
-use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::ring::{LeaseState, Ring};
 use crate::sequencer::{NonVotingMembers, Sequencer};
 use crate::status::Event;
 use crate::timeouts::Timeouts;
+use crate::{Settings, Time};
 
 /// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
-    compute_lease_duration(context, sequencer.get_settings().suspicion_timeout, sequencer.get_max_host_count())
+    compute_lease_duration(
+        &context.config.settings,
+        sequencer.get_settings().suspicion_timeout,
+        sequencer.get_max_host_count(),
+    )
 }
 
 pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
-    compute_lease_duration(context, context.get_suspicion_timeout(), MAX_DAEMON_COUNT)
+    compute_lease_duration(&context.config.settings, context.get_suspicion_timeout(), MAX_DAEMON_COUNT)
 }
 
-fn compute_lease_duration(context: &Context, suspicion_timeout: Duration, host_count: usize) -> Duration {
-    let member_count = context.config.settings.ring_size.min(host_count);
+fn compute_lease_duration(settings: &Settings, suspicion_timeout: Duration, host_count: usize) -> Duration {
+    let member_count = settings.ring_size.min(host_count);
     Timeouts::BASE_LEASE.scale_to(suspicion_timeout)
         + Timeouts::LEASE_STEP.scale_to(suspicion_timeout) * (member_count as u32 / 8)
+}
+
+/// Returns the time from a daemon's request for admission until it counts for quorum, on a ring that is not slow.
+pub(crate) fn estimate_voter_wait(
+    settings: &Settings,
+    max_timeout: Duration,
+    host_count: usize,
+    has_all_hosts: bool,
+) -> Duration {
+    let compute_duration = |timeout| compute_lease_duration(settings, timeout, host_count);
+    let timeout = settings.suspicion_timeout;
+    let reduction = compute_duration(timeout) - Timeouts::REDUCED_LEASE.scale_to(timeout);
+    compute_duration(max_timeout.max(timeout)) + Timeouts::LEASE_ROUND_INTERVAL.scale_to(timeout)
+        - reduction * u32::from(has_all_hosts)
 }
 
 /// What a generation that has every configured host takes off its wait. Another ring can then only run on
@@ -75,7 +93,11 @@ impl NewVoters {
     pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
         // Another generation can have a longer `suspicion_timeout` than this one, up to the daemon's own limit.
         let max_timeout = sequencer.find_daemon(slot).map(|daemon| daemon.identity.proposal.max_suspicion_timeout);
-        let duration = compute_lease_duration(context, max_timeout.unwrap_or_default(), sequencer.get_max_host_count());
+        let duration = compute_lease_duration(
+            &context.config.settings,
+            max_timeout.unwrap_or_default(),
+            sequencer.get_max_host_count(),
+        );
         // A shorter host list or timeout can shorten the wait.
         let deadline = self.get_last_deadline().max(context.get_real_time() + duration);
         self.0.retain(|&(other_slot, _)| other_slot != slot);

@@ -30,7 +30,7 @@ use crate::stream::ItemStore;
 use follower::Follower;
 use incremental_drop::IncrementalDrop;
 use lease::NewVoters;
-pub(crate) use lease::get_max_lease_duration;
+pub(crate) use lease::{estimate_voter_wait, get_max_lease_duration};
 pub(crate) use member::Member;
 use transfer::Learner;
 pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number};

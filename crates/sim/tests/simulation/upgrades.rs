@@ -60,6 +60,21 @@ fn rolling_upgrade_suspends_nobody() {
     assert_eq!(loaded.finish_run().count_suspensions(), 0);
 }
 
+/// The two other daemons are the only quorum during each restart.
+#[test]
+fn restarts_that_wait_until_each_daemon_counts_for_quorum_delay_no_send() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(3, 3));
+    for host in [1, 2] {
+        let simulation = &mut loaded.simulation;
+        let stop = stop_daemon(simulation, host);
+        simulation.run_for(200 * MILLISECOND);
+        simulation.cluster.heal_fault(stop);
+        simulation.wait_until_formed();
+        simulation.run_for(simulation.cluster.get_status(host).voter_wait_ms as u32 * MILLISECOND);
+    }
+    loaded.finish_run().assert_max_wait(&[1, 2], 30 * MILLISECOND);
+}
+
 #[test]
 fn raise_under_load_delays_and_disconnects_nobody() {
     let mut loaded = LoadedCluster::start_default(build_upgrade_parameters(0, NEXT_BUILD_VERSIONS));
