@@ -20,7 +20,7 @@ A daemon whose stream lacked a payload for 0.5 s was suspended, and removed afte
 | A paused holder was asked again every 25 ms on a reliable link, and answered each request after its pause | A link with unanswered data gets no further request | `paused_holders_get_no_further_requests` |
 | The removal of most ring members ended the generation | A member leaves by the planned reformation of a graceful stop | `loss_of_a_payload_that_most_daemons_need_keeps_the_generation` |
 
-Counting a waiting daemon is safe because the lease rests on its own echoes, whatever its state. A daemon that was silent before its wait starts the usual wait of a new voter.
+Counting a waiting daemon is safe because the lease rests on its own echoes, whatever its state.
 
 ## Options
 

@@ -15,6 +15,7 @@ impl Sequencer {
         assert!(self.acked_floor <= self.position);
         assert_eq!(self.voter_count, self.all_daemons.iterate_slots().filter(|&slot| self.is_voter(slot)).count());
         assert!(!self.has_quorum || self.hosts.is_majority(self.voter_count));
+        assert!(self.waiting_daemons.iterate_slots().all(|slot| self.suspended_daemons.contains(slot)));
         assert!(self.replicas.holder_order.iter().all(|&slot| self.replicas.all.contains(slot)));
         for (slot, daemon) in (0..).zip(&self.daemons) {
             match daemon {

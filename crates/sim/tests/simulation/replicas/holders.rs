@@ -6,7 +6,7 @@ use ordercast_core::status::Role;
 use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use super::setup::{Client, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay};
+use super::setup::{Client, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay};
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
 pub const MESSAGE_COUNT: usize = 20;
@@ -68,7 +68,11 @@ fn failed_holders_and_their_replacements_are_replaced() {
 fn holders_that_stop_together_hand_their_payloads_over() {
     let (mut cluster, recipient, pause) = retain_messages();
     let holders = cluster.holders.clone();
+    // Otherwise the recipient's next upstream would fetch the payloads during even the shortest stop.
+    let payload_loss = cluster.impair_links(LinkRule::impair_outbound(&holders, LINK, BLOCKED));
     cluster.inject_fault(Fault::Stop(holders.clone()));
+    cluster.run_for(700 * MILLISECOND);
+    cluster.heal_fault(payload_loss);
     cluster.simulation.wait_until("the holders have exited", 5 * SECOND, |cluster| {
         holders.iter().all(|&holder| cluster.get_node(holder).is_none())
     });
@@ -98,13 +102,16 @@ fn holders_that_stop_together_wait_for_an_unordered_payload() {
     cluster.send_message(Service::Safe, 1000);
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(10 * MILLISECOND);
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 2);
+    // The origin would submit its copy to its next upstream.
+    cluster.inject_fault(Fault::PowerLoss(vec![sender.host]));
     let holders = cluster.holders.clone();
     cluster.inject_fault(Fault::Stop(holders.clone()));
     cluster.run_for(300 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 2);
+    assert_eq!(cluster.simulation.cluster.list_payload_hosts().iter().filter(|host| holders.contains(host)).count(), 3);
     cluster.heal_fault(payload_loss);
     let outcome = cluster.finish_without_healing();
-    outcome.assert_only_affected(&[&holders[..], &[blocker.host]].concat());
+    outcome.assert_only_affected(&[&holders[..], &[blocker.host, sender.host]].concat());
     assert_delivery_count(&outcome, sender, recipient, 2);
 }
 
