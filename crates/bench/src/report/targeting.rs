@@ -32,7 +32,10 @@ impl Targeting {
             for client_index in client_indices {
                 let is_caused =
                     |outage: &&Outage| outage.end_ns >= record.start_ns && outage.start_ns <= recovery_end_ns;
-                let rejoin_ns = outages_by_client[client_index].iter().find(is_caused).map(|outage| outage.end_ns);
+                let mut outages = outages_by_client[client_index].iter().filter(is_caused);
+                // A client can end an earlier outage during this fault, and then be disconnected by it.
+                let own_outage = outages.clone().find(|outage| outage.start_ns >= record.start_ns);
+                let rejoin_ns = own_outage.or(outages.next()).map(|outage| outage.end_ns);
                 let end_ns = match rejoin_ns {
                     Some(rejoin_ns) if record.fault.action.ends_connections() => rejoin_ns,
                     _ => rejoin_ns.unwrap_or(0).max(recovery_end_ns),
@@ -82,5 +85,9 @@ mod tests {
         assert!(is_targeted(18, 14.9, 16.0) && !is_targeted(18, 15.1, 16.0));
         assert!(!is_targeted(19, 0.0, 20.0));
         assert_eq!(targeting.rejoin_times_ns, [None, Some(15 * SECOND_NS)]);
+
+        let earlier_outage = Outage { client_index: 18, start_ns: 8 * SECOND_NS, end_ns: 10 * SECOND_NS + 1 };
+        let targeting = Targeting::new(&workload, &[create_record(1, 2)], [earlier_outage, outage].iter());
+        assert_eq!(targeting.rejoin_times_ns, [Some(15 * SECOND_NS)]);
     }
 }

@@ -180,9 +180,10 @@ fn every_action_runs_and_only_ended_connections_are_disconnects() {
 fn small_workload_passes_with_replicas_outside_the_ring() {
     let bench = Bench::new();
     let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/small.toml");
+    // The kill lasts until after the stop, which could otherwise select that daemon before its clients have reconnected.
     let faults = "fault=[
         { at_s = 0.5, action = 'pause', target = 'replica', duration_s = 0.5 },
-        { at_s = 1.5, action = 'kill', target = 'replica', duration_s = 1 },
+        { at_s = 1.5, action = 'kill', target = 'replica', duration_s = 2.5 },
         { at_s = 3.5, action = 'stop', target = 'leaf', duration_s = 0.5 },
     ]";
     let mut command = bench.build_command(&[workload, "--ring-size", "3", "--replica-count", "10"]);
