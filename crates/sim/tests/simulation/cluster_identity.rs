@@ -259,9 +259,11 @@ fn duplicate_address_is_reported_and_does_not_take_over_in_a_pause() {
 /// No claim reaches the original, so the clone is admitted like a restarted daemon.
 #[test]
 fn clone_that_receives_every_datagram_is_reported_and_stays_off_the_ring() {
-    for ring_size in [3, 5] {
-        let mut simulation = prepare_clone_with_same_address(ring_size, 0);
-        (0..4).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, CLONE));
+    for (ring_size, seed) in (0..30).flat_map(|seed| [(3, seed), (5, seed)]) {
+        println!("ring_size = {ring_size}, seed = {seed}");
+        let mut simulation = prepare_clone_with_same_address(ring_size, seed);
+        // A leaf can redirect the clone to its own address, which its kernel does not route to another host.
+        (0..4).chain([CLONE]).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, CLONE));
         simulation.cluster.start_daemon(CLONE);
         simulation.run_for(2 * SECOND);
         assert_eq!(count_admissions(&simulation.cluster, CLONE), 1);
