@@ -108,7 +108,7 @@ impl DaemonSet {
     pub fn insert_all(&mut self, other: &DaemonSet) {
         match &other.0 {
             _ if self.is_empty() => self.clone_from(other),
-            Slots::List(_) => other.iterate_slots().for_each(|slot| self.insert(slot)),
+            Slots::List(_) => other.set_bits(self.get_words_mut(other.count_words())),
             Slots::Bitmap(words) => {
                 self.get_words_mut(words.len()).iter_mut().zip(&**words).for_each(|(word, other)| *word |= other)
             }
@@ -126,13 +126,20 @@ impl DaemonSet {
         *self = self.iterate_intersection(other).collect();
     }
 
+    /// Returns the size of the shortest bitmap for this set.
+    fn count_words(&self) -> usize {
+        self.iterate_slots().last().map_or(0, |slot| usize::from(slot / 64) + 1)
+    }
+
+    fn set_bits(&self, words: &mut [u64]) {
+        self.iterate_slots().for_each(|slot| words[usize::from(slot / 64)] |= 1 << (slot % 64));
+    }
+
     /// Converts the set to a bitmap of at least `min_word_count` words.
     fn get_words_mut(&mut self, min_word_count: usize) -> &mut [u64] {
         if !matches!(&self.0, Slots::Bitmap(words) if words.len() >= min_word_count) {
-            let word_count = self.iterate_slots().last().map_or(0, |slot| usize::from(slot / 64) + 1);
-            let mut words = Arc::from_iter(std::iter::repeat_n(0, word_count.max(min_word_count)));
-            let new_words = Arc::make_mut(&mut words);
-            self.iterate_slots().for_each(|slot| new_words[usize::from(slot / 64)] |= 1 << (slot % 64));
+            let mut words = Arc::from_iter(std::iter::repeat_n(0, self.count_words().max(min_word_count)));
+            self.set_bits(Arc::make_mut(&mut words));
             self.0 = Slots::Bitmap(words);
         }
         let Slots::Bitmap(words) = &mut self.0 else { unreachable!("the set has been converted") };
@@ -150,7 +157,7 @@ impl DaemonSet {
         let (mut bits, mut word_count) = (0, 0);
         std::iter::from_fn(move || {
             while let Some(&slot) = listed_slots.split_off_first().filter(|&&slot| slot != UNUSED_SLOT) {
-                if filter.contains(slot) {
+                if std::ptr::eq(self, other) || filter.contains(slot) {
                     return Some(slot);
                 }
             }

@@ -2,13 +2,14 @@
 
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 use ordercast::{Connection, EventRef, Service, Transport};
 
-use crate::library::retry_request;
+use crate::library::{receive_messages, retry_request};
 use crate::meter::{DAEMON_COUNT, LEAF_INDEX, MEMBER_INDEX, Meter, OTHER_LEAF_INDEX};
 use crate::population::{Population, Request};
 use crate::{GROUP, MIB, TIMEOUT};
@@ -26,6 +27,8 @@ pub enum Scenario {
     FanOut { transport: Transport, message_count: usize, payload_bytes: usize, member_count: usize },
     /// This many groups of one member each, spread over all daemons.
     ManyGroups(usize),
+    /// Messages at full speed, each to this many groups.
+    GroupsPerSend(usize),
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -44,7 +47,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         ]
     };
     let scenarios = [Transport::SharedMemory, Transport::Socket].into_iter().flat_map(list_for_transport);
-    scenarios.chain([Scenario::ManyGroups(50_000), Scenario::ManyGroups(200_000)]).collect()
+    scenarios
+        .chain([Scenario::ManyGroups(50_000), Scenario::ManyGroups(200_000), Scenario::GroupsPerSend(64)])
+        .collect()
 }
 
 /// Prints the row of a step that is timed as a whole.
@@ -79,6 +84,7 @@ impl Scenario {
             Self::OneDaemon(transport, member_count) => format!("one-daemon {transport:?} {member_count}"),
             Self::FanOut { transport, member_count, .. } => format!("fan-out {transport:?} {member_count}"),
             Self::ManyGroups(group_count) => format!("many-groups {group_count}"),
+            Self::GroupsPerSend(group_count) => format!("groups-per-send {group_count}"),
         }
     }
 
@@ -104,6 +110,7 @@ impl Scenario {
                 )?;
             }
             Self::ManyGroups(group_count) => measure_many_groups(meter, name, group_count, executable)?,
+            Self::GroupsPerSend(group_count) => measure_groups_per_send(meter, name, group_count)?,
         }
         meter.check_cluster()
     }
@@ -126,6 +133,24 @@ fn measure_group(meter: &mut Meter, name: &str, count: usize, connect: impl Fn()
     time_step(meter, &format!("{name}: disconnect"), count, |_| {
         drop(population);
         wait_for_removals(&mut observer, count)
+    })
+}
+
+/// Each daemon has one recipient, which is a member of every group.
+fn measure_groups_per_send(meter: &mut Meter, name: &str, group_count: usize) -> Result<()> {
+    const MESSAGE_COUNT: usize = 100_000;
+    let groups = Vec::from_iter((0..group_count).map(|index| format!("{GROUP}/{index}")));
+    let mut readers = Vec::new();
+    for index in 0..DAEMON_COUNT {
+        let mut member = meter.connect_client(index)?;
+        groups.iter().try_for_each(|group| retry_request(&mut member, |member| member.join(group)))?;
+        member.flush(TIMEOUT)?;
+        readers.push(thread::spawn(move || receive_messages(&mut member, MESSAGE_COUNT)));
+    }
+    time_step(meter, &format!("{name}: send 1 B"), MESSAGE_COUNT, |meter| {
+        let mut sender = meter.connect_client(LEAF_INDEX)?;
+        (0..MESSAGE_COUNT).try_for_each(|_| sender.send_blocking(Service::Agreed, &groups, b"x", TIMEOUT))?;
+        readers.into_iter().try_for_each(|reader| reader.join().expect("a panic aborts"))
     })
 }
 

@@ -43,27 +43,29 @@ impl ItemStore {
 
     /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.
     pub fn release_items(&mut self, sequencer: &Sequencer) -> bool {
-        let mut work_bytes = 0;
+        let (mut work_bytes, mut released_count) = (0, 0);
         let has_suspended = !sequencer.suspended_daemons.is_empty();
-        while self.recent.front().is_some_and(|item| item.position <= sequencer.acked_floor) {
-            if work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
-                return true;
+        let is_acked = |item: &Item| item.position <= sequencer.acked_floor;
+        for item in &mut self.recent {
+            if !is_acked(item) || work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
+                break;
             }
-            let Some(mut item) = self.recent.pop_front() else { break };
+            released_count += 1;
             self.recent_bytes -= item.get_unshared_bytes();
             work_bytes += item.get_memory_bytes();
             if has_suspended {
-                item.destinations = item.destinations.iterate_intersection(&sequencer.suspended_daemons).collect();
+                item.destinations.retain_all(&sequencer.suspended_daemons);
             }
-            if has_suspended && is_needed(&item, sequencer) {
+            if has_suspended && is_needed(item, sequencer) {
                 item.detach_from_entry();
-                self.archive.push_item(item);
+                self.archive.push_item(item.clone());
             } else {
-                self.archive.record_freed_item(&item);
+                self.archive.record_freed_item(item);
             }
         }
+        self.recent.drain(..released_count);
         assert_eq!(self.recent.is_empty(), self.recent_bytes == 0);
-        false
+        self.recent.front().is_some_and(is_acked)
     }
 }
 
