@@ -95,6 +95,14 @@ def measure_operations(description: str) -> Iterator[tuple[str, str]]:
         yield "Lower it to 0.1 s, s", f"{reload_daemons(cluster, '_ms = 1000', decrease):.2f}"
         reload_daemons(cluster, decrease, "_ms = 100")
 
+        config_lines = cluster.processes[0].args[-1].read_text().splitlines()
+        all_hosts = next(line for line in config_lines if line.startswith("hosts"))
+        fewer_hosts = all_hosts.split(f', {{ name = "d{daemon_count * 3 // 5}"')[0] + "]"
+        retirement, addition = f"{fewer_hosts}\nprevious_{all_hosts}", f"{all_hosts}\nprevious_{fewer_hosts}"
+        yield "Retire 40% of the hosts, s", f"{reload_daemons(cluster, all_hosts, retirement):.2f}"
+        yield "Add them again, s", f"{reload_daemons(cluster, retirement, addition):.2f}"
+        reload_daemons(cluster, addition, all_hosts)
+
         start_time, is_finished = time.monotonic(), Event()
         round_trips: list[float] = []
         upgrade_daemon(cluster, 0)
