@@ -63,6 +63,12 @@ The first version adopted a lower timeout at once. Under load that worked. In an
 
 A decrease thus takes about 4 times the difference. An increase is one step.
 
+## Restarts that follow each other at once
+
+The first timed upgrade of 5 daemons took 0.9 s, and delayed another client's safe messages by 100 ms at nearly every step. The first guess was the stop of a ring member, but the simulator showed under 7 ms for that.
+`ordercast wait` returned before the restarted daemon counted for quorum, so after the next stop the quorum depended on it. `wait` now includes that time: 2.9 s in all, and at most 15 ms of delay.
+It never fails for that reason, because existing scripts have short timeouts.
+
 ## Limits
 
 - A start cannot detect a lower timeout without `previous_suspicion_timeout_ms`, unless it reaches the cluster, which refuses it.
