@@ -121,8 +121,8 @@ impl Sequencer {
     /// Gives every follower a feeder and every leaf an upstream, if the followers have changed.
     pub(super) fn update_topology(&mut self) {
         if self.is_topology_stale {
-            self.balance_leaves();
             self.assign_feeders(false);
+            self.balance_leaves();
         }
     }
 

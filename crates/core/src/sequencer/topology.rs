@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::net::IpAddr;
 
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
+
 use super::{Change, Daemon, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::item::{ClusterItem, RingState};
@@ -14,6 +16,8 @@ struct Upstream {
     incarnation: u64,
     failure_domain: String,
     host: Option<IpAddr>,
+    /// The followers to which it relays the log, as a number of leaves. Each needs half as much again as a leaf.
+    relay_load: usize,
     max_leaf_count: usize,
     /// Its part of the leaves, rounded up.
     max_kept_count: usize,
@@ -24,17 +28,29 @@ impl Upstream {
     fn has_capacity(&self) -> bool {
         self.leaves.len() < self.max_leaf_count
     }
+
+    fn get_load(&self) -> usize {
+        self.leaves.len() + self.relay_load
+    }
 }
 
-/// Divides `leaf_count` among `upstreams`. The remainder goes to those that would lose the most leaves.
+/// Divides `leaf_count` among `upstreams`, so that their loads are equal. The remainder goes to those that would lose the
+/// most leaves.
 fn set_max_leaf_counts(upstreams: &mut [Upstream], leaf_count: usize) {
-    let (upstream_count, mut upstreams) = (upstreams.len().max(1), Vec::from_iter(upstreams));
-    for upstream in &mut upstreams {
-        upstream.max_leaf_count = leaf_count / upstream_count;
-        upstream.max_kept_count = leaf_count.div_ceil(upstream_count);
+    let count_leaves = |load: usize| upstreams.iter().map(|each| load.saturating_sub(each.relay_load)).sum::<usize>();
+    let min_load = (leaf_count / upstreams.len().max(1)).max(1);
+    let Some(max_load) = (min_load..=2 * MAX_DAEMON_COUNT).find(|&load| count_leaves(load) >= leaf_count) else {
+        return;
+    };
+    let remainder = leaf_count - count_leaves(max_load - 1);
+    for upstream in upstreams.iter_mut() {
+        upstream.max_leaf_count = (max_load - 1).saturating_sub(upstream.relay_load);
+        // One more feed moves no leaf.
+        upstream.max_kept_count = max_load.saturating_sub(upstream.relay_load.saturating_sub(1));
     }
+    let mut upstreams = Vec::from_iter(upstreams.iter_mut().filter(|upstream| upstream.relay_load < max_load));
     upstreams.sort_by_key(|upstream| Reverse(upstream.leaves.len().saturating_sub(upstream.max_leaf_count)));
-    upstreams.into_iter().take(leaf_count % upstream_count).for_each(|upstream| upstream.max_leaf_count += 1);
+    upstreams.into_iter().take(remainder).for_each(|upstream| upstream.max_leaf_count += 1);
 }
 
 /// Returns the least loaded upstream in the failure domain of `daemon` that has room for a leaf.
@@ -43,7 +59,7 @@ fn find_near_upstream(upstreams: &[Upstream], daemon: &Daemon) -> Option<usize> 
     (0..upstreams.len())
         .filter(|&index| upstreams[index].failure_domain == daemon.identity.failure_domain)
         .filter(|&index| upstreams[index].has_capacity())
-        .min_by_key(|&index| upstreams[index].leaves.len())
+        .min_by_key(|&index| upstreams[index].get_load())
 }
 
 impl Sequencer {
@@ -64,12 +80,18 @@ impl Sequencer {
 
     /// Lists the replicas that take leaves, each with its leaves, and the leaves of other upstreams.
     fn list_upstreams(&self) -> (Vec<Upstream>, Vec<Slot>) {
+        let mut relayed_counts = hashbrown::HashMap::<_, usize>::new();
+        let feeds = self.replicas.followers.iterate_slots().filter_map(|slot| self.get_daemon(slot).feed);
+        for feed in feeds.filter(|feed| !self.ring_members.contains(&feed.feeder)) {
+            *relayed_counts.entry(feed.feeder).or_default() += 1;
+        }
         let create_upstream = |&incarnation: &u64| {
             let daemon = self.find_slot(incarnation).map(|slot| self.get_daemon(slot));
             Upstream {
                 incarnation,
                 failure_domain: daemon.map(|daemon| daemon.identity.failure_domain.clone()).unwrap_or_default(),
                 host: daemon.map(|daemon| daemon.identity.address.ip()),
+                relay_load: 3 * relayed_counts.get(&incarnation).unwrap_or(&0) / 2,
                 max_leaf_count: 0,
                 max_kept_count: 0,
                 leaves: Vec::new(),
@@ -113,7 +135,7 @@ impl Sequencer {
             .find_host_upstream(&upstreams, slot)
             .or_else(|| find_near_upstream(&upstreams, daemon))
             .map(|index| &upstreams[index])
-            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.leaves.len()));
+            .or_else(|| upstreams.iter().min_by_key(|upstream| upstream.get_load()));
         self.attach_daemon(slot, upstream.map_or(daemon.upstream, |upstream| upstream.incarnation));
     }
 
@@ -165,11 +187,11 @@ impl Sequencer {
                 self.begin_replication(slot);
             }
         }
+        self.assign_feeders(true);
         for slot in self.balance_leaves() {
             self.get_daemon_mut(slot).is_suspect =
                 change.reason == ReformationReason::TokenTimeout || demoted.contains(slot);
         }
-        self.assign_feeders(true);
         self.effects.changes.push(Change::RingChanged);
     }
 
@@ -225,8 +247,7 @@ impl Sequencer {
             }
         }
         for slot in distant_leaves {
-            let upstream =
-                upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_capacity(), upstream.leaves.len()));
+            let upstream = upstreams.iter_mut().min_by_key(|upstream| (!upstream.has_capacity(), upstream.get_load()));
             self.attach_leaf(slot, upstream.expect("a ring has a member"));
         }
         moved.extend(unassigned);
