@@ -49,6 +49,8 @@ Two quorums share a host, so the wait for that host outlasts the lease on it. A 
 | A generation that is founded during the decrease has the short timeout at once, while an older one has the long lease | The decrease is complete only once a record has been ordered, which needs the long wait |
 | An increase is reverted while its last proposal is in flight | The revert counts as a decrease. A daemon has one proposal in flight at most |
 
+The waits were first kept in the order of the admissions, by extending each to the end of the previous one. With a mistyped timeout of 10 s on one host of five, two more restarts would stop the ordering for two minutes. Reading found this, and a test then showed the stop. Each wait now has its own end.
+
 An increase during a new voter's wait also increases the reduction for a generation with every host. That is safe: the increase needs that daemon's ordered proposal, so other leases have ended.
 
 ## Steps

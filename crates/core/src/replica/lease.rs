@@ -98,10 +98,9 @@ impl NewVoters {
             max_timeout.unwrap_or_default(),
             sequencer.get_max_host_count(),
         );
-        // A shorter host list or timeout can shorten the wait.
-        let deadline = self.get_last_deadline().max(context.get_real_time() + duration);
+        let deadline = context.get_real_time() + duration;
         self.0.retain(|&(other_slot, _)| other_slot != slot);
-        self.0.push((slot, deadline));
+        self.0.insert(self.0.partition_point(|&(_, other_deadline)| other_deadline <= deadline), (slot, deadline));
     }
 
     fn get_last_deadline(&self) -> Time {

@@ -213,6 +213,23 @@ fn generation_with_a_shorter_timeout_waits_for_the_lease_on_a_host_with_a_longer
 }
 
 #[test]
+fn daemon_with_a_far_longer_timeout_extends_only_its_own_wait() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
+    simulation.run_for(2 * SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaves = Vec::from_iter((0..5).filter(|host| !ring.contains(host)));
+    let settings = &mut simulation.cluster.get_config_mut(leaves[0]).settings;
+    (settings.suspicion_timeout, settings.removal_timeout) = (10 * SECOND, 100 * SECOND);
+    for host in [leaves[0], leaves[1], ring[1]] {
+        simulation.cluster.restart_daemons(&[host]);
+        simulation.wait_until_formed();
+        simulation.run_for(2 * SECOND);
+    }
+    let sender = send_periodically(&mut simulation, &ring[..1], SECOND)[0];
+    assert!(simulation.cluster.get_unconfirmed_count(sender) < 10, "the cluster does not order");
+}
+
+#[test]
 fn suspended_daemon_blocks_an_increase_and_an_absent_one_is_refused_until_it_reloads() {
     let mut parameters = build_parameters(5);
     parameters.settings.removal_timeout = 3 * SECOND;
