@@ -37,8 +37,19 @@ The simulator first checked a removal when a daemon reported it. In one seed eve
 ## How often a payload is lost
 
 `cargo run --profile simulation -p ordercast-sim --example payload_loss -- --failures 45` crashes random hosts at once, of 100 without failure domains, under
-100,000 agreed messages per second with one recipient each. At most 4 are ring members. Each cell is the number of 100 runs in which a surviving daemon gave notices, and how many did.
+100,000 agreed messages per second. At most 4 are ring members. Each cell is the number of 100 runs in which a surviving daemon gave notices, and how many daemons did.
 
-| `replica_count` | Failures | Before | After |
-| --- | --- | --- | --- |
-| 40 | 45 | 16: 1 to 18 daemons in 6, and all 55 in 10 | 14: 1 to 5 daemons |
+| `replica_count` | Failures | Recipient daemons of a message | Before, on cc10c99 | After, on 2dd0c97 |
+| --- | --- | --- | --- | --- |
+| 40 | 25 | 1 | 0 | 0 |
+| 40 | 45 | 1 | 16: 1 to 18 in 6 runs, and all 55 in 10 | 13: 1 to 5 |
+| 40 | 45 | 10 | 4: 5 in one run, and all 55 in 3 | 4: 4 or 5 |
+| 89 | 25 | 1 | 1: 2 | 1: 1 |
+| 89 | 45 | 1 | 29: 1 to 4 | 14: 1 or 2 |
+
+The simulator has checked for each remaining removal that no process had a copy.
+
+## Real daemons
+
+The promise check ran 30 daemons on one busy machine, with a ring of 5, 10 followers and 3,000 sends/s. It paused 6 or 7 followers six times, for 2, 4 and 9 s. No client was disconnected.
+One pause of 9 s suspended 4 healthy daemons as `payload_unavailable` until it ended, which the check reports as `HealthyIsActive`. That remains possible whenever the origin pauses with the holders before their pushes.

@@ -199,6 +199,7 @@ Each seed below passes on a later commit only because its course has changed. Ea
 | 108383 on 954f290 | Each admission repeats every unreleased safe payload. Those items share one body, but each counted it: 16 of the 19 MB. The first guess was a lagging follower | They count it only once the archive has copied it | `admissions_do_not_multiply_the_retained_bytes_of_a_safe_message` |
 | 30385 on 614c0ad, with `MIN_BROADCAST_HOP_TIME` = 0 | The threshold only set the course. Full backups refused a 1 MB message silently, and each cost a timeout of seconds | 0018820, with which that commit passes | `large_message_that_the_backups_refuse_does_not_wait_for_timeouts` |
 | 8695392 on 1cb7496 | Leaves gave `no_quorum` although members of a ring with a quorum received their requests for another upstream | A member answers such a request, and the leaf then waits for its move or its removal | `leaf_that_reaches_a_ring_with_a_quorum_waits_for_its_removal` |
+| 24004694 on 2dd0c97 | A late datagram of a removed replica opened its link again, far beyond the receiver's window | Only a present or later term opens a link | `late_datagram_of_a_removed_replica_opens_no_link` |
 
 ### The retention check
 

@@ -95,10 +95,33 @@ impl Link {
     }
 }
 
+/// The last term of each present or former replica, as of one position of the log.
+#[derive(Default)]
+struct Terms {
+    position: u64,
+    /// A restarted daemon has the address of the removed one, and no `replica_position` or a later one.
+    first_positions: HashMap<SocketAddr, u64>,
+}
+
+impl Terms {
+    fn from_sequencer(sequencer: &Sequencer) -> Self {
+        let replicas =
+            sequencer.iterate_daemons().map(|(_, daemon)| daemon).filter(|daemon| daemon.replica_position > 0);
+        let first_positions = replicas.map(|daemon| (daemon.identity.address, daemon.replica_position)).collect();
+        Self { position: sequencer.position, first_positions }
+    }
+
+    /// Whether link `number` belongs to the last term of `peer`, or to one that begins after `position`.
+    fn is_possible_link(&self, peer: SocketAddr, number: u64) -> bool {
+        number > self.position || self.first_positions.get(&peer).is_some_and(|&position| position <= number)
+    }
+}
+
 pub(super) struct Links {
     generation: u64,
     /// This daemon's `replica_position`. It opens and accepts no link before it knows that.
     min_number: Option<u64>,
+    terms: Terms,
     links: Vec<Link>,
     indexes: HashMap<SocketAddr, usize>,
     /// The links that have received data since the last [`Self::receive_messages`].
@@ -111,6 +134,7 @@ impl Links {
         Self {
             generation,
             min_number: None,
+            terms: Terms::default(),
             links: Vec::new(),
             indexes: HashMap::new(),
             readable_indexes: Vec::new(),
@@ -129,19 +153,9 @@ impl Links {
     /// Closes the links to removed daemons, and those of an earlier term of either end.
     pub fn update_replicas(&mut self, sequencer: &Sequencer, own_slot: Slot) {
         let min_number = *self.min_number.insert(sequencer.get_daemon(own_slot).replica_position);
-        if self.links.is_empty() {
-            return;
-        }
-        // A restarted daemon has the address of the removed one, and no `replica_position` or a later one.
-        let first_positions = HashMap::<_, _>::from_iter(
-            sequencer
-                .iterate_daemons()
-                .filter(|(_, daemon)| daemon.replica_position > 0)
-                .map(|(_, daemon)| (daemon.identity.address, daemon.replica_position)),
-        );
+        self.terms = Terms::from_sequencer(sequencer);
         self.links.retain(|Link { channel, .. }| {
-            let is_current = first_positions.get(&channel.peer).is_some_and(|&position| position <= channel.number);
-            channel.number >= min_number && (channel.number > sequencer.position || is_current)
+            channel.number >= min_number && self.terms.is_possible_link(channel.peer, channel.number)
         });
         self.indexes = self.links.iter().map(Link::get_peer).zip(0..).collect();
         self.readable_indexes = (0..self.links.len()).collect();
@@ -185,6 +199,10 @@ impl Links {
     ) -> Result<(), Malformed> {
         let number = header.number.get();
         if header.incarnation != self.generation || self.min_number.is_none_or(|min_number| number < min_number) {
+            return Ok(());
+        }
+        // A late datagram of a removed daemon must not open its link again.
+        if self.find_link(source).is_none() && !self.terms.is_possible_link(source, number) {
             return Ok(());
         }
         let index = self.open_link(source, number);

@@ -226,3 +226,23 @@ fn admissions_do_not_multiply_the_retained_bytes_of_a_safe_message() {
     assert!((MAX_PAYLOAD_BYTES..2 * MAX_PAYLOAD_BYTES).contains(&retained_bytes), "retained_bytes = {retained_bytes}");
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 2);
 }
+
+/// Such a link would request the data before that datagram indefinitely, or count the datagram as malformed.
+#[test]
+fn late_datagram_of_a_removed_replica_opens_no_link() {
+    // Exactly one of the holders pushes to the recipient's upstream.
+    for holder_index in 0..COMMIT_COPIES {
+        let mut cluster = ReplicaCluster::start_default();
+        let (holder, recipient) = (cluster.holders[holder_index], cluster.add_remote_recipient());
+        cluster.send_agreed_messages(1, 5000);
+        cluster.run_for(100 * MILLISECOND);
+        cluster.impair_links(LinkRule::impair_pair(holder, recipient.upstream, LINK, build_delay(12 * SECOND)));
+        cluster.send_agreed_messages(50, 5000);
+        cluster.wait_until_ordered(cluster.sender);
+        cluster.inject_fault(Fault::Crash(vec![holder]));
+        cluster.run_for(13 * SECOND);
+        let hosts = cluster.simulation.run_until_trigger(Trigger::Datagram("Link"), 5 * SECOND);
+        assert_eq!(hosts, None, "an idle cluster sent a Link datagram");
+        cluster.finish_run();
+    }
+}
