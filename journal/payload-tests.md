@@ -35,8 +35,28 @@ The first version of the move came after 0.5 s, with the suspension. That restar
 
 One guess was wrong: a restored follower does complete a payload that its lost past began, but the message's checksum rejects it.
 
-The scripts detect 31 mutations of these rules. Two of them need a race with a window of a few ms.
-A change of the commit's timing once closed those windows in their scripts, which only the mutations showed.
+## Mutations
+
+`crates/sim/mutations/run NAME...` removes one rule at a time. A scripted test detected each of these 52 on 2dd0c97, or, for the two handovers, once their tests were repaired.
+
+| Rule | Patches |
+| --- | --- |
+| A descriptor needs `commit_copies` holders, in several failure domains | `early-descriptor`, `too-few-holders`, `one-holder-domain`, `acknowledged-refusal` |
+| Backups are fixed, and a late one is bypassed | `scattered-backups`, `no-backup-bypass`, `ignored-refusal`, `no-transfer-time` |
+| A resubmission names the same payload | `no-descriptor-deduplication`, `no-fragment-replacement` |
+| An origin's records keep their order | `overtaking-batch`, `no-resubmission` |
+| No position passes a missing payload | `ack-beyond-payload`, `skipped-payload`, `no-fetch`, `no-consumed-skip` |
+| Only the log frees a payload | `freed-by-timer`, `freed-unknown-origin`, `freed-waiting-payload`, `no-payload-freeing`, `no-payload-sweep` |
+| Holders hand over, or are replaced | `no-handover`, `no-descriptor-handover`, `no-former-holder`, `no-holder-replacement` |
+| Memory is bounded, and fetches are answered | `no-holder-limit`, `refused-fetch`, `no-intake-window`, `fixed-intake-window` |
+| A payload is lost only if no daemon has a copy | `lost-with-silent-holder`, `lost-with-silent-origin`, `no-former-replica-search`, `no-origin-recovery`, `no-loss-declaration`, `unbounded-payload-wait`, `shared-removal-timeout`, `repeated-fetch` |
+| A wait or a loss affects no other daemon | `no-payload-suspension`, `no-payload-move`, `waiting-non-voter`, `silent-waiting-voter`, `hidden-quorum-loss`, `abrupt-member-removal` |
+| A silent or lagging follower is demoted | `no-follower-silence`, `no-lag-limit`, `no-report-limit` |
+| The lease needs fresh echoes | `no-lease`, `stale-echoes`, `no-voter-wait` |
+| A diverged replica stops | `no-item-digest`, `no-digest-majority`, `no-leaf-removal` |
+
+The two handovers had survived, because a fetch by the recipient's next upstream and the origin's resubmission saved the payload without them. Their tests now exclude those copies.
+Three patches still applied but no longer compiled, which `run --check` now reports. No test shows that a holder with a full link answers `Deferred` and not `Absent`.
 
 ## How often a payload is lost
 
@@ -62,5 +82,4 @@ majority, and the cluster then starts a new generation. After the lease was rebu
 ## Left open
 
 - A replacement of a holder is chosen without regard to failure domains, and a payload without an item gets no new holders.
-- A suspended leaf that knows of its suspension asks for another upstream about every 0.2 s, also while its upstream is fetching.
-- A full holder refuses by not answering, so each refusal costs the timeout of a bypass.
+- The timeout of a large batch grows with each bypassed backup, so backups that are silent on their links alone can delay 1 MiB by many seconds.
