@@ -29,3 +29,8 @@ from each of thousands of clients would multiply the backlog that the [lower lim
 | 4, on sockets | 1,294 | 0 | 147,000 | 119,000 |
 
 The neighbors' sends still wait behind the buffer: their median latency was 24 to 68 ms. A shared-memory library that does not read the share is refused as before.
+
+## The exit of busy senders
+
+The requests that closed connections had left counted against the buffer, so that short-lived senders cannot each use a new share. A busy sender leaves up to 2 MiB, and its exit then set every share to 0:
+after 64 busy connections had closed, their neighbors lost 675 sends in 2 s. Only connections that were opened during a backlog now count. The others hold no more memory than they did while they were open.

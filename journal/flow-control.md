@@ -22,6 +22,8 @@ At 4 times the main job's rate, sends must be refused, nobody may be suspended, 
 
 ## The send buffer
 
+The lower limit of this section has since been [replaced](bursts.md).
+
 With 4 MiB on each of 400 daemons, an overload leaves 1.6 GB of accepted sends: 14 s of the main job. Latency rose to 19 s before the first refusal. A small fixed buffer would instead limit a single busy daemon,
 and refuse sends during each reformation. The limit therefore drops to 128 KiB only while the oldest request is more than 300 ms old, which is longer than a reformation takes.
 Accepted sends then wait about 0.6 s under overload, and latency was back to normal in the second full second after a 10 s burst.

@@ -88,10 +88,10 @@ pub(crate) enum ClusterItem {
     Followers(Vec<(String, SocketAddr)>),
     /// A suspension, resumption, removal or demotion.
     Event(Event),
-    /// A change of [`DenseGroups`](crate::sequencer::DenseGroups).
-    DenseGroup {
+    /// A change of [`LargeGroups`](crate::sequencer::LargeGroups).
+    LargeGroup {
         name: GroupName,
-        local_count: usize,
+        size: GroupSize,
     },
     /// Only to the daemons that have reported their stop.
     Stop(StopState),
@@ -100,6 +100,13 @@ pub(crate) enum ClusterItem {
     /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::record::RecordType::SettingsProposal).
     ProposalOrdered,
     MemberStateChange(MemberStateChange),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GroupSize {
+    pub member_count: usize,
+    /// An upper bound of the members on one daemon, or 0 unless the group is dense.
+    pub local_count: usize,
 }
 
 /// Stands for one `suspended` or `resumed` view in each group with an affected member. Each daemon derives those of its

@@ -202,7 +202,7 @@ impl Node {
         }
     }
 
-    /// Whether unordered requests exceed `send_buffer_bytes`, or a 32nd of it under overload and during a long stall.
+    /// Whether unordered requests exceed `send_buffer_bytes`, or a 32nd of it while the oldest is over 5 s old.
     /// The caller then refuses sends and stops reading requests.
     pub fn is_send_buffer_full(&self) -> bool {
         self.lifecycle.clients.is_send_buffer_full(self.config.tuning.send_buffer_bytes)

@@ -297,8 +297,7 @@ impl Participant {
         }
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
-        let is_full = clients.is_send_buffer_full(context.config.tuning.send_buffer_bytes);
-        clients.buffer_limit.record_backlog(context.now, context.get_suspicion_timeout(), delay, is_full);
+        clients.buffer_limit.is_congested = delay > context.get_duration(Timeouts::MAX_BACKLOG_AGE);
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.
             let batch_interval = Duration::from_micros(uplink.received_pacing_us.into());

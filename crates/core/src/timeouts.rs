@@ -108,6 +108,8 @@ impl Timeouts {
     /// While its oldest request has this age, a leaf reads new requests only once per interval.
     pub const REQUEST_BACKLOG_AGE: Timeout = Timeout::from_millis(25);
     pub const REQUEST_BACKLOG_READ_INTERVAL: Timeout = Timeout::from_millis(10);
+    /// While its oldest request is older, a daemon lowers its send buffer limit. See `journal/bursts.md`.
+    pub const MAX_BACKLOG_AGE: Timeout = Timeout::from_millis(5000);
 }
 
 /// Payloads outside the log.

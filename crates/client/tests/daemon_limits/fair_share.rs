@@ -38,6 +38,26 @@ fn connection_within_its_share_is_not_refused_beside_busy_senders() {
 }
 
 #[test]
+fn requests_that_a_busy_sender_leaves_at_its_exit_cause_no_refusal() {
+    let daemon = TestDaemon::start(&create_pair_configs(CONFIG)[0]);
+    let mut busy_senders = [(); 4].map(|()| RawClient::connect(&daemon, Transport::Socket).unwrap());
+    for sender in &mut busy_senders {
+        sender.stream.write_all(&encode_send("g", &[0; 4000]).repeat(40)).unwrap();
+    }
+    drop(busy_senders);
+    wait_until(|| get_counter(&daemon, "clients", "request_memory_bytes") > 200_000);
+    wait_until(|| get_counter(&daemon, "protocol", "send_buffer_bytes") > 350_000);
+    for_each_transport(|options| {
+        let initial_count = get_counter(&daemon, "clients", "sent_count");
+        let mut quiet_sender = daemon.connect(&options);
+        for index in 1..=5 {
+            quiet_sender.send(Service::Agreed, &["g"], &[0; 869]).unwrap();
+            wait_until(|| get_counter(&daemon, "clients", "sent_count") >= initial_count + index);
+        }
+    });
+}
+
+#[test]
 fn implausible_or_decreasing_refused_count_leaves_the_counter_unchanged() {
     let daemon = TestDaemon::start("");
     let mut client = RawClient::connect(&daemon, Transport::Socket).unwrap();

@@ -88,6 +88,8 @@ pub(crate) struct Groups {
     closed_counts: MembershipCounts,
     /// The sum of `open_counts`.
     pub membership_count: usize,
+    /// The members of the group of the daemons that are daemons.
+    daemon_count: usize,
     /// They precede every further item.
     state_views: Option<StateViews>,
 }
@@ -166,6 +168,20 @@ impl Groups {
         frame: &[u8],
     ) -> Result<usize, Malformed> {
         let view = View::decode(split_frame(frame)?.1)?;
+        let recipient_count = self.apply_view(output, clients, view, frame)?;
+        if view.group == DAEMON_GROUP {
+            self.daemon_count = self.iterate_daemons().count();
+        }
+        Ok(recipient_count)
+    }
+
+    fn apply_view(
+        &mut self,
+        output: &mut dyn Output,
+        clients: &Clients,
+        view: View,
+        frame: &[u8],
+    ) -> Result<usize, Malformed> {
         let group = self.groups.find_group_mut(view.group.as_bytes()).ok_or(Malformed)?;
         group.membership.members.apply_change(view.cause, view.changed.0);
         group.deliver_view(output, &self.closed_counts, frame);
@@ -242,6 +258,11 @@ impl Groups {
         let group = self.groups.find_group(DAEMON_GROUP.as_bytes());
         let members = group.map_or(Members::default(), |group| group.membership.members.get_members());
         members.flatten().filter_map(|member| Some((member.name.strip_prefix('@')?, member.is_suspended)))
+    }
+
+    #[inline]
+    pub fn count_daemons(&self) -> usize {
+        self.daemon_count
     }
 
     pub fn count_local_members(&self, name: &str) -> usize {

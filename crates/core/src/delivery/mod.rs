@@ -25,7 +25,7 @@ use crate::item::{
 };
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::DenseGroups;
+use crate::sequencer::LargeGroups;
 use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
@@ -63,7 +63,7 @@ pub(crate) struct Delivery {
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
-    pub dense_groups: DenseGroups,
+    pub large_groups: LargeGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
     /// Items that are acknowledged but not handled. One suspension can cause a million views here, and the safe messages
@@ -157,7 +157,7 @@ impl Delivery {
             }
         }
         uplink.watermark.raise_consumed_position(self.get_consumed_position());
-        clients.release_due_charges(context);
+        clients.submit_due_requests(context);
         self.backlog_since =
             peek_frame(uplink.receiver.get_readable()).map(|_| self.backlog_since.unwrap_or(context.now));
         let is_late =
@@ -203,7 +203,7 @@ impl Delivery {
         if position <= self.position {
             return Ok(0);
         }
-        self.position = position;
+        (self.position, clients.position) = (position, position);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame),
             VIEW_FRAME => return self.groups.deliver_view(context.output, clients, frame),
@@ -256,7 +256,7 @@ impl Delivery {
                 }
                 self.ring = Some(ring);
             }
-            ClusterItem::DenseGroup { name, local_count } => _ = self.dense_groups.set_local_count(&name, local_count),
+            ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
             ClusterItem::Followers(followers) => self.followers = followers,
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::Stop(state) => self.stop_state = Some(state),

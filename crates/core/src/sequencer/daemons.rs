@@ -190,7 +190,7 @@ impl Sequencer {
         if !self.replicas.followers.is_empty() {
             self.emit_cluster_item(self.describe_followers(), Some(slot));
         }
-        self.send_dense_groups(slot);
+        self.send_large_groups(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();

@@ -40,10 +40,10 @@ impl Sequencer {
     pub fn estimate_fan_out(&self, record: &[u8], join_run: &mut JoinRun) -> Result<FanOut, Malformed> {
         let (record_type, record) = split_frame(record)?;
         let (incarnation, _, body) = split_origin_record(record)?;
-        let count_dense = |name: &[u8]| self.dense_groups.get_local_count(name);
+        let count_dense = |name: &[u8]| self.large_groups.get_size(name).local_count;
         Ok(match RecordType::decode(record_type)? {
             RecordType::FirstFragment | RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
-            RecordType::Message if !self.dense_groups.is_empty() => {
+            RecordType::Message if self.large_groups.has_dense_groups() => {
                 let names = Route::decode(body)?.iterate_names();
                 let delivery_count = names.map(count_dense).sum();
                 FanOut { delivery_count, dense_count: delivery_count, is_fragment: false }

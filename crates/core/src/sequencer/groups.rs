@@ -171,13 +171,14 @@ impl Sequencer {
         group.daemons.insert(slot);
         members.apply_change(ViewCause::Join, &member);
         member_slots.push(slot);
+        let member_count = member_slots.len();
         let local_count = member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
         let destinations = group.daemons.clone();
         if let Some((index, body)) = member_list {
             self.emit_item(MEMBER_LIST_ITEM, &[index], body.into(), DaemonSet::from_slot(slot));
         }
         self.emit_view(name, ViewCause::Join, &member, destinations);
-        self.raise_density(name, local_count);
+        self.update_group_size(name, member_count, local_count);
     }
 
     pub(super) fn leave_group(&mut self, slot: Slot, connection_id: u64, name: &str) {
@@ -254,7 +255,7 @@ impl Sequencer {
         if !changed.is_empty() && !destinations.is_empty() {
             self.emit_view(name, cause, &changed, destinations);
         }
-        self.lower_density(name, member_count);
+        self.update_group_size(name, member_count, 0);
         previous_count - member_count + previous_count / SCANNED_MEMBERS_PER_COST_UNIT
     }
 

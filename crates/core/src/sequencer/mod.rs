@@ -5,7 +5,6 @@
 
 mod corruption;
 mod daemons;
-mod dense_groups;
 mod departures;
 mod descriptors;
 mod digest;
@@ -14,6 +13,7 @@ mod export;
 mod fan_out;
 mod groups;
 mod invariants;
+mod large_groups;
 mod payload_waits;
 mod prefetch;
 mod quorum;
@@ -45,7 +45,6 @@ use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
 pub use corruption::Corruption;
 pub(crate) use daemons::Daemon;
-pub(crate) use dense_groups::DenseGroups;
 pub(crate) use departures::DEPARTURE_STEP_INTERVAL;
 use departures::Departures;
 use divergence::Checkpoints;
@@ -55,6 +54,7 @@ pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
 use groups::{Connections, Group, GroupIndexes};
+pub(crate) use large_groups::{LargeGroups, WIDE_MEMBER_COUNT};
 pub(crate) use quorum::NonVotingMembers;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
@@ -142,7 +142,7 @@ pub(crate) struct Sequencer {
     pub group_table_bytes: u64,
     #[serde(skip)]
     export: Export,
-    dense_groups: DenseGroups,
+    large_groups: LargeGroups,
     pub safe: SafeMessages,
     stops: Stops,
     /// The caller adds each item that it takes from `effects`.
@@ -186,7 +186,7 @@ impl Sequencer {
             suspended_member_slots: DaemonSet::default(),
             group_table_bytes: 0,
             export: Export::default(),
-            dense_groups: DenseGroups::default(),
+            large_groups: LargeGroups::default(),
             safe: SafeMessages::default(),
             stops: Stops::default(),
             digest: Digest::default(),

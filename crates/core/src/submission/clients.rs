@@ -1,6 +1,6 @@
 //! The local connections and their unordered requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use ordercast_wire::event::{Member, NoticeReason, ViewCause};
@@ -13,6 +13,7 @@ use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
 use super::send_buffer_limit::SendBufferLimit;
+use super::work_window::{WorkWindow, estimate_work};
 use crate::context::Context;
 use crate::delivery::{Delivery, Traffic};
 use crate::record::{RecordType, encode_disconnects};
@@ -48,6 +49,8 @@ struct RequestHeader {
     record_type: RecordType,
     cost_bytes: u32,
     charge: Option<Charge>,
+    /// See [`estimate_work`].
+    work: u32,
     /// [`Clients::caller_time`] at the submission.
     submitted_at: Time,
 }
@@ -61,8 +64,11 @@ pub(crate) struct Connection {
     member: SmallVec<[u8; 48]>,
     /// The unordered requests that are records, each with its `origin_seq`.
     submitted: VecDeque<(u64, RequestHeader)>,
-    /// The later ones, each with the rest of its body. The first waits for its window.
+    /// The later ones, each with the rest of its body. The first waits for `work_window`, or else for its group's window.
     held: VecDeque<(RequestHeader, Box<[u8]>)>,
+    work_window: WorkWindow,
+    /// Present while the first of `held` waits for `work_window`.
+    paced_until: Option<Time>,
     name: Box<str>,
     /// Its unordered joins and leaves.
     change_count: u32,
@@ -75,6 +81,20 @@ impl Connection {
     fn submit_record(&mut self, origin: &mut Origin, header: RequestHeader, [first, second, third]: [&[u8]; 3]) {
         let origin_seq = origin.push_record(header.record_type, &[&self.member, first, second, third]);
         self.submitted.push_back((origin_seq, header));
+    }
+
+    /// Returns whether both windows admit the next request. If not, one of them later resumes the connection.
+    #[inline]
+    fn admit_request(&mut self, windows: &mut SharedWindows, connection_id: u64, header: RequestHeader) -> bool {
+        self.paced_until = self.work_window.find_admission_time(windows.now, header.work);
+        if let Some(time) = self.paced_until {
+            windows.paced_connections.insert((time, connection_id));
+        }
+        let is_admitted = self.paced_until.is_none() && windows.groups.admit_request(header.charge, connection_id);
+        if is_admitted {
+            self.work_window.add_request(windows.now, header.work);
+        }
+        is_admitted
     }
 
     fn has_unordered_requests(&self) -> bool {
@@ -91,11 +111,23 @@ fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
     }
 }
 
+/// The state that decides, with each connection's [`WorkWindow`], which requests are held.
+#[derive(Default)]
+struct SharedWindows {
+    groups: GroupWindows,
+    /// The connections with a `paced_until`, by that time.
+    paced_connections: BTreeSet<(Time, u64)>,
+    /// The time of the last poll.
+    now: Time,
+}
+
 pub(crate) struct Clients {
     pub origin: Origin,
     pub buffer_limit: SendBufferLimit,
     /// See [`Node::set_time`](crate::Node::set_time). Only reports depend on it.
     pub caller_time: Time,
+    /// The position of the item that is being handled.
+    pub position: u64,
     pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
@@ -104,7 +136,7 @@ pub(crate) struct Clients {
     /// Connection ids count up from this random value.
     pub first_id: u64,
     id_count: u64,
-    group_windows: GroupWindows,
+    windows: SharedWindows,
     /// The ended connections without an unordered request. They share the next disconnect record.
     waiting_disconnects: VecDeque<(u64, ViewCause)>,
     /// The connections in unordered disconnect records.
@@ -126,13 +158,14 @@ impl Clients {
             origin: Origin::new(first_origin_seq),
             buffer_limit: SendBufferLimit::default(),
             caller_time: Time(0),
+            position: 0,
             traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
             ids_by_name: HashMap::new(),
             first_id,
             id_count: 0,
-            group_windows: GroupWindows::default(),
+            windows: SharedWindows::default(),
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
             pending_bytes: 0,
@@ -194,6 +227,8 @@ impl Clients {
             member: member.as_slice().into(),
             submitted: VecDeque::new(),
             held: VecDeque::new(),
+            work_window: WorkWindow::default(),
+            paced_until: None,
             name: name.into(),
             change_count: 0,
             has_submitted: false,
@@ -244,17 +279,22 @@ impl Clients {
         let has_limit =
             record_type == RecordType::Join && config.tuning.max_group_table_bytes != DEFAULT_GROUP_TABLE_BYTES;
         let parts = [name_length.as_slice(), content, if has_limit { &limit } else { &[] }];
-        let dense_groups = delivery.map(|delivery| &delivery.dense_groups);
-        let charge = self.group_windows.compute_charge(request, connection.change_count, dense_groups);
+        let large_groups = delivery.map(|delivery| &delivery.large_groups);
+        let charge = self.windows.groups.compute_charge(request, connection.change_count, large_groups);
+        let work = match (request, delivery) {
+            (Request::Send(content), Some(delivery)) => estimate_work(content, delivery),
+            _ => 0,
+        };
         connection.change_count += u32::from(record_type != RecordType::Message);
         self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader {
             record_type,
             cost_bytes: request.get_cost_bytes() as u32,
             charge,
+            work,
             submitted_at: self.caller_time,
         };
-        if connection.held.is_empty() && self.group_windows.admit_request(header.charge, connection_id) {
+        if connection.held.is_empty() && connection.admit_request(&mut self.windows, connection_id, header) {
             connection.submit_record(&mut self.origin, header, parts);
         } else {
             connection.held.push_back((header, parts.concat().into()));
@@ -269,8 +309,8 @@ impl Clients {
     /// Submits the connection's held requests, up to the next one whose window is full.
     fn submit_held_requests(&mut self, connection_id: u64) {
         let connection = self.connections.get_mut(&connection_id).expect("a connection outlives its requests");
-        while let Some((header, _)) = connection.held.front()
-            && self.group_windows.admit_request(header.charge, connection_id)
+        while let Some(&(header, _)) = connection.held.front()
+            && connection.admit_request(&mut self.windows, connection_id, header)
             && let Some((header, body)) = connection.held.pop_front()
         {
             connection.submit_record(&mut self.origin, header, [&body, &[], &[]]);
@@ -318,7 +358,7 @@ impl Clients {
             let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
             connection.submitted.push_back((
                 origin_seq,
-                RequestHeader { record_type, cost_bytes, charge: None, submitted_at: self.caller_time },
+                RequestHeader { record_type, cost_bytes, charge: None, work: 0, submitted_at: self.caller_time },
             ));
         }
         self.submitted_disconnect_count += ids.len();
@@ -363,14 +403,20 @@ impl Clients {
         assert!(self.pending_join_count <= self.pending_request_count);
         assert!(self.sender_count <= self.pending_request_count);
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
+        connection.work_window.confirm_request(request.work, self.position);
+        let paced_until = connection.paced_until;
         if let Some(client) = connection.client {
             output.confirm_request(client, request.cost_bytes as usize);
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
             self.waiting_disconnects.push_back((connection_id, cause));
             self.submit_disconnects_if_due();
         }
-        if let Some(charge) = request.charge.and_then(|charge| self.group_windows.confirm_charge(charge)) {
+        if let Some(charge) = request.charge.and_then(|charge| self.windows.groups.confirm_charge(charge)) {
             self.release_charge(charge);
+        }
+        if let Some(time) = paced_until {
+            self.windows.paced_connections.remove(&(time, connection_id));
+            self.submit_held_requests(connection_id);
         }
     }
 
@@ -386,14 +432,22 @@ impl Clients {
         }
     }
 
-    pub fn release_due_charges(&mut self, context: &mut Context) {
-        self.group_windows.take_due_charges(context).into_iter().for_each(|charge| self.release_charge(charge));
+    /// Submits the held requests that have waited for a time.
+    pub fn submit_due_requests(&mut self, context: &mut Context) {
+        self.windows.now = context.now;
+        self.windows.groups.take_due_charges(context).into_iter().for_each(|charge| self.release_charge(charge));
+        while let Some(&(time, connection_id)) = self.windows.paced_connections.first()
+            && context.check_deadline(time)
+        {
+            self.windows.paced_connections.pop_first();
+            self.submit_held_requests(connection_id);
+        }
     }
 
     /// Frees a part of a window, and submits the held requests that then fit.
     fn release_charge(&mut self, charge: Charge) {
-        self.group_windows.release_charge(charge);
-        while let Some(waiting_id) = self.group_windows.take_waiting_id(charge) {
+        self.windows.groups.release_charge(charge);
+        while let Some(waiting_id) = self.windows.groups.take_waiting_id(charge) {
             self.submit_held_requests(waiting_id);
         }
     }

@@ -12,7 +12,7 @@ use ordercast_wire::request::{Content, Request, Service};
 
 use crate::Time;
 use crate::context::Context;
-use crate::sequencer::DenseGroups;
+use crate::sequencer::LargeGroups;
 
 /// The deliveries on one daemon that fill a window. They take about 10 ms.
 const WINDOW_DELIVERY_COUNT: u32 = 64 << 10;
@@ -62,13 +62,13 @@ impl GroupWindows {
         &self,
         request: Request,
         change_count: u32,
-        dense_groups: Option<&DenseGroups>,
+        large_groups: Option<&LargeGroups>,
     ) -> Option<Charge> {
         match request {
             Request::Send(Content { service, groups, payload, .. }) => {
-                let dense_groups = dense_groups.filter(|dense_groups| !dense_groups.is_empty())?;
+                let large_groups = large_groups.filter(|large_groups| large_groups.has_dense_groups())?;
                 let (local_count, group) =
-                    groups.map(|group| (dense_groups.get_local_count(group.as_bytes()), group)).max()?;
+                    groups.map(|group| (large_groups.get_size(group.as_bytes()).local_count, group)).max()?;
                 let delivery_count = local_count.saturating_mul(1 + payload.len() / BYTES_PER_DELIVERY);
                 let delivery_count = if delivery_count >= EXCLUSIVE_DELIVERY_COUNT {
                     WINDOW_DELIVERY_COUNT

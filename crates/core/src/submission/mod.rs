@@ -5,6 +5,7 @@ mod fair_share;
 mod group_windows;
 mod origin;
 mod send_buffer_limit;
+mod work_window;
 
 pub(crate) use clients::Clients;
 pub use clients::{ConnectError, JoinError};

@@ -72,6 +72,8 @@ pub struct Connection {
     pub input: Input,
     pub access: AccessState,
     pub request_charge: RequestCharge,
+    /// Whether other requests waited outside the send buffer, or shares applied, when the connection began.
+    pub is_opened_in_backlog: bool,
     pub phase: Phase,
     pub stream: UnixStream,
     /// When any phase but `Session` times out.
@@ -113,6 +115,7 @@ impl Connection {
             input: Input::Socket(Default::default()),
             access: AccessState::default(),
             request_charge: RequestCharge::default(),
+            is_opened_in_backlog: false,
             phase: Phase::Handshake,
             stream,
             deadline,

@@ -176,14 +176,15 @@ impl Clients {
             self.schedule.set_timer(key, connection, self.now + NAME_RETRY_INTERVAL);
             return Ok(());
         };
-        let limits = &self.options.limits;
+        let (limits, share_bytes) = (&self.options.limits, self.get_fair_share(node));
         let connection = &mut self.connections[key];
+        connection.is_opened_in_backlog = share_bytes.is_some() || self.request_budget.total.closed_bytes > 0;
         connection.receive_limit_bytes = match hello.receive_limit_bytes {
             0 => limits.receive_limit_bytes,
             requested_bytes => limits.max_receive_limit_bytes.min(requested_bytes as usize),
         };
         (connection.name, connection.connection_id) = (name, connection_id);
-        if let Err(rejection) = self.send_welcome(key, hello.transport, self.get_fair_share(node) == Some(0)) {
+        if let Err(rejection) = self.send_welcome(key, hello.transport, share_bytes == Some(0)) {
             node.disconnect_client(key, ViewCause::Disconnect);
             return Err(rejection);
         }

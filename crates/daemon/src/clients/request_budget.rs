@@ -22,6 +22,9 @@ pub struct RequestCharge {
     pub buffer_bytes: usize,
     /// The remaining requests of closed connections: in those buffers, in the kernel, or in shared memory.
     pub closed_bytes: usize,
+    /// The part of `closed_bytes` from connections that were opened in a backlog. It counts against the send buffer, because
+    /// each new connection gets a share. The rest does not, so that the exit of a busy sender causes no refusal.
+    pub short_lived_bytes: usize,
 }
 
 #[derive(Default)]
@@ -76,6 +79,7 @@ impl Clients {
         }
         if connection.is_input_closed {
             charge.closed_bytes = connection.measure_closed_input();
+            charge.short_lived_bytes = if connection.is_opened_in_backlog { charge.closed_bytes } else { 0 };
         }
         self.replace_request_charge(key, charge, has_submitted || !has_large_frame);
     }
@@ -87,6 +91,7 @@ impl Clients {
         let total = &mut self.request_budget.total;
         total.buffer_bytes = total.buffer_bytes + charge.buffer_bytes - previous.buffer_bytes;
         total.closed_bytes = total.closed_bytes + charge.closed_bytes - previous.closed_bytes;
+        total.short_lived_bytes = total.short_lived_bytes + charge.short_lived_bytes - previous.short_lived_bytes;
         let Some((exempt_key, _)) = self.request_budget.exemption else { return };
         if self.has_request_space() {
             self.request_budget.exemption = None;

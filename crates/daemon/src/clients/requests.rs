@@ -38,7 +38,7 @@ impl Clients {
     /// Returns the unconfirmed bytes that each connection may have, or `None` if the send buffer has space for all.
     #[inline]
     pub(super) fn get_fair_share(&self, node: &Node) -> Option<usize> {
-        node.get_fair_share(self.request_budget.total.closed_bytes)
+        node.get_fair_share(self.request_budget.total.short_lived_bytes)
     }
 
     /// Gives a session one time slice, and returns its cost. With `ignores_limits`, submits all of a closed input.

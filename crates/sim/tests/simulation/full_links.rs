@@ -78,6 +78,11 @@ impl LoadedCluster {
         self.simulation.cluster.inject_fault(Fault::SlowLink(hosts, capacity))
     }
 
+    /// Whether a daemon's unordered requests show an overload, which causes refusals only after seconds.
+    fn has_send_backlog(&self) -> bool {
+        self.simulation.cluster.iterate_nodes().any(|node| node.get_counters().send_buffer_bytes > 256 << 10)
+    }
+
     fn list_upstreams(&self) -> Vec<Option<HostIndex>> {
         self.leaves.iter().map(|&leaf| self.simulation.cluster.get_upstream(leaf)).collect()
     }
@@ -175,7 +180,8 @@ fn overload_of_equal_links_moves_no_leaf() {
     // Every leaf receives every message, so each member sends 290 bytes per microsecond for 8,000 sends per second.
     let mut loaded = LoadedCluster::start_with_groups(disable_followers(build_fast_parameters(HOST_COUNT)), 1);
     loaded.set_send_rate(12_000);
-    assert!(loaded.run_interval(3 * SECOND).refused_count > 0, "the load must exceed FAST_LINK");
+    loaded.run_interval(3 * SECOND);
+    assert!(loaded.has_send_backlog(), "the load must exceed FAST_LINK");
     loaded.finish_without_blame();
 }
 
@@ -260,7 +266,7 @@ fn streams_rarely_overflow_the_transmit_queue_under_overload() {
     let mut loaded = LoadedCluster::start_on_fast_links();
     loaded.set_send_rate(30_000);
     let interval = loaded.run_interval(2 * SECOND);
-    assert!(interval.refused_count > 0 && interval.dropped_permille < 25, "{interval:?}");
+    assert!(loaded.has_send_backlog() && interval.dropped_permille < 25, "{interval:?}");
     loaded.finish_without_blame();
 }
 

@@ -2,12 +2,14 @@
 //!
 //! Set `ORDERCAST_SIM_TRACE` to `events`, `clients` or `datagrams` to print the course of a scripted test.
 
+mod bursts;
 mod cluster_identity;
 mod copy_backlog;
 mod daemon_faults;
 mod direct_acknowledgements;
 mod divergence;
 mod failover;
+mod floods;
 mod follower_faults;
 mod full_links;
 mod graceful_stop;

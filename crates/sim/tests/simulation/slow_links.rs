@@ -44,11 +44,15 @@ fn window_grows_on_a_ring_whose_idle_rotation_is_slow() {
 }
 
 fn assert_load_is_held(parameters: Parameters, operations_per_millisecond: u32) {
+    let mut simulation = Simulation::form_cluster(parameters);
+    // A new generation orders nothing at first, and the load would leave a backlog.
+    simulation.run_for(2 * SECOND);
     let outcome =
-        LoadedCluster::start_workload(parameters, build_bulk_workload(operations_per_millisecond)).finish_run();
+        LoadedCluster::load_simulation(simulation, build_bulk_workload(operations_per_millisecond)).finish_run();
+    assert_eq!(outcome.report.analysis.summary.refused_count, 0);
     outcome.assert_max_reformations(0);
     outcome.assert_only_affected(&[]);
-    // The first messages also wait 400 ms for the new generation.
+    // The first messages also wait until the window has grown.
     let late_deliveries = outcome.list_deliveries().into_iter().map(|(sample, _)| sample);
     let late_deliveries = late_deliveries.filter(|sample| sample.send_ns > (outcome.start + SECOND / 2).0);
     let max_wait = late_deliveries.map(|sample| crate::support::get_wait(&sample)).max().expect("a delivery");
