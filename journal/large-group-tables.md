@@ -35,6 +35,16 @@ These views need not be adjacent, and the table entries have to be freed anyway.
 
 A join or a safe message first removes the ended connections from its own groups. The joiner can have the name of one, and a safe message does not wait for a removed daemon.
 
+## Promotion
+
+The snapshot was taken first, so the members kept the log throughout the copy of the groups. With 990,000 groups at a saturating load, every transfer passed the limit of 160 MiB, and a crashed member was not replaced in 13 s.
+
+| Option | Result |
+| --- | --- |
+| Raise the limit in proportion to the table | Rejected on paper. Every member would hold up to 600 MB more, and the learner would then have seconds of log to apply |
+| Slow the ring during a transfer | Rejected on paper. All clients would wait for a background task |
+| Copy the groups first, then again those that changed, and take the snapshot when none is left | Chosen. The log is kept only for the last 1 MiB. It replaces the encoding of each group before its first change |
+
 ## Listing
 
 The reply was one vector. Its growth, the insertion of the header and its release each touched 90 MB, at up to 1.3 ms per MiB of new pages, and the daemon was suspended as silent.

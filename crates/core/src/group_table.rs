@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::ops::Range;
 
-use hashbrown::{DefaultHashBuilder, HashTable, TryReserveError};
+use hashbrown::{DefaultHashBuilder, HashTable};
 use smallvec::{SmallVec, smallvec};
 
 use crate::routing::GroupName;
@@ -109,15 +109,6 @@ impl<G> GroupTable<G> {
                 self.shards[shard_index].insert_unique(hash, entry, |(key, _)| self.hasher.hash_one(key.as_slice()));
             }
         }
-    }
-
-    pub fn reserve_groups(&mut self, group_count: usize) -> Result<(), TryReserveError> {
-        if group_count > MAX_UNSHARDED_GROUP_COUNT {
-            self.create_shards();
-        }
-        let shard_group_count = group_count / self.shards.len();
-        let hash_entry = |(key, _): &(GroupName, G)| self.hasher.hash_one(key.as_slice());
-        self.shards.iter_mut().try_for_each(|shard| shard.try_reserve(shard_group_count, hash_entry))
     }
 
     /// Loads the buckets of the names with `hashes`, so that their cache misses overlap. `read_field` reads any inline

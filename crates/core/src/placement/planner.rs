@@ -12,7 +12,7 @@ use crate::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::failure_domains::{count_by_domain, interleave_domains};
 use crate::record::{ControlRecord, StateChange};
 use crate::reformation::{Plan, get_min_member_count, restore_members};
-use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number};
+use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
 use crate::ring::{Circulation, Peer, Ring};
 use crate::sequencer::{Daemon, Sequencer};
 use crate::status::{DemotionReason, ReformationReason};
@@ -78,11 +78,11 @@ impl Planner {
 
     /// The log must keep the entries after this one for the learners.
     pub fn get_pinned_seq(&self) -> Option<u64> {
-        self.transfers.iter().map(|transfer| transfer.consumed_seq).min()
+        self.transfers.iter().filter_map(|transfer| transfer.consumed_seq).min()
     }
 
     pub fn list_learner_slots(&self) -> Vec<Slot> {
-        self.transfers.iter().map(|transfer| transfer.slot).collect()
+        self.transfers.iter().filter(|transfer| transfer.consumed_seq.is_some()).map(|transfer| transfer.slot).collect()
     }
 
     pub fn handle_transfer_ack(
@@ -254,12 +254,7 @@ impl Planner {
 
     fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, replicated: &mut ReplicatedState) {
         if replicated.sequencer.is_exporting() {
-            let chunks = replicated.sequencer.continue_export();
-            self.snapshot_bytes += chunks.iter().map(|chunk| chunk.len()).sum::<usize>();
-            self.transfers
-                .iter_mut()
-                .for_each(|transfer| transfer.add_groups(&chunks, !replicated.sequencer.is_exporting()));
-            context.wake_now();
+            self.snapshot_bytes += poll_export(context, ring, replicated, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
         for transfer in &mut self.transfers {
@@ -319,14 +314,13 @@ impl Planner {
             return;
         }
         let group_count = replicated.sequencer.begin_export();
-        let snapshot = Snapshot::new(context, ring, replicated, group_count);
-        self.snapshot_bytes = snapshot.byte_count;
+        self.snapshot_bytes = Snapshot::new(context, ring, replicated).byte_count;
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;
             let Some(slot) = replicated.sequencer.find_slot(learner.incarnation) else { continue };
             let has_failed = replicated.sequencer.get_daemon(slot).failure_count > 0;
-            self.transfers.push(Transfer::new(context.now, learner, slot, number, snapshot.clone(), has_failed));
+            self.transfers.push(Transfer::new(context.now, learner, slot, number, has_failed));
             if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
                 >= MAX_CONCURRENT_SNAPSHOT_BYTES
             {

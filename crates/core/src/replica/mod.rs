@@ -33,7 +33,7 @@ use lease::NewVoters;
 pub(crate) use lease::{estimate_voter_wait, get_max_lease_duration};
 pub(crate) use member::Member;
 use transfer::Learner;
-pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number};
+pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number, poll_export};
 pub(crate) use upstream::Upstream;
 
 /// The result of applying the log: what a snapshot contains.

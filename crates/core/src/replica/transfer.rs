@@ -1,6 +1,6 @@
 //! Brings a learner up to date.
 //!
-//! One channel from the leader carries the sequencer, its groups and then the retained items. The entries after that
+//! One channel from the leader carries the groups, the rest of the sequencer and then the retained items. The entries after that
 //! snapshot come from the members that create them, and all members repair them, so that the leader's link does not have
 //! to carry the whole log a second time. See `journal/member-replacement.md`.
 
@@ -22,6 +22,7 @@ use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed, append_encoded};
 use crate::delay_estimator::DelayEstimator;
+use crate::host_list::HostList;
 use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
@@ -32,10 +33,14 @@ const STATE_CHUNK_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 256 << 10;
 /// What each byte of groups counts against that, because each group takes several allocations.
 const GROUP_COST_FACTOR: usize = 8;
+/// The export waits while every learner has this much of it left to load.
+const MAX_GROUP_BACKLOG_BYTES: usize = 1 << 20;
 
 /// In the order of the channel.
 #[derive(Clone, Serialize, Deserialize)]
 enum Part {
+    /// A chunk of the sequencer's export.
+    Groups(Bytes),
     Start {
         config: RingConfig,
         applied_seq: u64,
@@ -43,19 +48,14 @@ enum Part {
     },
     /// Part of the encoded sequencer.
     StateChunk(Bytes),
-    StateEnd {
-        group_count: usize,
-    },
-    /// A chunk of the sequencer's export.
-    Groups(Bytes),
     /// The learner now applies entries.
-    GroupsEnd {
+    StateEnd {
         entry_offset: usize,
         new_voter_times: Vec<(Slot, Duration)>,
     },
     Item(Item),
     ItemsEnd,
-    /// Anywhere after `GroupsEnd`: a committed `seq`. The learner consumes this part once it has applied that entry.
+    /// Anywhere after `StateEnd`: a committed `seq`. The learner consumes this part once it has applied that entry.
     Checkpoint(u64),
 }
 
@@ -65,8 +65,7 @@ pub(crate) fn get_first_transfer_number(epoch: u32) -> u64 {
 }
 
 /// The small part of a [`ReplicatedState`]. A transfer reads the items from the live store, and gets the groups through
-/// [`Transfer::add_groups`].
-#[derive(Clone)]
+/// [`poll_export`].
 pub(crate) struct Snapshot {
     parts: VecDeque<Part>,
     applied_seq: u64,
@@ -75,16 +74,16 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn new(context: &Context, ring: &Ring, replicated: &ReplicatedState, group_count: usize) -> Self {
+    pub fn new(context: &Context, ring: &Ring, replicated: &ReplicatedState) -> Self {
         let ReplicatedState { sequencer, store, applied_seq, entry_offset, new_voters } = replicated;
         let state = Bytes::from(sequencer.encode_snapshot());
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
         let new_voter_times = new_voters.list_remaining_times(context);
-        let ends = [Part::StateEnd { group_count }, Part::GroupsEnd { entry_offset, new_voter_times }];
+        let end = Part::StateEnd { entry_offset, new_voter_times };
         Self {
-            parts: [start].into_iter().chain(chunks).chain(ends).collect(),
+            parts: [start].into_iter().chain(chunks).chain([end]).collect(),
             applied_seq,
             position: sequencer.position,
             byte_count: state.len() + store.archive.byte_count,
@@ -109,8 +108,8 @@ pub(crate) struct Transfer {
     pub started_at: Time,
     /// What remains of the snapshot before the items.
     parts: VecDeque<Part>,
-    /// Whether more groups will be added. Until then the last of `parts`, which ends them, is not sent.
-    awaits_groups: bool,
+    /// Whether the learner has been suspended or demoted before.
+    has_failed: bool,
     /// The positions of the snapshot's items that are not yet written: after `start`, up to `end`. The store may free
     /// or archive some meanwhile, but the learner applies the same acknowledgements before it serves any daemon.
     item_positions: Option<Range<u64>>,
@@ -120,33 +119,39 @@ pub(crate) struct Transfer {
     min_ready_seq: u64,
     /// How long the learner took for the last checkpoint after the whole snapshot.
     checkpoint_delay: Option<Duration>,
-    /// The members' logs keep the entries after this one.
-    pub consumed_seq: u64,
+    /// The members' logs keep the entries after this one. It is `None` while only groups are sent, before the snapshot.
+    pub consumed_seq: Option<u64>,
 }
 
 impl Transfer {
-    pub fn new(now: Time, learner: Peer, slot: Slot, number: u64, snapshot: Snapshot, has_failed: bool) -> Self {
+    pub fn new(now: Time, learner: Peer, slot: Slot, number: u64, has_failed: bool) -> Self {
         Self {
             learner,
             slot,
             channel: Channel::new(Kind::TransferDown, learner.address, learner.incarnation, number),
             started_at: now,
-            parts: snapshot.parts,
-            awaits_groups: true,
-            item_positions: Some(0..snapshot.position),
+            parts: VecDeque::new(),
+            has_failed,
+            item_positions: Some(0..0),
             checkpoint: None,
             next_checkpoint_at: now,
-            min_ready_seq: snapshot.applied_seq + u64::from(has_failed),
+            min_ready_seq: 0,
             checkpoint_delay: None,
-            consumed_seq: snapshot.applied_seq,
+            consumed_seq: None,
         }
     }
 
-    pub fn add_groups(&mut self, chunks: &[Bytes], is_complete: bool) {
-        if self.awaits_groups {
-            chunks.iter().for_each(|chunk| self.parts.insert(self.parts.len() - 1, Part::Groups(chunk.clone())));
-            self.awaits_groups = !is_complete;
-        }
+    fn add_snapshot(&mut self, snapshot: &Snapshot) {
+        self.parts.extend(snapshot.parts.iter().cloned());
+        self.item_positions = Some(0..snapshot.position);
+        self.min_ready_seq = snapshot.applied_seq + u64::from(self.has_failed);
+        self.consumed_seq = Some(snapshot.applied_seq);
+    }
+
+    /// The size of the groups that the learner has yet to load.
+    fn count_unloaded_bytes(&self) -> usize {
+        let unwritten = self.parts.iter().map(|part| if let Part::Groups(chunk) = part { chunk.len() } else { 0 });
+        unwritten.sum::<usize>() + self.channel.sender.get_unconsumed_bytes()
     }
 
     /// The age of the checkpoint that the learner has yet to reach.
@@ -186,7 +191,7 @@ impl Transfer {
         let (sender, end_position) = (&mut self.channel.sender, positions.end);
         let mut items = store.iterate_after(positions.start).take_while(|item| item.position <= end_position);
         while sender.get_end_offset() - sender.sent_offset < MAX_STEP_BYTES as u64
-            && !(self.awaits_groups && self.parts.len() == 1)
+            && (self.consumed_seq.is_some() || !self.parts.is_empty())
             && let Some(output) = sender.reserve_frame()
         {
             if let Some(part) = self.parts.pop_front() {
@@ -206,10 +211,11 @@ impl Transfer {
         let (now, sender) = (context.now, &mut self.channel.sender);
         if let Some(checkpoint) = self.checkpoint.take_if(|checkpoint| checkpoint.end_offset <= sender.consumed_offset)
         {
-            self.consumed_seq = checkpoint.seq;
+            self.consumed_seq = Some(checkpoint.seq);
             self.checkpoint_delay = checkpoint.is_conclusive.then(|| now - checkpoint.written_at);
         }
         if self.parts.is_empty()
+            && self.consumed_seq.is_some()
             && self.checkpoint.is_none()
             && context.check_deadline(self.next_checkpoint_at)
             && let Some(output) = sender.reserve_frame()
@@ -225,6 +231,33 @@ impl Transfer {
     }
 }
 
+/// Continues the export at the pace of the fastest learner. Each learner gets its snapshot once it has nearly loaded the
+/// present table. Returns the size of the new chunks.
+pub(crate) fn poll_export(
+    context: &mut Context,
+    ring: &Ring,
+    replicated: &mut ReplicatedState,
+    transfers: &mut [Transfer],
+) -> usize {
+    let waiting = transfers.iter_mut().filter(|transfer| transfer.consumed_seq.is_none());
+    let waiting =
+        Vec::from_iter(waiting.map(|transfer| (transfer.count_unloaded_bytes() < MAX_GROUP_BACKLOG_BYTES, transfer)));
+    if waiting.is_empty() {
+        replicated.sequencer.end_export();
+    }
+    if !waiting.iter().any(|&(has_loaded, _)| has_loaded) {
+        return 0;
+    }
+    let (chunks, is_current) = replicated.sequencer.continue_export();
+    let snapshot = is_current.then(|| Snapshot::new(context, ring, replicated));
+    for (has_loaded, transfer) in waiting {
+        transfer.parts.extend(chunks.iter().cloned().map(Part::Groups));
+        snapshot.iter().filter(|_| has_loaded).for_each(|snapshot| transfer.add_snapshot(snapshot));
+    }
+    context.wake_now();
+    chunks.iter().map(Bytes::len).sum()
+}
+
 fn write_part(output: &mut Vec<u8>, part: &Part) {
     write_frame(output, 0, |output| append_encoded(output, part));
 }
@@ -232,14 +265,14 @@ fn write_part(output: &mut Vec<u8>, part: &Part) {
 /// The learner's end.
 pub(super) struct Learner {
     pub channel: Channel,
-    /// Present from the first part.
+    /// Present from [`Part::Start`].
     pub ring: Option<Ring>,
     /// The last entry that the snapshot includes.
     snapshot_seq: u64,
     state: Vec<u8>,
-    /// Present while its groups arrive.
-    sequencer: Option<Sequencer>,
-    /// Present after the groups.
+    /// Only holds the groups until the rest has arrived.
+    importer: Sequencer,
+    /// Present after [`Part::StateEnd`].
     replicated: Option<ReplicatedState>,
     /// The snapshot's items, until all have arrived.
     older_items: Option<Archive>,
@@ -252,7 +285,7 @@ impl Learner {
             ring: None,
             snapshot_seq: 0,
             state: Vec::new(),
-            sequencer: None,
+            importer: Sequencer::new(0, 0, HostList::default()),
             replicated: None,
             older_items: Some(Archive::default()),
         }
@@ -300,7 +333,7 @@ impl Learner {
     }
 
     pub fn discard_state(self, incremental_drop: &mut IncrementalDrop) {
-        incremental_drop.add_state(self.sequencer, ItemStore::from_archive(self.older_items.unwrap_or_default()));
+        incremental_drop.add_state(Some(self.importer), ItemStore::from_archive(self.older_items.unwrap_or_default()));
         if let Some(replicated) = self.replicated {
             incremental_drop.add_state(Some(replicated.sequencer), replicated.store);
         }
@@ -315,14 +348,11 @@ impl Learner {
                 self.ring = Some(Ring::create_learner(context.now, config, applied_seq, round_trip));
             }
             Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
-            Part::StateEnd { group_count } => {
+            Part::Groups(chunk) => self.importer.import_groups(&chunk)?,
+            Part::StateEnd { entry_offset, new_voter_times } => {
                 let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
-                let sequencer = self.sequencer.insert(Sequencer::decode_snapshot(&state, versions)?);
-                sequencer.reserve_groups(group_count)?;
-            }
-            Part::Groups(chunk) => self.sequencer.as_mut().ok_or(Malformed)?.import_groups(&chunk)?,
-            Part::GroupsEnd { entry_offset, new_voter_times } => {
-                let sequencer = self.sequencer.take().ok_or(Malformed)?;
+                let mut sequencer = Sequencer::decode_snapshot(&state, versions)?;
+                sequencer.take_groups(&mut self.importer)?;
                 let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
                 self.replicated = Some(ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters));
             }

@@ -1,74 +1,73 @@
 //! Copies the group table to a learner in bounded steps, while the table keeps changing.
 //!
-//! A group is encoded when the export reaches it or just before its first change, whichever comes first. The learner
-//! thus gets the table as it was when the export began. See `journal/interface-timings.md`.
+//! The export encodes every group, and then again those that have changed since. A learner's snapshot is taken only once
+//! none is left, so the log need not be kept during the copy. See `journal/large-group-tables.md`.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
 use super::Sequencer;
-use super::groups::Group;
+use super::groups::{ConnectionKey, Group, remove_membership};
 use crate::datagram::{Malformed, append_encoded};
 use crate::group_table::GroupCursor;
 use crate::member_list::locate_members;
+use crate::routing::GroupName;
 
 /// A chunk ends with the group that reaches this size.
 const CHUNK_BYTES: usize = 32 << 10;
+const MAX_CHUNKS_PER_STEP: usize = 4;
 
-#[derive(Default)]
 pub(super) struct Export {
-    /// Counts this member's exports. A group with this number is encoded, or is newer than the export.
-    pub number: u64,
-    /// `None` unless an export is in progress.
+    /// `None` after the first pass.
     cursor: Option<GroupCursor>,
-    chunks: Vec<Bytes>,
-    open_chunk: Vec<u8>,
-}
-
-impl Export {
-    /// Encodes `group` unless that is done. Call it before each change of a group.
-    #[inline]
-    pub fn preserve_group(&mut self, name: &[u8], group: &mut Group) {
-        if self.cursor.is_none() || group.membership.export_number == self.number {
-            return;
-        }
-        group.membership.export_number = self.number;
-        append_encoded(&mut self.open_chunk, &(name, group));
-        if self.open_chunk.len() >= CHUNK_BYTES {
-            self.chunks.push(std::mem::take(&mut self.open_chunk).into());
-        }
-    }
+    /// The groups that were changed, created or removed after the export last encoded them, or before it has.
+    changed_names: BTreeSet<GroupName>,
 }
 
 impl Sequencer {
-    /// Returns the number of groups. Together with them, the encoding of `self` at this time is the whole state.
+    /// Returns the number of groups.
     pub fn begin_export(&mut self) -> usize {
-        let cursor = Some(self.groups.create_cursor());
-        self.export = Export { number: self.export.number + 1, cursor, ..Export::default() };
+        self.export = Some(Export { cursor: Some(self.groups.create_cursor()), changed_names: BTreeSet::new() });
         self.groups.count_groups()
     }
 
     pub fn end_export(&mut self) {
-        self.export = Export { number: self.export.number, ..Export::default() };
+        self.export = None;
     }
 
     pub fn is_exporting(&self) -> bool {
-        self.export.cursor.is_some()
+        self.export.is_some()
     }
 
-    /// Returns the next chunks. After the last, [`Sequencer::is_exporting`] is false.
-    pub fn continue_export(&mut self) -> Vec<Bytes> {
-        let export = &mut self.export;
-        while export.chunks.is_empty() {
-            let Some(name) = export.cursor.as_mut().and_then(|cursor| self.groups.advance_cursor(cursor)) else {
-                let last_chunk = std::mem::take(&mut export.open_chunk).into();
-                self.end_export();
-                return vec![last_chunk];
+    /// Call it at each change of a group.
+    #[inline]
+    pub(super) fn record_group_change(&mut self, name: &str) {
+        if let Some(export) = &mut self.export {
+            export.changed_names.insert(name.as_bytes().into());
+        }
+    }
+
+    /// Returns the next chunks, and whether all chunks so far amount to the present table.
+    pub fn continue_export(&mut self) -> (Vec<Bytes>, bool) {
+        let export = self.export.as_mut().expect("an export is in progress");
+        let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
+        while chunks.len() < MAX_CHUNKS_PER_STEP {
+            let unvisited_name = export.cursor.as_mut().and_then(|cursor| self.groups.advance_cursor(cursor));
+            match &unvisited_name {
+                Some(name) => _ = export.changed_names.remove(name),
+                None => export.cursor = None,
+            }
+            let Some(name) = unvisited_name.or_else(|| export.changed_names.pop_first()) else {
+                chunks.extend((!chunk.is_empty()).then(|| chunk.into()));
+                return (chunks, true);
             };
-            if let Some(group) = self.groups.find_group_mut(&name) {
-                export.preserve_group(&name, group);
+            append_encoded(&mut chunk, &(name.as_slice(), self.groups.find_group(&name)));
+            if chunk.len() >= CHUNK_BYTES {
+                chunks.push(std::mem::take(&mut chunk).into());
             }
         }
-        std::mem::take(&mut export.chunks)
+        (chunks, export.cursor.is_none() && export.changed_names.is_empty())
     }
 
     /// Each element frees one group, or one group name of a connection.
@@ -76,27 +75,37 @@ impl Sequencer {
         self.groups.into_garbage().chain(self.connections.into_values().flatten().map(drop))
     }
 
-    /// Avoids the stall of each rehash during an import.
-    pub fn reserve_groups(&mut self, group_count: usize) -> Result<(), Malformed> {
-        self.groups.reserve_groups(group_count).map_err(|_| Malformed)
-    }
-
-    /// Adds the groups of a chunk, and lists them in the connections of their members.
+    /// Adds, replaces or removes the groups of a chunk, also in the connections of their members.
     pub fn import_groups(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
         while !chunk.is_empty() {
-            let ((name, group), rest): ((&str, Group), _) = postcard::take_from_bytes(chunk)?;
-            let members = locate_members(&group.membership.members.0).zip(&group.membership.member_slots);
-            for ((connection_id, _), &slot) in members {
-                if usize::from(slot) >= self.daemons.len() {
-                    return Err(Malformed);
-                }
-                self.connections.entry((slot, connection_id)).or_default().insert(name.into());
+            let ((name, group), rest): ((&str, Option<Group>), _) = postcard::take_from_bytes(chunk)?;
+            for key in self.groups.remove_group(name.as_bytes()).iter().flat_map(iterate_keys) {
+                remove_membership(&mut self.connections, key, name);
             }
-            self.groups.find_or_insert_group(name.as_bytes(), || group);
+            if let Some(group) = group {
+                iterate_keys(&group).for_each(|key| _ = self.connections.entry(key).or_default().insert(name.into()));
+                self.groups.find_or_insert_group(name.as_bytes(), || group);
+            }
             chunk = rest;
         }
         Ok(())
     }
+
+    /// Completes a decoded snapshot with the groups that `importer` has imported.
+    pub fn take_groups(&mut self, importer: &mut Sequencer) -> Result<(), Malformed> {
+        if importer.connections.last_key_value().is_some_and(|(&(slot, _), _)| usize::from(slot) >= self.daemons.len())
+        {
+            return Err(Malformed);
+        }
+        (self.groups, self.connections) =
+            (std::mem::take(&mut importer.groups), std::mem::take(&mut importer.connections));
+        Ok(())
+    }
+}
+
+fn iterate_keys(group: &Group) -> impl Iterator<Item = ConnectionKey> {
+    let ids = locate_members(&group.membership.members.0).map(|(id, _)| id);
+    group.membership.member_slots.iter().copied().zip(ids)
 }
 
 #[cfg(test)]

@@ -56,15 +56,18 @@ pub(super) struct Membership {
     pub members: MemberList,
     /// The daemon of each of `members`.
     pub member_slots: Vec<Slot>,
-    /// See [`Export::number`](super::Export::number).
-    #[serde(skip)]
-    pub export_number: u64,
 }
 
 /// A daemon's slot and a connection id.
 pub(super) type ConnectionKey = (Slot, u64);
 /// The groups of each connection that has any.
 pub(super) type Connections = BTreeMap<ConnectionKey, BTreeSet<CompactString>>;
+
+pub(super) fn remove_membership(connections: &mut Connections, key: ConnectionKey, name: &str) {
+    if connections.get_mut(&key).is_some_and(|groups| groups.remove(name) && groups.is_empty()) {
+        connections.remove(&key);
+    }
+}
 
 /// Gives each group a small number that no other group has at the same time. See [`MemberStateChange`].
 #[derive(Default, Serialize, Deserialize)]
@@ -148,16 +151,15 @@ impl Sequencer {
             return;
         }
         self.complete_departures(name);
+        self.record_group_change(name);
         self.group_table_bytes += get_membership_cost(name.len(), member.len());
         let mut member = member.to_vec();
         member[Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
         let group = self.groups.find_or_insert_group(name.as_bytes(), || {
-            let (index, export_number) = (self.group_indexes.allocate_index(), self.export.number);
-            let membership = Membership { index, export_number, ..Membership::default() };
+            let membership = Membership { index: self.group_indexes.allocate_index(), ..Membership::default() };
             Group { daemons: DaemonSet::default(), membership: Box::new(membership), _padding: 0 }
         });
-        self.export.preserve_group(name.as_bytes(), group);
-        let Membership { index, members, member_slots, .. } = &mut *group.membership;
+        let Membership { index, members, member_slots } = &mut *group.membership;
         let member_list = (!group.daemons.contains(slot)).then(|| {
             let mut body = Vec::with_capacity(1 + name.len() + members.0.len());
             write_name(&mut body, name);
@@ -218,9 +220,8 @@ impl Sequencer {
         is_selected: impl Fn(ConnectionKey) -> bool,
     ) -> usize {
         let Some(group) = self.groups.find_group_mut(name.as_bytes()) else { return 0 };
-        self.export.preserve_group(name.as_bytes(), group);
         let (mut changed, mut changed_slots) = (Vec::new(), DaemonSet::default());
-        let Membership { index, members: member_list, member_slots, .. } = &mut *group.membership;
+        let Membership { index, members: member_list, member_slots } = &mut *group.membership;
         let previous_count = member_slots.len();
         let mut members = locate_members(&member_list.0);
         member_slots.retain(|&slot| {
@@ -230,11 +231,7 @@ impl Sequencer {
             changed.extend_from_slice(&member_list.0[range]);
             changed[start + Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
             changed_slots.insert(slot);
-            let groups = self.connections.get_mut(&(slot, id)).expect("connections lists every member");
-            groups.remove(name);
-            if groups.is_empty() {
-                self.connections.remove(&(slot, id));
-            }
+            remove_membership(&mut self.connections, (slot, id), name);
             false
         });
         drop(members);
@@ -255,6 +252,7 @@ impl Sequencer {
         if !changed.is_empty() && !destinations.is_empty() {
             self.emit_view(name, cause, &changed, destinations);
         }
+        self.record_group_change(name);
         self.update_group_size(name, member_count, 0);
         previous_count - member_count + previous_count / SCANNED_MEMBERS_PER_COST_UNIT
     }

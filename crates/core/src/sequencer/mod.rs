@@ -141,7 +141,7 @@ pub(crate) struct Sequencer {
     /// The cost of all memberships in `groups`.
     pub group_table_bytes: u64,
     #[serde(skip)]
-    export: Export,
+    export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
     stops: Stops,
@@ -185,7 +185,7 @@ impl Sequencer {
             departures: Departures::default(),
             suspended_member_slots: DaemonSet::default(),
             group_table_bytes: 0,
-            export: Export::default(),
+            export: None,
             large_groups: LargeGroups::default(),
             safe: SafeMessages::default(),
             stops: Stops::default(),

@@ -177,3 +177,38 @@ fn leader_is_replaced_during_the_steps_of_a_stopped_daemon() {
         table.cluster.finish_run().assert_only_affected(&[host, leader]);
     }
 }
+
+/// A log that is kept throughout the copy would outgrow its limit under a high load, and end every promotion.
+#[test]
+fn log_is_not_kept_while_a_learner_loads_the_groups() {
+    for replica_count in REPLICA_COUNTS {
+        let mut table = LargeTable::start_cluster(replica_count);
+        let (leader, member) = (table.cluster.ring[0], table.cluster.ring[1]);
+        let simulation = &mut table.cluster.simulation;
+        // These groups have 10 MB, which a slow leaf loads in 1.6 s.
+        let client = simulation.cluster.connect_client(leader, "long-names").unwrap();
+        for number in 0..GROUP_COUNT {
+            simulation.cluster.join_group(client, &format!("{number:0200}"));
+            if number % 5000 == 0 {
+                simulation.run_for(100 * MILLISECOND);
+            }
+        }
+        // 6 MB/s.
+        (simulation.get_workload_mut().min_payload_bytes, simulation.get_workload_mut().max_payload_bytes) =
+            (3000, 3000);
+        simulation.run_for(SECOND);
+        let get_log_bytes = |cluster: &Cluster| cluster.get_node(leader).unwrap().get_counters().log_bytes;
+        let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+        simulation.cluster.inject_fault(Fault::SlowCpu(leaves, 5 * MILLISECOND));
+        simulation.cluster.inject_fault(Fault::Stop(vec![member]));
+        let max_bytes = std::cell::Cell::new(0);
+        let duration = simulation.wait_until("the roles are refilled", 5 * SECOND, |cluster| {
+            max_bytes.set(max_bytes.get().max(get_log_bytes(cluster)));
+            !cluster.list_ring_members().contains(&member) && has_all_replicas(cluster)
+        });
+        assert!(duration > SECOND, "the copy took only {duration:?}");
+        // With followers, the payloads are outside the log, and it keeps a long tail for the feeds.
+        assert!(replica_count > RING_SIZE || max_bytes.get() < 4 << 20, "the log reached {} bytes", max_bytes.get());
+        table.cluster.finish_run().assert_only_affected(&[member]);
+    }
+}

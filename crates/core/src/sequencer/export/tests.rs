@@ -8,7 +8,7 @@ use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::sequencer::groups::Connections;
 
-const GROUP_COUNT: u64 = 10_000;
+const GROUP_COUNT: u64 = 25_000;
 
 fn join_group(sequencer: &mut Sequencer, connection_id: u64, index: u64) {
     let mut member = Vec::new();
@@ -26,7 +26,7 @@ fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, Conn
 }
 
 #[test]
-fn import_equals_the_table_at_the_start_of_the_export() {
+fn import_equals_the_table_at_the_end_of_the_export() {
     let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
     sequencer.admit_daemon(Identity {
         process_id: 1,
@@ -43,23 +43,26 @@ fn import_equals_the_table_at_the_start_of_the_export() {
     });
     (0..GROUP_COUNT).for_each(|index| join_group(&mut sequencer, 1, index));
     let mut random = fastrand::Rng::with_seed(1);
-    // The second export must not trust the numbers that the first has left.
+    let mut importer = Sequencer::new(0, 0, HostList::new(&[]));
+    sequencer.begin_export();
+    let mut step_count = 0;
+    // An export continues after it was current, for the learners that are behind.
     for _ in 0..2 {
-        let expected = describe_groups(&sequencer);
-        let mut copy: Sequencer = postcard::from_bytes(&postcard::to_stdvec(&sequencer).unwrap()).unwrap();
-        sequencer.begin_export();
-        let mut step_count = 0;
-        while sequencer.is_exporting() {
-            for _ in 0..300 {
-                // Leaves delete groups, and joins extend, create and recreate them.
+        loop {
+            for _ in 0..1000 {
+                // Leaves delete groups, and joins extend, create and recreate them. The table outgrows its first shard.
                 sequencer.leave_group(0, 1, &format!("group/{}", random.u64(..GROUP_COUNT)));
-                join_group(&mut sequencer, random.u64(1..=2), random.u64(..2 * GROUP_COUNT));
+                join_group(&mut sequencer, random.u64(1..=2), random.u64(..20 * GROUP_COUNT));
+                join_group(&mut sequencer, 3, random.u64(..100));
             }
-            sequencer.continue_export().iter().for_each(|chunk| copy.import_groups(chunk).unwrap());
+            let (chunks, is_current) = sequencer.continue_export();
+            chunks.iter().for_each(|chunk| importer.import_groups(chunk).unwrap());
             step_count += 1;
+            if is_current {
+                break;
+            }
         }
         assert!(step_count > 3, "{step_count} steps");
-        assert!(describe_groups(&copy) == expected);
-        assert!(describe_groups(&sequencer) != expected);
+        assert!(describe_groups(&importer) == describe_groups(&sequencer));
     }
 }
