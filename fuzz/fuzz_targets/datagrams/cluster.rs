@@ -34,6 +34,7 @@ pub struct Network {
     source_index: usize,
     destination_indices: Vec<usize>,
     has_client: [bool; NODE_COUNT],
+    pushed_bytes: [u64; NODE_COUNT],
 }
 
 impl Output for Network {
@@ -47,9 +48,14 @@ impl Output for Network {
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
         for &destination_index in &self.destination_indices {
             let bytes = [header, body].concat();
+            self.pushed_bytes[self.source_index] += bytes.len() as u64;
             self.datagrams.push_back(Datagram { source_index: self.source_index, destination_index, bytes });
         }
         self.datagrams.truncate(MAX_QUEUED_DATAGRAM_COUNT);
+    }
+
+    fn get_pushed_bytes(&self) -> u64 {
+        self.pushed_bytes[self.source_index]
     }
 
     fn end_client(&mut self, _: ClientKey, _: NoticeReason) {
