@@ -2,7 +2,6 @@
 
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
-use serde::{Deserialize, Serialize};
 
 use super::{Change, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
@@ -13,7 +12,6 @@ use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
 use crate::status::{Event, RemovalReason};
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Daemon {
     pub identity: Identity,
     /// The position of the daemon's first item.
@@ -50,7 +48,6 @@ pub(crate) struct Daemon {
     pub origin_checksum: u32,
     pub consumed_position: u64,
     /// The fragments of a large record so far.
-    #[serde(with = "serde_bytes")]
     pub(super) partial_body: Vec<u8>,
     /// The `origin_seq` of the first of those, and the checksum before it.
     pub(super) partial_start: Option<(u64, u32)>,

@@ -31,7 +31,6 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::{peek_frame, split_frame};
-use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
@@ -90,7 +89,7 @@ pub(crate) struct Effects {
     pub new_voters: Vec<Slot>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// `snapshot.rs` defines its encoding, and that of [`Daemon`].
 pub(crate) struct Sequencer {
     pub generation: u64,
     /// The position of the last item.
@@ -122,17 +121,14 @@ pub(crate) struct Sequencer {
     pub attachment_count: u64,
     pub replicas: Replicas,
     /// Whether the followers have changed within the present record.
-    #[serde(skip)]
     is_topology_stale: bool,
     /// The names of recently removed daemons with the positions of their removals, oldest first.
     removals: VecDeque<(String, u64)>,
     /// The position of the latest removal that `removals` no longer lists.
     forgotten_removal_position: u64,
     /// A snapshot has them separately; see [`Export`].
-    #[serde(skip)]
     groups: GroupTable<Group>,
     /// A learner derives them from the groups.
-    #[serde(skip)]
     connections: Connections,
     group_indexes: GroupIndexes,
     departures: Departures,
@@ -140,7 +136,6 @@ pub(crate) struct Sequencer {
     suspended_member_slots: DaemonSet,
     /// The cost of all memberships in `groups`.
     pub group_table_bytes: u64,
-    #[serde(skip)]
     export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
@@ -148,7 +143,6 @@ pub(crate) struct Sequencer {
     /// The caller adds each item that it takes from `effects`.
     pub digest: Digest,
     pub checkpoints: Checkpoints,
-    #[serde(skip)]
     pub effects: Effects,
 }
 

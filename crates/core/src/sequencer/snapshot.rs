@@ -1,9 +1,111 @@
-//! The format in which a learner receives the sequencer. [`Export`](super::Export) adds the groups.
+//! The format in which a learner receives the sequencer. [`Export`] adds the groups.
+//!
+//! The structs here define the order and the content of the encoding, whatever the layout in memory. The compiler
+//! requires each field to be listed. A field that a later version adds is skipped here, and follows in that version only.
 
-use super::Sequencer;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::*;
 use crate::VersionRange;
-use crate::datagram::Malformed;
-use crate::version::{append_versioned, decode_versioned};
+use crate::datagram::Identity;
+use crate::version::decode_versioned;
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Sequencer")]
+struct SequencerFormat {
+    generation: u64,
+    position: u64,
+    settings: GenerationSettings,
+    hosts: HostList,
+    previous_hosts: Option<HostList>,
+    host_list_users: Vec<HostListUsers>,
+    has_quorum: bool,
+    voter_count: usize,
+    non_voting_members: NonVotingMembers,
+    ring: RingState,
+    ring_members: Vec<u64>,
+    daemons: Vec<Option<Daemon>>,
+    #[serde(skip)]
+    slots_by_incarnation: HashMap<u64, Slot>,
+    #[serde(skip)]
+    slots_by_name: HashMap<String, Slot>,
+    all_daemons: DaemonSet,
+    suspended_daemons: DaemonSet,
+    waiting_daemons: DaemonSet,
+    acked_positions: Vec<u64>,
+    acked_floor: u64,
+    attachment_count: u64,
+    replicas: Replicas,
+    #[serde(skip)]
+    is_topology_stale: bool,
+    removals: VecDeque<(String, u64)>,
+    forgotten_removal_position: u64,
+    #[serde(skip)]
+    groups: GroupTable<Group>,
+    #[serde(skip)]
+    connections: Connections,
+    group_indexes: GroupIndexes,
+    departures: Departures,
+    suspended_member_slots: DaemonSet,
+    group_table_bytes: u64,
+    #[serde(skip)]
+    export: Option<Export>,
+    large_groups: LargeGroups,
+    safe: SafeMessages,
+    stops: Stops,
+    digest: Digest,
+    checkpoints: Checkpoints,
+    #[serde(skip)]
+    effects: Effects,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Daemon")]
+struct DaemonFormat {
+    identity: Identity,
+    admitted_position: u64,
+    is_confirmed: bool,
+    is_configured: bool,
+    is_host_list_checked: bool,
+    is_stopping: bool,
+    needs_lost_payload: bool,
+    upstream: u64,
+    upstream_slot: Slot,
+    replica_position: u64,
+    replica_end_position: Option<u64>,
+    feed: Option<Feed>,
+    attachment_number: u64,
+    is_suspect: bool,
+    failure_count: u32,
+    ack_count: u64,
+    next_origin_seq: u64,
+    descriptor_end_seq: u64,
+    origin_checksum: u32,
+    consumed_position: u64,
+    #[serde(with = "serde_bytes")]
+    partial_body: Vec<u8>,
+    partial_start: Option<(u64, u32)>,
+    proposed_hosts: Option<HostList>,
+}
+
+macro_rules! use_format {
+    ($type:ty, $format:ty) => {
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                <$format>::serialize(self, serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <$format>::deserialize(deserializer)
+            }
+        }
+    };
+}
+
+use_format!(Sequencer, SequencerFormat);
+use_format!(Daemon, DaemonFormat);
 
 impl Sequencer {
     /// Returns the generation's protocol version, and the state in the format of that version. Every daemon supports it.
@@ -17,6 +119,16 @@ impl Sequencer {
     pub fn decode_snapshot(bytes: &[u8], supported_versions: VersionRange) -> Result<Self, Malformed> {
         let (&version, state) =
             bytes.split_first().filter(|&(&version, _)| supported_versions.contains(version)).ok_or(Malformed)?;
-        decode_versioned(state, VersionRange { min: version, max: version })
+        let mut sequencer: Self = decode_versioned(state, VersionRange { min: version, max: version })?;
+        sequencer.rebuild_indexes();
+        Ok(sequencer)
+    }
+
+    fn rebuild_indexes(&mut self) {
+        for (slot, daemon) in (0..).zip(&self.daemons) {
+            let Some(Daemon { identity, .. }) = daemon else { continue };
+            self.slots_by_incarnation.insert(identity.incarnation, slot);
+            self.slots_by_name.insert(identity.name.clone(), slot);
+        }
     }
 }
