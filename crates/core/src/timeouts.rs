@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::sequencer::MAX_BACKOFF_FAILURE_COUNT;
+
 const DEFAULT_SUSPICION_TIMEOUT_US: u64 = 100_000;
 
 /// A multiple of `suspicion_timeout`.
@@ -33,6 +35,20 @@ impl Timeouts {
     pub const MIN_SILENCE_LIMIT: Timeout = Timeout::from_millis(100);
     /// The highest value to which slow answers of the other daemons raise that limit.
     pub const MAX_SILENCE_LIMIT: Timeout = Timeout::from_millis(800);
+    /// What one daemon's peak delay can add to the mean from which that limit derives.
+    pub const MAX_PEAK_DELAY: Timeout = Timeout::from_millis(200);
+    /// The least limit on a path that is younger than [`Self::NEW_PATH_AGE`].
+    pub const NEW_PATH_SILENCE_LIMIT: Timeout = Timeout::from_millis(250);
+    pub const NEW_PATH_AGE: Timeout = Timeout::from_millis(600);
+    /// The silence of a leaf after which its upstream sends heartbeats. They are nearly the whole cost of an idle cluster.
+    pub const IDLE_HEARTBEAT_DELAY: Timeout = Timeout::from_millis(75);
+    /// The part of an idle leaf's silence that does not count.
+    pub const IDLE_SILENCE: Timeout = Timeout::from_millis(50);
+    /// How long a follower leaves data unanswered before its feeder sends heartbeats.
+    pub const FEED_HEARTBEAT_DELAY: Timeout = Timeout::from_millis(33);
+    /// How long bursts can go on after a busy ring or a late acknowledgement, and after the token last listed a learner.
+    pub const BACKLOG_BURSTS: Timeout = Timeout::from_millis(3000);
+    pub const LEARNER_BURSTS: Timeout = Timeout::from_millis(200);
     /// The upper limit of every retransmission timeout.
     pub const MAX_RETRY_INTERVAL: Timeout = Timeout::from_millis(20);
     /// Between the heartbeats to a daemon whose answer is overdue.
@@ -41,8 +57,41 @@ impl Timeouts {
     pub const MAX_POLL_DELAY: Timeout = Timeout::from_millis(10);
 }
 
+/// Late leaves, and changes of a daemon's state.
+impl Timeouts {
+    /// A leaf is late by this much more than twice the others' delay, and the length of its path.
+    pub const LATE_MARGIN: Timeout = Timeout::from_millis(10);
+    /// A longer path makes a leaf late too.
+    pub const MAX_PATH_DELAY: Timeout = Timeout::from_millis(40);
+    /// A leaf that is late for this period is suspended. Only an interruption above the gap ends a period.
+    pub const LATE_PERIOD: Timeout = Timeout::from_millis(600);
+    pub const MAX_LATE_GAP: Timeout = Timeout::from_millis(150);
+    /// How long a lag of many daemons explains that of one.
+    pub const CLUSTER_LAG_LIFETIME: Timeout = Timeout::from_millis(1000);
+    /// It doubles with each failure.
+    pub const MIN_RESUMPTION_BACKOFF: Timeout = Timeout::from_millis(20);
+    /// How long the leader holds a change for others that are imminent.
+    pub const MAX_CHANGE_HOLD: Timeout = Timeout::from_millis(50);
+    pub const MAX_RESUMPTION_HOLD: Timeout = Timeout::from_millis(300);
+}
+
+/// Backpressure and feeds.
+impl Timeouts {
+    /// Many daemons with more than this lag mean an overload.
+    pub const NORMAL_LAG: Timeout = Timeout::from_millis(50);
+    /// So does one with this much more, while it makes progress.
+    pub const MAX_BACKLOG_LAG: Timeout = Timeout::from_millis(100);
+    /// How long the cluster's load takes to show a change.
+    pub const LOAD_FEEDBACK_DELAY: Timeout = Timeout::from_millis(25);
+    /// Between a feeder's statuses, while the token moves and otherwise.
+    pub const STATUS_INTERVAL: Timeout = Timeout::from_millis(10);
+    pub const IDLE_STATUS_INTERVAL: Timeout = Timeout::from_millis(50);
+}
+
 /// The ring.
 impl Timeouts {
+    /// A gap between two visits of this plus three rotations restarts an upstream's timers.
+    pub const MIN_RING_STALL: Timeout = Timeout::from_millis(50);
     /// How long the leader keeps an idle token.
     pub const IDLE_HOLD: Timeout = Timeout::from_millis(25);
     /// How long a member that is far from the token may leave its inputs unread.
@@ -131,6 +180,17 @@ macro_rules! assert_shorter {
 // Several attempts precede a suspicion.
 assert_shorter!(4 * MAX_RETRY_INTERVAL => MIN_SILENCE_LIMIT);
 assert_shorter!(8 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
+assert_shorter!(FEED_HEARTBEAT_DELAY, 6 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
+assert_shorter!(IDLE_SILENCE => IDLE_HEARTBEAT_DELAY);
+assert_shorter!(IDLE_HEARTBEAT_DELAY => MIN_SILENCE_LIMIT);
+assert_shorter!(NEW_PATH_SILENCE_LIMIT => MAX_SILENCE_LIMIT);
+// A stall that is too short for a suspension as silent does not start a late period that the next one completes.
+assert_shorter!(2 * NEW_PATH_SILENCE_LIMIT => LATE_PERIOD);
+// The longest backoff outlasts a late period, so a leaf resumes on more evidence than it was suspended on.
+const _: () = assert!(
+    Timeouts::LATE_PERIOD.default_us < Timeouts::MIN_RESUMPTION_BACKOFF.default_us << MAX_BACKOFF_FAILURE_COUNT
+);
+assert_shorter!(IDLE_HOLD => MIN_RING_STALL);
 // Neither an idle ring nor deferred input looks like a failure, or gets a pre-vote granted.
 assert_shorter!(IDLE_HOLD, MAX_INPUT_DEFERRAL => SUCCESSOR_SILENCE);
 assert_shorter!(SUCCESSOR_SILENCE => MIN_SILENCE_LIMIT);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::leaf_verdict::{
-    LeafVerdict, are_records_lost, assess_active_leaf, assess_suspended_daemon, get_heartbeat_delay, get_normal_lag,
+    Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_late_threshold,
 };
 use super::payload_wait::{assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
@@ -20,6 +20,7 @@ use crate::ring::{ChangeRequests, Load, RingConditions};
 use crate::sequencer::Sequencer;
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
+use crate::timeouts::Timeouts;
 
 /// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,13 +30,6 @@ const MAX_DAEMONS_PER_RECORD: usize = 1000;
 const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
-/// In suspicion timeouts: how long a burst may delay the data for a leaf or a follower.
-const BURST_DELAY_TIMEOUT_COUNT: u32 = 4;
-/// In suspicion timeouts: how long bursts can go on after a busy ring or a late acknowledgement. A fault's backlog takes
-/// seconds to drain.
-const BACKLOG_BURST_TIMEOUT_COUNT: u32 = 30;
-/// Likewise after the token last listed a learner.
-const LEARNER_BURST_TIMEOUT_COUNT: u32 = 2;
 
 pub(crate) struct LeafFailureDetector {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
@@ -49,6 +43,8 @@ pub(crate) struct LeafFailureDetector {
     visited_at: Time,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
     link_busy_until: Time,
+    /// Until when a lag of many daemons explains that of one.
+    many_lagging_until: Time,
 }
 
 impl LeafFailureDetector {
@@ -62,6 +58,7 @@ impl LeafFailureDetector {
             ack_at: now,
             visited_at: now,
             link_busy_until: now,
+            many_lagging_until: now,
         }
     }
 
@@ -98,7 +95,7 @@ impl LeafFailureDetector {
         upstream: u64,
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
-        let timeout = context.get_suspicion_timeout() + conditions.get_token_timeout();
+        let timeout = context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + conditions.get_token_timeout();
         if self.progress_tracker.needs_other_upstream(context, slot, timeout)
             && !sequencer.waiting_daemons.contains(slot)
             && sequencer.get_daemon(slot).upstream != upstream
@@ -138,7 +135,7 @@ impl LeafFailureDetector {
         conditions: &RingConditions,
         is_leader: bool,
     ) {
-        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+        let now = context.now;
         let ReplicatedState { sequencer, store, .. } = replicated;
         let is_needed =
             streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
@@ -149,14 +146,15 @@ impl LeafFailureDetector {
             store.archive.continue_compaction(sequencer);
             context.wake_now();
         }
-        if !is_needed || !context.check_interval(&mut self.tick_at, suspicion_timeout / 10) {
+        if !is_needed || !context.check_interval(&mut self.tick_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
+        {
             return;
         }
         for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
             if stream.channel.is_delivery_behind
                 || stream.channel.heard_at.is_none()
-                || stream.get_silence(now) >= get_heartbeat_delay(context)
+                || stream.get_silence(now) >= context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY)
             {
                 stream.channel.send_heartbeat(context);
             }
@@ -208,13 +206,14 @@ impl LeafFailureDetector {
             return;
         }
         // Daemons that failed together retain the same items, so removing only one would free little.
-        let mut slots = self.progress_tracker.list_stalled_with(slowest, context.get_suspicion_timeout());
+        let mut slots =
+            self.progress_tracker.list_stalled_with(slowest, context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
         slots.sort_by_key(|&slot| (slot != slowest, slot));
         slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
         let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
         self.requests.push(ControlRecord::ChangeState(StateChange::Remove(RemovalReason::RetentionLimit), attachments));
         // The next check must see the result of this removal.
-        self.compaction_at = self.compaction_at.max(context.now + context.get_suspicion_timeout());
+        self.compaction_at = self.compaction_at.max(context.now + context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
     }
 
     /// Returns the requests and acknowledgements to put into the log now.
@@ -241,20 +240,18 @@ impl LeafFailureDetector {
         let has_acked_late = |stream: &DaemonStream| {
             !stream.is_local && stream.get_peak_delay(context.now) > get_normal_lag(context, stream)
         };
-        let timeout_count = match () {
-            _ if conditions.is_ring_busy || streams.as_slice().iter().any(has_acked_late) => {
-                BACKLOG_BURST_TIMEOUT_COUNT
-            }
-            _ if conditions.has_learners => LEARNER_BURST_TIMEOUT_COUNT,
+        let lifetime = match () {
+            _ if conditions.is_ring_busy || streams.as_slice().iter().any(has_acked_late) => Timeouts::BACKLOG_BURSTS,
+            _ if conditions.has_learners => Timeouts::LEARNER_BURSTS,
             _ => return,
         };
-        self.link_busy_until = self.link_busy_until.max(context.now + timeout_count * context.get_suspicion_timeout());
+        self.link_busy_until = self.link_busy_until.max(context.now + context.get_duration(lifetime));
     }
 
-    /// A burst can suddenly delay all data on one path. Bursts occur on a busy ring, for a learner, and for a leaf that has
-    /// acknowledged late.
-    pub fn get_burst_delay(&self, context: &Context) -> Duration {
-        context.get_suspicion_timeout() * if context.now < self.link_busy_until { BURST_DELAY_TIMEOUT_COUNT } else { 0 }
+    /// Whether a burst can suddenly delay all data on one path. Bursts occur on a busy ring, for a learner, and for a leaf
+    /// that has acknowledged late.
+    pub fn is_link_busy(&self, context: &Context) -> bool {
+        context.now < self.link_busy_until
     }
 
     /// Returns the changes of state that this upstream asks for. It runs each time that the ring has made progress.
@@ -269,18 +266,35 @@ impl LeafFailureDetector {
         self.detect_bursts(context, streams, conditions);
         // After a stall of the ring, this member may be the one that was cut off.
         let has_stalled = conditions.is_stall(context, now - std::mem::replace(&mut self.visited_at, now));
-        let token_timeout = conditions.get_token_timeout();
-        let has_reported_loss = |stream: &&DaemonStream| {
-            stream.channel.sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < 4 * token_timeout)
+        let is_active_leaf =
+            |stream: &DaemonStream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot);
+        let leaves = || streams.as_slice().iter().filter(|stream| is_active_leaf(stream));
+        let leaf_total = (leaves().map(|stream| stream.get_peak_delay(now)).sum::<Duration>(), leaves().count() as u32);
+        let load = conditions.load.unwrap_or_default();
+        if load.are_many_lagging() {
+            self.many_lagging_until = now + context.get_duration(Timeouts::CLUSTER_LAG_LIFETIME);
+        }
+        let congestion = Congestion {
+            is_link_busy: self.is_link_busy(context),
+            is_cause_shared: now < self.many_lagging_until || conditions.is_link_late,
         };
-        let lossy_stream_count = streams.as_slice().iter().filter(has_reported_loss).count();
+        let cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             if has_stalled {
                 stream.timers_started_at = now;
             }
             let slot = stream.attachment.slot;
-            stream.are_records_lost = are_records_lost(context, conditions, stream);
+            stream.are_records_lost =
+                stream.channel.receiver.estimate_gap_age(context) > MAX_LAG_LIMIT_COUNT * conditions.silence_limit;
+            // The cluster, this upstream's other leaves and its own path each show a cause that is not this daemon.
+            let own_count = u32::from(is_active_leaf(stream));
+            let own_delay = stream.get_peak_delay(now) * own_count;
+            let other_delay = [cluster_total, leaf_total]
+                .map(|(total, count)| total.saturating_sub(own_delay) / count.saturating_sub(own_count).max(1))
+                .into_iter()
+                .fold(conditions.own_path_delay, Duration::max);
+            let late_threshold = compute_late_threshold(context, stream, other_delay);
             if let Some(record) = plan_move(context, sequencer, stream) {
                 self.queue_request(record);
             }
@@ -290,20 +304,13 @@ impl LeafFailureDetector {
                     stream.healthy_since = None;
                     verdict
                 } else if sequencer.suspended_daemons.contains(slot) {
-                    assess_suspended_daemon(context, sequencer, conditions, stream, stall_time)
+                    assess_suspended_daemon(context, sequencer, stream, late_threshold, stall_time)
                 } else {
                     stream.healthy_since = None;
                     if stream.is_local {
                         continue;
                     }
-                    assess_active_leaf(
-                        context,
-                        sequencer,
-                        conditions,
-                        stream,
-                        lossy_stream_count,
-                        self.get_burst_delay(context),
-                    )
+                    assess_active_leaf(context, sequencer, conditions, stream, late_threshold, congestion)
                 };
             match assessment {
                 LeafVerdict::Unchanged => {}
@@ -315,18 +322,20 @@ impl LeafFailureDetector {
     }
 
     pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
-        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+        let now = context.now;
         let active =
             streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
         active.fold(Load::default(), |load, stream| {
             let (lag, normal_lag) = (stream.get_lag(now), get_normal_lag(context, stream));
             // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
-            let is_progressing = now - stream.progress_at < suspicion_timeout / 2;
-            let is_backlog_full = is_progressing && (lag > suspicion_timeout + normal_lag || stream.is_window_full());
-            let total_peak_delay_us = stream.get_peak_delay(now).min(2 * suspicion_timeout).as_micros() as u32;
+            let is_progressing = now - stream.progress_at < context.get_duration(Timeouts::NORMAL_LAG);
+            let is_backlog_full = is_progressing
+                && (lag > context.get_duration(Timeouts::MAX_BACKLOG_LAG) + normal_lag || stream.is_window_full());
+            let total_peak_delay_us =
+                stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY)).as_micros() as u32;
             load.merge(Load {
                 is_delivery_behind: stream.channel.is_delivery_behind
-                    && stream.get_silence(now) < suspicion_timeout / 2,
+                    && stream.get_silence(now) < context.get_duration(Timeouts::NORMAL_LAG),
                 daemon_count: 1,
                 lagging_count: (lag > normal_lag).into(),
                 total_peak_delay_us,
@@ -335,6 +344,11 @@ impl LeafFailureDetector {
             })
         })
     }
+}
+
+/// The lag up to which a daemon causes no backpressure.
+fn get_normal_lag(context: &Context, stream: &DaemonStream) -> Duration {
+    context.get_duration(Timeouts::NORMAL_LAG) + 2 * stream.channel.sender.round_trip.get_min()
 }
 
 /// A stream without outstanding items acknowledges by itself. For a suspended daemon that would be false progress,

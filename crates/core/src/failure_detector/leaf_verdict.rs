@@ -1,16 +1,21 @@
 //! An upstream's rules for suspending, resuming and removing one daemon. See `journal/failure-detection.md`.
+//!
+//! A leaf is suspended once it is *silent* for the silence limit, or has been *late* for [`Timeouts::LATE_PERIOD`]. It is
+//! late while an acknowledgement takes much longer than those of the other daemons. It resumes once it has not been late
+//! for its backoff.
 
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::record::StateChange;
 use crate::ring::{ChangeKind, RingConditions};
-use crate::sequencer::Sequencer;
+use crate::sequencer::{MAX_BACKOFF_FAILURE_COUNT, Sequencer};
 use crate::status::{RemovalReason, SuspensionReason};
 use crate::stream::DaemonStream;
+use crate::timeouts::Timeouts;
 
-/// In suspicion timeouts: how long the failure that caused an attachment can explain a degraded link.
-const SUSPECT_TIMEOUT_COUNT: u32 = 10;
+/// In silence limits: the lag beyond which a late leaf is suspended in any case. Backpressure starts far below it.
+pub(super) const MAX_LAG_LIMIT_COUNT: u32 = 8;
 
 pub(super) enum LeafVerdict {
     Unchanged,
@@ -18,98 +23,111 @@ pub(super) enum LeafVerdict {
     Due(StateChange),
 }
 
-/// The lag up to which a daemon counts as keeping up.
-pub(super) fn get_normal_lag(context: &Context, stream: &DaemonStream) -> Duration {
-    context.get_suspicion_timeout() / 2 + 2 * stream.channel.sender.round_trip.get_min()
+/// Recent causes of delay that are not one leaf's.
+#[derive(Clone, Copy)]
+pub(super) struct Congestion {
+    /// Whether this upstream's own bursts can delay its data. A leaf that is still heard is then not silent.
+    pub is_link_busy: bool,
+    /// Whether many daemons have lagged, or this upstream is late itself.
+    pub is_cause_shared: bool,
 }
 
-/// The silence after which an upstream sends heartbeats. They are nearly the whole cost of an idle cluster.
-pub(super) fn get_heartbeat_delay(context: &Context) -> Duration {
-    context.get_suspicion_timeout() * 3 / 4
+/// Returns the acknowledgement delay above which a daemon is late. `other_delay` is the mean peak delay of the others.
+pub(super) fn compute_late_threshold(context: &Context, stream: &DaemonStream, other_delay: Duration) -> Duration {
+    let path_delay =
+        (2 * stream.channel.sender.round_trip.get_min()).min(context.get_duration(Timeouts::MAX_PATH_DELAY));
+    context.get_duration(Timeouts::LATE_MARGIN) + path_delay + 2 * other_delay
 }
 
-/// How long a leaf has sent nothing, beyond what is normal.
-fn measure_silence(context: &Context, stream: &DaemonStream) -> Duration {
-    // An idle leaf has three quarters of the timeout to answer a heartbeat. No message waits for it meanwhile.
-    let grace_period = get_heartbeat_delay(context) - context.get_suspicion_timeout() / 4;
-    stream.get_silence(context.now).saturating_sub(grace_period)
+/// Whether the other clients would gain from the suspension of a leaf that is late, but does not lag far.
+fn is_suspension_useful(sequencer: &Sequencer, stream: &DaemonStream, congestion: Congestion) -> bool {
+    // Backpressure helps a daemon that is busy with its clients. A stop needs its daemons active, and so does the quorum.
+    sequencer.safe.get_awaited_positions().is_some_and(|awaited| stream.acked_position < *awaited.end())
+        && !congestion.is_cause_shared
+        && !stream.channel.is_delivery_behind
+        && !sequencer.stops.is_stopping(stream.attachment.slot)
+        && 3 * sequencer.suspended_daemons.count_slots() as usize <= sequencer.voter_count
 }
 
-/// How long a leaf has not reacted to data. It counts as silent then too, even if it sends.
-fn measure_unanswered_time(context: &Context, stream: &DaemonStream) -> Duration {
-    let unanswered_since = stream.channel.sender.get_unanswered_since().unwrap_or(context.now);
-    let unanswered_time = context.now - unanswered_since.max(stream.timers_started_at);
-    // Data waits in a queue, which can be this member's own, about as long as it did before the last answer.
-    let queueing_time = stream.get_lag(context.now).saturating_sub(unanswered_time);
-    unanswered_time.saturating_sub(queueing_time.min(2 * context.get_suspicion_timeout()))
-}
-
-/// Whether the daemon answers, but the records that it sends again and again do not arrive.
-pub(super) fn are_records_lost(context: &Context, conditions: &RingConditions, stream: &DaemonStream) -> bool {
-    stream.channel.receiver.estimate_gap_age(context) > 8 * conditions.silence_limit
-}
-
-/// `lossy_stream_count` is the number of this member's leaves that have recently requested missing ranges.
-/// `grace_period` is how long this upstream's own bursts may delay its data. A leaf that has failed is silent anyway.
 pub(super) fn assess_active_leaf(
     context: &Context,
     sequencer: &Sequencer,
     conditions: &RingConditions,
-    stream: &DaemonStream,
-    lossy_stream_count: usize,
-    grace_period: Duration,
+    stream: &mut DaemonStream,
+    late_threshold: Duration,
+    congestion: Congestion,
 ) -> LeafVerdict {
-    let (now, sender) = (context.now, &stream.channel.sender);
-    let lag = stream.get_lag(now).saturating_sub(grace_period);
-    let silence =
-        measure_silence(context, stream).max(measure_unanswered_time(context, stream).saturating_sub(grace_period));
+    let now = context.now;
+    let late_time = update_late_period(context, stream, late_threshold);
+    let sender = &stream.channel.sender;
+    // An idle leaf has less than the limit to answer a heartbeat, because no message waits for it meanwhile.
+    let mut silence = stream.get_silence(now).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
+    if let Some(since) = sender.get_unanswered_since() {
+        let since =
+            if congestion.is_link_busy { since.max(stream.channel.heard_at.unwrap_or_default()) } else { since };
+        silence = silence.max(now - since.max(stream.timers_started_at));
+    }
     let daemon = sequencer.get_daemon(stream.attachment.slot);
     let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect);
-    let is_stalled = lag.min(now - stream.progress_at) > 3 * silence_limit
-        && sender.acked_offset < sender.sent_offset
-        && sender.consumed_offset == sender.acked_offset;
-    let load = conditions.load;
-    let are_most_lagging = load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
-    // Only this daemon lags and loses datagrams, so its own link is the cause and backpressure would not help it.
-    let is_link_degraded = sender.loss_reported_at.is_some_and(|reported_at| now - reported_at < lag)
-        && lossy_stream_count <= 1
-        && load.is_some_and(|load| load.lagging_count <= 1);
-    // No burst excuses that if its own failure has just moved the daemon here, because safe messages have already waited.
-    let is_suspect = daemon.is_suspect
-        && daemon.failure_count > 0
-        && now - stream.opened_at < SUSPECT_TIMEOUT_COUNT * context.get_suspicion_timeout();
-    let degraded_lag = if is_suspect { stream.get_lag(now) } else { lag };
+    // A replica that has just lost its role for a fault has already delayed the others.
+    let is_recurring =
+        daemon.failure_count > 0 && now - stream.opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
+    let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / if is_recurring { 2 } else { 1 }
+        && (is_suspension_useful(sequencer, stream, congestion)
+            || stream.are_records_lost
+            || stream.get_lag(now) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit);
+    let has_gap = stream.are_records_lost
+        || (now - stream.progress_at >= late_time && sender.loss_reported_at > Some(stream.progress_at));
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
-        _ if is_stalled || stream.are_records_lost => SuspensionReason::LargeDatagramsLost,
-        _ if is_link_degraded && degraded_lag > 4 * silence_limit => SuspensionReason::Lagging,
-        // Backpressure starts at a much smaller lag, so a daemon that is only busy never gets here.
-        _ if lag > 8 * context.get_suspicion_timeout() + 2 * silence_limit && !are_most_lagging => {
-            SuspensionReason::Lagging
-        }
+        _ if is_late && has_gap => SuspensionReason::LargeDatagramsLost,
+        _ if is_late => SuspensionReason::Lagging,
         _ if silence > silence_limit * 2 / 3 => return LeafVerdict::Imminent(ChangeKind::Suspend),
         _ => return LeafVerdict::Unchanged,
     };
     LeafVerdict::Due(StateChange::Suspend(reason))
 }
 
+/// Whether an item has waited for over `threshold` since the last call, or a record of the daemon does.
+fn check_lateness(context: &Context, stream: &mut DaemonStream, threshold: Duration) -> bool {
+    stream.take_max_delay(context.now) > threshold
+        || stream.channel.receiver.estimate_gap_age(context)
+            > threshold + context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
+}
+
+/// Returns how long the daemon has been late without an interruption of [`Timeouts::MAX_LATE_GAP`].
+fn update_late_period(context: &Context, stream: &mut DaemonStream, threshold: Duration) -> Duration {
+    let now = context.now;
+    if check_lateness(context, stream, threshold) {
+        stream.late_period.get_or_insert(now..now).end = now;
+    }
+    stream.late_period.take_if(|period| {
+        now - period.end > context.get_duration(Timeouts::MAX_LATE_GAP) || period.start < stream.timers_started_at
+    });
+    stream.late_period.as_ref().map_or(Duration::ZERO, |period| period.end - period.start)
+}
+
 /// `stall_time` is the time since the daemon's last progress, or since its suspension.
 pub(super) fn assess_suspended_daemon(
     context: &Context,
     sequencer: &Sequencer,
-    conditions: &RingConditions,
     stream: &mut DaemonStream,
+    late_threshold: Duration,
     stall_time: Duration,
 ) -> LeafVerdict {
-    let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
-    let max_lag = get_normal_lag(context, stream) + conditions.silence_limit.saturating_sub(suspicion_timeout) / 2;
-    // A new upstream must notice lost records well before `are_records_lost` holds, or it would resume the daemon.
-    let is_answering =
-        stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < get_heartbeat_delay(context) + max_lag)
-            && stream.channel.receiver.estimate_gap_age(context) < suspicion_timeout;
-    if is_answering && stream.is_current(now, max_lag) {
-        let backoff = suspicion_timeout / 5 * (1 << sequencer.get_daemon(stream.attachment.slot).failure_count.min(5));
-        let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || !sequencer.has_quorum;
+    let (now, threshold) = (context.now, late_threshold * 3 / 4);
+    stream.late_period = None;
+    let is_late = check_lateness(context, stream, threshold);
+    let max_silence =
+        context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + context.get_duration(Timeouts::NORMAL_LAG) + threshold;
+    let is_answering = stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < max_silence)
+        && stream.channel.receiver.estimate_gap_age(context) < context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+    // Without a quorum, a late daemon is better than none.
+    let is_needed = !sequencer.has_quorum;
+    if is_answering && (!is_late || is_needed) && stream.is_current(now, Duration::MAX) {
+        let failure_count = sequencer.get_daemon(stream.attachment.slot).failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
+        let backoff = context.get_duration(Timeouts::MIN_RESUMPTION_BACKOFF) * (1 << failure_count);
+        let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || is_needed;
         return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };
     }
     stream.healthy_since = None;
@@ -117,8 +135,12 @@ pub(super) fn assess_suspended_daemon(
     match () {
         _ if stream.is_local || sequencer.waiting_daemons.contains(stream.attachment.slot) => LeafVerdict::Unchanged,
         _ if stall_time > removal_timeout => LeafVerdict::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),
-        _ if stall_time + suspicion_timeout / 2 > removal_timeout => LeafVerdict::Imminent(ChangeKind::Remove),
-        _ if is_answering && stall_time < suspicion_timeout => LeafVerdict::Imminent(ChangeKind::Resume),
+        _ if stall_time + context.get_duration(Timeouts::MAX_CHANGE_HOLD) > removal_timeout => {
+            LeafVerdict::Imminent(ChangeKind::Remove)
+        }
+        _ if is_answering && stall_time < context.get_duration(Timeouts::MIN_SILENCE_LIMIT) => {
+            LeafVerdict::Imminent(ChangeKind::Resume)
+        }
         _ => LeafVerdict::Unchanged,
     }
 }

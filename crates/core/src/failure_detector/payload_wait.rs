@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::leaf_verdict::{LeafVerdict, get_heartbeat_delay};
+use super::leaf_verdict::LeafVerdict;
 use crate::context::Context;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::RingConditions;
@@ -31,7 +31,8 @@ pub(super) fn assess_payload_wait(
     let (now, slot) = (context.now, stream.attachment.slot);
     let suspend = |reason| Some(LeafVerdict::Due(StateChange::Suspend(reason)));
     let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, false);
-    let is_silent = !stream.is_local && stream.get_silence(now) > get_heartbeat_delay(context) + silence_limit;
+    let is_silent = !stream.is_local
+        && stream.get_silence(now) > context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + silence_limit;
     // Until the daemon answers, the stream can wait for a payload that an earlier upstream has delivered.
     let wait = stream.get_awaited_payload().filter(|_| stream.channel.heard_at.is_some() && !is_silent);
     if !sequencer.waiting_daemons.contains(slot) {

@@ -11,6 +11,7 @@ use crate::daemon_set::Slot;
 use crate::record::{ControlRecord, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, RingConditions};
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 #[derive(Default)]
 pub(crate) struct StateChangeBatcher {
@@ -29,12 +30,16 @@ impl StateChangeBatcher {
         conditions: &RingConditions,
         mut requests: ChangeRequests,
     ) -> Vec<ControlRecord> {
-        let (now, suspicion_timeout) = (context.now, context.get_suspicion_timeout());
+        let now = context.now;
         let token_timeout = conditions.get_token_timeout();
         self.recorded_at.retain(|_, &mut recorded_at| now - recorded_at < token_timeout);
         requests.due.retain(|(_, attachment)| !self.recorded_at.contains_key(&attachment.slot));
         for kind in ChangeKind::ALL {
-            let max_hold = if kind == ChangeKind::Resume { 3 * suspicion_timeout } else { suspicion_timeout / 2 };
+            let max_hold = context.get_duration(if kind == ChangeKind::Resume {
+                Timeouts::MAX_RESUMPTION_HOLD
+            } else {
+                Timeouts::MAX_CHANGE_HOLD
+            });
             let is_of_kind = |change: StateChange| ChangeKind::classify_change(change) == kind;
             let held_since = &mut self.held_since[kind as usize];
             if requests.due.iter().any(|&(change, _)| is_of_kind(change))

@@ -16,10 +16,11 @@ use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Feed, Sequencer};
 use crate::status::{DemotionReason, SuspensionReason};
+use crate::timeouts::Timeouts;
 
-/// In silence limits: how long a follower may leave its feed unanswered, and how far it may lag.
+/// In silence limits: how long a follower may send no report, and how far it may lag.
 const REPORT_LIMIT_COUNT: u32 = 3;
-const LAG_LIMIT_COUNT: u32 = 3;
+const LAG_LIMIT_COUNT: u32 = 4;
 
 pub(super) struct FollowerFeed {
     pub channel: Channel,
@@ -152,15 +153,20 @@ impl FollowerFeed {
         if self.is_status_due(context, status)
             && let Some(output) = self.channel.sender.reserve_frame()
         {
-            write_message(output, &DownMessage::Status(*status, self.taken_bytes));
+            let conditions =
+                RingConditions { own_path_delay: self.peak_delay.get_delay(context.now), ..status.conditions };
+            write_message(output, &DownMessage::Status(FeedStatus { conditions, ..*status }, self.taken_bytes));
             self.sent_status = Some((*status, self.taken_bytes, context.now));
-            context.wake_at(context.now + context.get_suspicion_timeout() / 2);
+            context.wake_at(context.now + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL));
         }
         send_paced_data(context, &mut self.channel, &mut self.send_at);
         // Its answer is short, so it passes a path that loses the acknowledgements in longer datagrams.
-        let suspicion_timeout = context.get_suspicion_timeout();
-        if self.channel.sender.get_unanswered_since().is_some_and(|since| context.now - since > suspicion_timeout / 3)
-            && context.check_interval(&mut self.heartbeat_at, suspicion_timeout / 10)
+        if self
+            .channel
+            .sender
+            .get_unanswered_since()
+            .is_some_and(|since| context.now - since > context.get_duration(Timeouts::FEED_HEARTBEAT_DELAY))
+            && context.check_interval(&mut self.heartbeat_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
         {
             self.channel.send_heartbeat(context);
         }
@@ -175,8 +181,8 @@ impl FollowerFeed {
             || get_backpressure(&sent) != get_backpressure(status)
             || self.taken_bytes - taken_bytes > RECORD_WINDOW_BYTES / 8
             || (sent.visit_count != status.visit_count
-                && context.check_deadline(sent_at + context.get_suspicion_timeout() / 10))
-            || context.check_deadline(sent_at + context.get_suspicion_timeout() / 2)
+                && context.check_deadline(sent_at + context.get_duration(Timeouts::STATUS_INTERVAL)))
+            || context.check_deadline(sent_at + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL))
     }
 
     fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {
@@ -188,15 +194,15 @@ impl FollowerFeed {
     }
 
     /// How long the follower has left data unanswered. A status is always due soon.
-    fn measure_silence(&self, context: &Context, burst_delay: Duration) -> Duration {
+    fn measure_silence(&self, context: &Context, is_link_busy: bool) -> Duration {
         let unanswered_time = self.get_age(context, self.channel.sender.get_unanswered_since().or(Some(context.now)));
         let silence = unanswered_time.min(self.get_age(context, self.channel.heard_at));
         // A daemon that answers but has never reported may only lack the state of a replica.
-        if self.reported_at.is_none() {
+        if self.reported_at.is_none() || is_link_busy {
             return silence;
         }
         // One that sends but receives nothing counts as silent too.
-        silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now) + burst_delay))
+        silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now)))
     }
 
     fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
@@ -208,14 +214,16 @@ impl FollowerFeed {
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
-        burst_delay: Duration,
+        is_link_busy: bool,
     ) -> ChangeRequests {
         let mut requests = ChangeRequests::default();
         if self.is_report_current(context, conditions) {
             requests = self.report.requests.clone();
         }
         let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
-        let silence = self.measure_silence(context, burst_delay);
+        let silence = self.measure_silence(context, is_link_busy);
+        let max_lag =
+            (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::LATE_PERIOD) * u32::from(is_link_busy));
         let are_most_lagging = conditions.load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
@@ -230,9 +238,7 @@ impl FollowerFeed {
                     && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
                 StateChange::Demote(if is_stalled { DemotionReason::Lagging } else { DemotionReason::Unresponsive })
             }
-            _ if self.is_entry_missing
-                || (self.get_lag(context) > LAG_LIMIT_COUNT * limit + burst_delay && !are_most_lagging) =>
-            {
+            _ if self.is_entry_missing || (self.get_lag(context) > max_lag && !are_most_lagging) => {
                 StateChange::Demote(DemotionReason::Lagging)
             }
             _ => {
@@ -248,7 +254,7 @@ impl FollowerFeed {
     pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
         let mut load = self.report.load;
         // Each daemon behind this feed gets its items that much later.
-        let peak_delay = self.peak_delay.get_delay(context.now).min(2 * context.get_suspicion_timeout());
+        let peak_delay = self.peak_delay.get_delay(context.now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
         let feed_delay_us = (peak_delay.as_micros() as u32).saturating_mul(load.daemon_count.into());
         load.total_peak_delay_us = load.total_peak_delay_us.max(feed_delay_us);
         match () {

@@ -174,13 +174,13 @@ impl Feeds {
     }
 
     /// Returns the followers' requests, and those about the followers. It runs each time that the ring has made progress.
-    /// `burst_delay` is how long this replica's own bursts may delay its data.
+    /// `is_link_busy` is whether this replica's own bursts can delay its data.
     pub fn assess_followers(
         &mut self,
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
-        burst_delay: Duration,
+        is_link_busy: bool,
     ) -> ChangeRequests {
         let elapsed = context.now - std::mem::replace(&mut self.assessed_at, context.now);
         let has_stalled = conditions.is_stall(context, elapsed);
@@ -189,7 +189,7 @@ impl Feeds {
             if has_stalled {
                 feed.timers_started_at = context.now;
             }
-            requests.merge(feed.assess_follower(context, sequencer, conditions, burst_delay));
+            requests.merge(feed.assess_follower(context, sequencer, conditions, is_link_busy));
         }
         requests
     }

@@ -6,6 +6,7 @@
 use crate::Time;
 use crate::context::Context;
 use crate::ring::Load;
+use crate::timeouts::Timeouts;
 
 /// The window without a reason for another size. It is what an upstream's usual load needs during a failure.
 const BASE_WINDOW_BYTES: usize = 256 << 10;
@@ -32,7 +33,7 @@ impl IntakeWindow {
             return;
         }
         // The cluster's load takes about this long to show a change.
-        self.update_at = context.now + context.get_suspicion_timeout() / 4;
+        self.update_at = context.now + context.get_duration(Timeouts::LOAD_FEEDBACK_DELAY);
         let byte_count = match std::mem::take(&mut self.is_limiting) {
             _ if load.is_overloaded() => self.byte_count - self.byte_count / 4,
             true if is_ordering => self.byte_count + self.byte_count / 4,

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
 use crate::ring::{Ring, RingConfig};
+use crate::timeouts::Timeouts;
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
@@ -62,7 +63,7 @@ impl Follower {
 
     /// A feeder is silent while it has no working ring.
     pub fn is_working(&self, context: &Context) -> bool {
-        let timeout = self.status.conditions.get_token_timeout().max(context.get_suspicion_timeout());
+        let timeout = self.status.conditions.get_token_timeout().max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
         self.source.channel.heard_at.is_none_or(|heard_at| context.now - heard_at < 2 * timeout)
     }
 

@@ -331,8 +331,8 @@ impl Upstream {
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
         let mut requests =
             self.leaf_detector.assess_daemons(context, &self.replicated.sequencer, &mut self.streams, conditions);
-        let burst_delay = self.leaf_detector.get_burst_delay(context);
-        requests.merge(self.feeds.assess_followers(context, &self.replicated.sequencer, conditions, burst_delay));
+        let is_link_busy = self.leaf_detector.is_link_busy(context);
+        requests.merge(self.feeds.assess_followers(context, &self.replicated.sequencer, conditions, is_link_busy));
         requests
     }
 

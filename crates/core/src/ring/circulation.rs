@@ -121,9 +121,10 @@ impl Circulation {
     pub fn get_conditions(&self, context: &Context) -> RingConditions {
         RingConditions {
             load: self.summary.map(|summary| summary.load),
-            silence_limit: self.load.get_silence_limit(context.get_suspicion_timeout()),
+            silence_limit: self.load.get_silence_limit(context),
             rotation_time: self.get_rotation_time(),
             is_link_late: self.is_link_late,
+            own_path_delay: self.get_rotation_time() / 2,
             is_ring_busy: self.is_ring_busy,
             has_learners: self.has_learners,
         }

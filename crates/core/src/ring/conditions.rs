@@ -8,10 +8,9 @@ use super::Load;
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
+use crate::timeouts::Timeouts;
 
 const LATE_LINK_FACTOR: u32 = 4;
-/// In suspicion timeouts: how long a channel's path counts as new.
-const NEW_PATH_TIMEOUT_COUNT: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RingConditions {
@@ -22,6 +21,8 @@ pub(crate) struct RingConditions {
     pub rotation_time: Duration,
     /// Whether many of this daemon's latest pings were lost or late.
     pub is_link_late: bool,
+    /// The delay of this upstream's own path to the ring: half a rotation, or the peak delay of its feed.
+    pub own_path_delay: Duration,
     /// See [`Token::is_ring_busy`](super::Token::is_ring_busy).
     pub is_ring_busy: bool,
     pub has_learners: bool,
@@ -38,19 +39,17 @@ impl RingConditions {
         is_suspect: bool,
     ) -> Duration {
         // A daemon that is late itself is the likelier cause, and will probably lose its role first.
-        let mut limit = self.silence_limit * if self.is_link_late { LATE_LINK_FACTOR } else { 1 };
+        let limit = self.silence_limit * if self.is_link_late { LATE_LINK_FACTOR } else { 1 };
         // The first datagrams between two hosts can wait for address resolution, or for a tunnel's handshake and slow start.
-        let is_path_new = channel.heard_at.is_none()
-            || context.now - opened_at < NEW_PATH_TIMEOUT_COUNT * context.get_suspicion_timeout();
-        if is_path_new && !is_suspect {
-            limit = limit * 5 / 2;
-        }
-        limit + 2 * channel.sender.round_trip.get_min()
+        let is_path_new =
+            channel.heard_at.is_none() || context.now - opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
+        let min_limit = context.get_duration(Timeouts::NEW_PATH_SILENCE_LIMIT) * u32::from(is_path_new && !is_suspect);
+        limit.max(min_limit) + 2 * channel.sender.round_trip.get_min()
     }
 
     /// Whether something that follows each visit of the token is overdue after `delay`.
     pub fn is_stall(&self, context: &Context, delay: Duration) -> bool {
-        delay > context.get_suspicion_timeout() / 2 + 3 * self.rotation_time
+        delay > context.get_duration(Timeouts::MIN_RING_STALL) + 3 * self.rotation_time
     }
 
     /// The time without activity after which a member starts a reformation.

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::ChangeRequests;
 use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
+use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::timeouts::Timeouts;
 
@@ -121,15 +122,19 @@ impl Load {
 
     /// The silence that suggests a failure. When the daemons that do answer are slow, as on overloaded hosts, silence
     /// means less, and each false suspension would add load. See `journal/failure-detection.md`.
-    pub fn get_silence_limit(self, suspicion_timeout: Duration) -> Duration {
+    pub fn get_silence_limit(self, context: &Context) -> Duration {
         let [min, max] =
-            [Timeouts::MIN_SILENCE_LIMIT, Timeouts::MAX_SILENCE_LIMIT].map(|each| each.scale_to(suspicion_timeout));
+            [Timeouts::MIN_SILENCE_LIMIT, Timeouts::MAX_SILENCE_LIMIT].map(|each| context.get_duration(each));
         (4 * self.get_mean_peak_delay()).clamp(min, max)
     }
 
     /// One lagging daemon has probably paused, and must not delay the others. Many mean overload.
     pub fn is_overloaded(self) -> bool {
-        self.is_backlog_full || self.lagging_count > (self.daemon_count / 8).max(1)
+        self.is_backlog_full || self.are_many_lagging()
+    }
+
+    pub fn are_many_lagging(self) -> bool {
+        self.lagging_count > (self.daemon_count / 8).max(1)
     }
 }
 

@@ -10,7 +10,10 @@ use crate::host_list::HostList;
 use crate::item::ClusterItem;
 use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
-use crate::status::{Event, RemovalReason};
+use crate::status::{Event, RemovalReason, SuspensionReason};
+
+/// The backoff before a resumption doubles with each failure up to this one.
+pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
 
 pub(crate) struct Daemon {
     pub identity: Identity,
@@ -251,7 +254,7 @@ impl Sequencer {
             events.push(match change {
                 StateChange::Suspend(reason) => {
                     self.suspended_daemons.insert(slot);
-                    self.demote_daemon(slot, false);
+                    self.demote_daemon(slot, reason == SuspensionReason::Lagging);
                     Event::Suspension { daemon, reason }
                 }
                 StateChange::Resume => {
@@ -279,7 +282,9 @@ impl Sequencer {
     }
 
     pub(super) fn demote_daemon(&mut self, slot: Slot, is_slow: bool) {
-        self.get_daemon_mut(slot).failure_count += 1;
+        // A slow daemon is often on time for a moment, so it starts with the longest backoff before a resumption.
+        let daemon = self.get_daemon_mut(slot);
+        daemon.failure_count = (daemon.failure_count + 1).max(if is_slow { MAX_BACKOFF_FAILURE_COUNT } else { 0 });
         self.effects.changes.push(Change::Demoted { slot, is_slow });
     }
 

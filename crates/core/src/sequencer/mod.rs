@@ -43,7 +43,7 @@ use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
 pub use corruption::Corruption;
-pub(crate) use daemons::Daemon;
+pub(crate) use daemons::{Daemon, MAX_BACKOFF_FAILURE_COUNT};
 pub(crate) use departures::DEPARTURE_STEP_INTERVAL;
 use departures::Departures;
 use divergence::Checkpoints;
@@ -139,7 +139,7 @@ pub(crate) struct Sequencer {
     export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
-    stops: Stops,
+    pub stops: Stops,
     /// The caller adds each item that it takes from `effects`.
     pub digest: Digest,
     pub checkpoints: Checkpoints,

@@ -19,7 +19,7 @@ pub(crate) struct Stops {
 
 impl Stops {
     #[inline]
-    pub(super) fn is_stopping(&self, slot: Slot) -> bool {
+    pub fn is_stopping(&self, slot: Slot) -> bool {
         self.stopping.contains(slot)
     }
 

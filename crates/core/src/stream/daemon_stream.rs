@@ -1,6 +1,7 @@
 //! An upstream's end of the stream to one daemon.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{ItemStore, PayloadSource};
@@ -24,11 +25,16 @@ const MIN_PROGRESS_BYTES: u64 = 32 << 10;
 /// A stream that lacks a payload requests those of this many stored items at once.
 const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 
+/// A daemon that takes its items at this rate, 200 Mbit/s, is not late however many there are.
+const MIN_BYTES_PER_MICROSECOND: u64 = 25;
+
 /// Once the daemon has consumed the channel up to `offset`, it has all of its items up to `position`.
 struct Checkpoint {
     offset: u64,
     position: u64,
     created_at: Time,
+    /// That time, plus the transfer time of the bytes that the daemon had yet to consume.
+    due_at: Time,
 }
 
 /// The missing payload of a stream's next item.
@@ -88,6 +94,10 @@ pub(crate) struct DaemonStream {
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
     peak_delay: PeakDelay,
+    /// The longest time by which a checkpoint was overdue, since the last [`Self::take_max_delay`].
+    max_delay: Duration,
+    /// From the first to the last time that the daemon was late, unless that has ended.
+    pub late_period: Option<Range<Time>>,
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested without an answer.
@@ -119,6 +129,8 @@ impl DaemonStream {
             blocked_at: now,
             timers_started_at: now,
             peak_delay: PeakDelay::default(),
+            max_delay: Duration::ZERO,
+            late_period: None,
             healthy_since: None,
             are_records_lost: false,
             abandoned_payload: None,
@@ -176,7 +188,8 @@ impl DaemonStream {
         match self.checkpoints.back_mut() {
             Some(checkpoint) if checkpoint.offset == offset => checkpoint.position = position,
             _ if sender.consumed_offset < offset => {
-                self.checkpoints.push_back(Checkpoint { offset, position, created_at: now })
+                let due_at = now + Duration::from_micros((offset - sender.consumed_offset) / MIN_BYTES_PER_MICROSECOND);
+                self.checkpoints.push_back(Checkpoint { offset, position, created_at: now, due_at })
             }
             _ => self.acked_position = self.acked_position.max(position),
         }
@@ -185,6 +198,7 @@ impl DaemonStream {
         {
             self.acked_position = self.acked_position.max(checkpoint.position);
             self.peak_delay.record_delay(now, now - checkpoint.created_at.max(self.timers_started_at));
+            self.max_delay = self.max_delay.max(now - checkpoint.due_at.max(self.timers_started_at));
             self.progress_at = now;
             self.checkpoints.pop_front();
         }
@@ -222,6 +236,12 @@ impl DaemonStream {
             .backlog
             .map_or(oldest_checkpoint, |backlog| backlog.since.min(oldest_checkpoint))
             .max(self.timers_started_at)
+    }
+
+    /// Returns the longest time that an item has been overdue since the last call. A wait for a payload does not count.
+    pub fn take_max_delay(&mut self, now: Time) -> Duration {
+        let due_at = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.due_at.max(self.timers_started_at));
+        std::mem::take(&mut self.max_delay).max(now - due_at)
     }
 
     /// The longest recent acknowledgement delay.

@@ -18,6 +18,7 @@ mod host_changes;
 mod intake_fairness;
 mod large_group_tables;
 mod large_ring;
+mod late_leaves;
 mod leaf_contact;
 mod log_safety;
 mod mass_changes;

@@ -30,12 +30,12 @@ fn assert_member_leaves(mut loaded: LoadedCluster, index: usize, is_two_way: boo
     outcome.assert_no_disconnect();
     outcome.assert_max_reformations(2);
     outcome.assert_max_wait(&[member], 2 * SECOND);
-    // As a leaf, the daemon lags only if its inbound datagrams are reordered.
-    assert!(is_two_way || outcome.count_suspensions() == 0, "d{member} was suspended");
+    // As a leaf, the daemon can still delay safe messages, and must then stay suspended.
+    assert!(outcome.count_suspensions() <= 1, "d{member} was suspended repeatedly");
 }
 
 #[test]
-fn member_or_leader_with_random_outbound_delays_becomes_an_active_leaf() {
+fn member_or_leader_with_random_outbound_delays_becomes_a_leaf() {
     for (ring_size, index, send_rate) in [(5, 2, 4000), (5, 2, 1000), (5, 0, 4000), (3, 2, 4000), (3, 0, 1000)] {
         for seed in 0..4 {
             assert_member_leaves(start_cluster(seed, ring_size, send_rate), index, false);
@@ -79,10 +79,14 @@ fn random_delays_at_all_leaves_of_a_member_do_not_demote_it() {
 fn leaves_with_random_inbound_delays_keep_up() {
     for seed in 0..4 {
         let mut loaded = start_cluster(seed, 5, 4000);
-        let rule = LinkRule::impair_inbound(&loaded.leaves[..3], Filter::All, build_random_delay(60));
+        let leaves = loaded.leaves[..3].to_vec();
+        let rule = LinkRule::impair_inbound(&leaves, Filter::All, build_random_delay(60));
         loaded.run_fault(Fault::Noise(vec![rule]), 3 * SECOND);
         let outcome = loaded.finish_run();
-        outcome.assert_only_affected(&[]);
+        // They delay safe messages, so each can be suspended once. Their own clients wait no longer for that.
+        assert!(outcome.count_suspensions() <= leaves.len());
+        outcome.assert_only_affected(&leaves);
+        outcome.assert_no_disconnect();
         outcome.assert_max_wait(&[], 300 * MILLISECOND);
     }
 }

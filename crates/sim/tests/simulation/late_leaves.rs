@@ -1,0 +1,125 @@
+//! A leaf that answers, but delays safe messages, is suspended once. Brief stalls and a flood suspend none.
+
+use std::time::Duration;
+
+use ordercast_core::status::{Event, Role, State};
+use ordercast_sim::{
+    Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern, WorkloadParameters,
+};
+use ordercast_wire::request::Service;
+
+use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, get_wait};
+
+const HOST_COUNT: usize = 18;
+
+/// Without followers, and with them.
+const REPLICA_COUNTS: [usize; 2] = [3, 9];
+
+/// Returns a cluster and one of its leaves. Half of the 2,000 messages per second are safe.
+fn start_cluster(replica_count: usize, payload_bytes: usize) -> (LoadedCluster, HostIndex) {
+    let mut parameters = Parameters { seed: replica_count as u64, ..build_ring_parameters(HOST_COUNT, 3) };
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(replica_count));
+    parameters.network.delay = MILLISECOND;
+    let workload = WorkloadParameters {
+        min_payload_bytes: payload_bytes,
+        max_payload_bytes: payload_bytes,
+        safe_probability: 0.5,
+        ..WorkloadParameters::new(2 * HOST_COUNT)
+    };
+    let loaded = LoadedCluster::start_workload(parameters, workload);
+    let leaf = *loaded.simulation.cluster.list_hosts_with_role(Role::Leaf).last().unwrap();
+    (loaded, leaf)
+}
+
+fn assert_single_suspension(payload_bytes: usize, timeout: Duration, build_fault: impl Fn(HostIndex) -> Fault) {
+    for replica_count in REPLICA_COUNTS {
+        let (mut loaded, leaf) = start_cluster(replica_count, payload_bytes);
+        let simulation = &mut loaded.simulation;
+        let fault = simulation.cluster.inject_fault(build_fault(leaf));
+        let delay = simulation.wait_until("the leaf is suspended", timeout, |cluster| {
+            cluster.get_status(loaded.ring[0]).active_daemon_count < HOST_COUNT
+        });
+        println!("d{leaf} was suspended after {delay:.0?}");
+        // A backlog has to drain first.
+        let start = simulation.cluster.get_time() + 200 * MILLISECOND;
+        simulation.run_for(7 * SECOND);
+        let end = simulation.cluster.get_time();
+        simulation.cluster.heal_fault(fault);
+        simulation
+            .wait_until("the leaf has resumed", 2 * SECOND, |cluster| cluster.get_status(leaf).state == State::Active);
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.count_suspensions(), 1, "replica_count = {replica_count}");
+        outcome.assert_only_affected(&[leaf]);
+        outcome.assert_no_disconnect();
+        let deliveries = Outcome { start, ..outcome }.list_deliveries().into_iter();
+        let others = deliveries.filter(|(sample, hosts)| !hosts.contains(&leaf) && sample.send_ns < end.0);
+        let max_wait = others.map(|(sample, _)| get_wait(&sample)).max().unwrap();
+        assert!(max_wait < 30 * MILLISECOND, "a message of the other daemons waited {max_wait:?}");
+    }
+}
+
+fn impair_leaf(leaf: HostIndex, impairment: Impairment) -> Fault {
+    Fault::Links(LinkRule::impair_inbound(&[leaf], Filter::All, impairment).add_reverse_direction())
+}
+
+#[test]
+fn leaf_with_a_cpu_quota_is_suspended_once() {
+    for percent in [25, 10] {
+        assert_single_suspension(500, SECOND, |leaf| Fault::Stalls(vec![leaf], StallPattern::from_cpu_quota(percent)));
+    }
+}
+
+#[test]
+fn leaf_with_a_constant_delay_is_suspended_once() {
+    let delay = Impairment::Delay { probability: 1.0, min: 80 * MILLISECOND, max: 80 * MILLISECOND };
+    assert_single_suspension(500, SECOND, |leaf| {
+        Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, delay)])
+    });
+}
+
+#[test]
+fn leaf_with_reordering_is_suspended_once() {
+    let delay = Impairment::Delay { probability: 1.0, min: Duration::ZERO, max: 80 * MILLISECOND };
+    assert_single_suspension(500, SECOND, |leaf| impair_leaf(leaf, delay));
+}
+
+/// Most losses are repaired within the threshold, so a late period can end early.
+#[test]
+fn lossy_leaf_is_suspended_once() {
+    assert_single_suspension(6000, 2 * SECOND, |leaf| impair_leaf(leaf, Impairment::Loss(0.15)));
+}
+
+/// The simulator limits only what a host sends.
+#[test]
+fn leaf_with_a_full_link_is_suspended_once() {
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 128 << 10 };
+    assert_single_suspension(14_000, SECOND, |leaf| Fault::SlowLink(vec![leaf], capacity));
+}
+
+#[test]
+fn stalls_of_every_daemon_suspend_none() {
+    for replica_count in REPLICA_COUNTS {
+        let (mut loaded, _) = start_cluster(replica_count, 500);
+        let pattern =
+            StallPattern { run_time: SECOND / 20..=2 * SECOND, stall_time: Duration::ZERO..=60 * MILLISECOND };
+        loaded.run_fault(Fault::Stalls(Vec::from_iter(0..HOST_COUNT), pattern), 10 * SECOND);
+        assert_eq!(loaded.finish_run().count_suspensions(), 0, "replica_count = {replica_count}");
+    }
+}
+
+#[test]
+fn leaf_that_receives_a_flood_stays_active() {
+    let (mut loaded, leaf) = start_cluster(3, 500);
+    let simulation = &mut loaded.simulation;
+    let [recipient, sender] =
+        [leaf, loaded.ring[0]].map(|host| simulation.cluster.connect_client(host, "bulk").unwrap());
+    simulation.cluster.join_group(recipient, "bulk");
+    // It reads 64 datagrams per iteration, which is 45 MB/s.
+    simulation.cluster.inject_fault(Fault::SlowCpu(vec![leaf], 2 * MILLISECOND));
+    for _ in 0..200 {
+        (0..10).for_each(|_| _ = simulation.cluster.send_message(sender, Service::Agreed, &["bulk"], 100_000));
+        simulation.run_for(10 * MILLISECOND);
+    }
+    assert!(simulation.cluster.get_send_counts().refused > 0, "the flood caused no backpressure");
+    assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::Suspension { .. })), 0);
+}
