@@ -37,6 +37,9 @@ impl Timeouts {
     pub const MAX_SILENCE_LIMIT: Timeout = Timeout::from_millis(800);
     /// What one daemon's peak delay can add to the mean from which that limit derives.
     pub const MAX_PEAK_DELAY: Timeout = Timeout::from_millis(200);
+    /// A daemon that returns from a shorter silence has a higher limit, up to this, for the lifetime below.
+    pub const MAX_STALL: Timeout = Timeout::from_millis(400);
+    pub const STALL_LIFETIME: Timeout = Timeout::from_millis(60_000);
     /// The least limit on a path that is younger than [`Self::NEW_PATH_AGE`].
     pub const NEW_PATH_SILENCE_LIMIT: Timeout = Timeout::from_millis(250);
     pub const NEW_PATH_AGE: Timeout = Timeout::from_millis(600);
@@ -60,8 +63,10 @@ impl Timeouts {
 /// Late leaves, and changes of a daemon's state.
 impl Timeouts {
     /// A leaf is late by this much more than twice the others' delay, and the length of its path.
-    pub const LATE_MARGIN: Timeout = Timeout::from_millis(10);
-    /// A longer path makes a leaf late too.
+    pub const LATE_MARGIN: Timeout = Timeout::from_millis(25);
+    /// That margin for a leaf that has just lost data.
+    pub const LOSSY_LATE_MARGIN: Timeout = Timeout::from_millis(5);
+    /// A longer path makes a leaf late too, once that has failed.
     pub const MAX_PATH_DELAY: Timeout = Timeout::from_millis(40);
     /// A leaf that is late for this period is suspended. Only an interruption above the gap ends a period.
     pub const LATE_PERIOD: Timeout = Timeout::from_millis(600);
@@ -83,6 +88,8 @@ impl Timeouts {
     pub const MAX_BACKLOG_LAG: Timeout = Timeout::from_millis(100);
     /// How long the cluster's load takes to show a change.
     pub const LOAD_FEEDBACK_DELAY: Timeout = Timeout::from_millis(25);
+    /// The least lag at which a follower is demoted.
+    pub const MAX_FOLLOWER_LAG: Timeout = Timeout::from_millis(500);
     /// Between a feeder's statuses, while the token moves and otherwise.
     pub const STATUS_INTERVAL: Timeout = Timeout::from_millis(10);
     pub const IDLE_STATUS_INTERVAL: Timeout = Timeout::from_millis(50);
@@ -183,6 +190,8 @@ assert_shorter!(8 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
 assert_shorter!(FEED_HEARTBEAT_DELAY, 6 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMIT);
 assert_shorter!(IDLE_SILENCE => IDLE_HEARTBEAT_DELAY);
 assert_shorter!(IDLE_HEARTBEAT_DELAY => MIN_SILENCE_LIMIT);
+assert_shorter!(MAX_STALL => LATE_PERIOD);
+assert_shorter!(MAX_STALL => MAX_FOLLOWER_LAG);
 assert_shorter!(NEW_PATH_SILENCE_LIMIT => MAX_SILENCE_LIMIT);
 // A stall that is too short for a suspension as silent does not start a late period that the next one completes.
 assert_shorter!(2 * NEW_PATH_SILENCE_LIMIT => LATE_PERIOD);

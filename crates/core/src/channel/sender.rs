@@ -60,6 +60,8 @@ pub(crate) struct Sender {
     timeout_count: u32,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
+    /// When such a request last reported no reordering.
+    pub lost_at: Option<Time>,
     /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
     retransmitted_offsets: Range<u64>,
     /// When the first gap was last retransmitted.
@@ -90,6 +92,7 @@ impl Sender {
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
+            lost_at: None,
             retransmitted_offsets: 0..0,
             retransmitted_at: Time(0),
             advanced_at: Time(0),
@@ -257,6 +260,9 @@ impl Sender {
             .map(|range| range.start.get().max(self.acked_offset)..range.end.get().min(self.sent_offset))
             .filter(|range| !range.is_empty())
             .collect();
+        if !is_reordered {
+            self.lost_at = Some(context.now);
+        }
         // Neither reordering nor scattered loss is congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
         if !is_reordered && lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {

@@ -294,7 +294,7 @@ impl LeafFailureDetector {
                 .map(|(total, count)| total.saturating_sub(own_delay) / count.saturating_sub(own_count).max(1))
                 .into_iter()
                 .fold(conditions.own_path_delay, Duration::max);
-            let late_threshold = compute_late_threshold(context, stream, other_delay);
+            let late_threshold = compute_late_threshold(context, sequencer, stream, other_delay);
             if let Some(record) = plan_move(context, sequencer, stream) {
                 self.queue_request(record);
             }

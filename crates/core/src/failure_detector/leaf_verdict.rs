@@ -33,10 +33,26 @@ pub(super) struct Congestion {
 }
 
 /// Returns the acknowledgement delay above which a daemon is late. `other_delay` is the mean peak delay of the others.
-pub(super) fn compute_late_threshold(context: &Context, stream: &DaemonStream, other_delay: Duration) -> Duration {
-    let path_delay =
-        (2 * stream.channel.sender.round_trip.get_min()).min(context.get_duration(Timeouts::MAX_PATH_DELAY));
-    context.get_duration(Timeouts::LATE_MARGIN) + path_delay + 2 * other_delay
+pub(super) fn compute_late_threshold(
+    context: &Context,
+    sequencer: &Sequencer,
+    stream: &DaemonStream,
+    other_delay: Duration,
+) -> Duration {
+    let mut path_delay = 2 * stream.channel.sender.round_trip.get_min();
+    // A failure often causes a new stream, whose shortest round trip includes the delay that the daemon has failed for.
+    if sequencer.get_daemon(stream.attachment.slot).failure_count > 0 {
+        path_delay = path_delay.min(context.get_duration(Timeouts::MAX_PATH_DELAY));
+    }
+    // Most losses are repaired quickly, but a leaf with many has a long tail.
+    let has_lost_data = stream
+        .channel
+        .sender
+        .lost_at
+        .is_some_and(|time| context.now - time < context.get_duration(Timeouts::MAX_LATE_GAP));
+    context.get_duration(if has_lost_data { Timeouts::LOSSY_LATE_MARGIN } else { Timeouts::LATE_MARGIN })
+        + path_delay
+        + 2 * other_delay
 }
 
 /// Whether the other clients would gain from the suspension of a leaf that is late, but does not lag far.
@@ -59,25 +75,21 @@ pub(super) fn assess_active_leaf(
 ) -> LeafVerdict {
     let now = context.now;
     let late_time = update_late_period(context, stream, late_threshold);
-    let sender = &stream.channel.sender;
-    // An idle leaf has less than the limit to answer a heartbeat, because no message waits for it meanwhile.
-    let mut silence = stream.get_silence(now).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
-    if let Some(since) = sender.get_unanswered_since() {
-        let since =
-            if congestion.is_link_busy { since.max(stream.channel.heard_at.unwrap_or_default()) } else { since };
-        silence = silence.max(now - since.max(stream.timers_started_at));
-    }
+    let silence = measure_silence(context, stream, congestion.is_link_busy);
     let daemon = sequencer.get_daemon(stream.attachment.slot);
-    let silence_limit = conditions.compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect);
+    let silence_limit = conditions
+        .compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect)
+        .max(stream.silence_history.get_min_limit(context));
     // A replica that has just lost its role for a fault has already delayed the others.
-    let is_recurring =
-        daemon.failure_count > 0 && now - stream.opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
+    let is_recurring = daemon.failure_count > 0
+        && daemon.replica_position > 0
+        && now - stream.opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
     let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / if is_recurring { 2 } else { 1 }
         && (is_suspension_useful(sequencer, stream, congestion)
             || stream.are_records_lost
             || stream.get_lag(now) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit);
     let has_gap = stream.are_records_lost
-        || (now - stream.progress_at >= late_time && sender.loss_reported_at > Some(stream.progress_at));
+        || (now - stream.progress_at >= late_time && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
         _ if is_late && has_gap => SuspensionReason::LargeDatagramsLost,
@@ -86,6 +98,19 @@ pub(super) fn assess_active_leaf(
         _ => return LeafVerdict::Unchanged,
     };
     LeafVerdict::Due(StateChange::Suspend(reason))
+}
+
+/// Returns how long the daemon has left data or heartbeats unanswered, and adds that to its history.
+fn measure_silence(context: &Context, stream: &mut DaemonStream, is_link_busy: bool) -> Duration {
+    let (now, heard_at) = (context.now, stream.channel.heard_at);
+    // An idle leaf has less than the limit to answer a heartbeat, because no message waits for it meanwhile.
+    let mut silence = stream.get_silence(now).saturating_sub(context.get_duration(Timeouts::IDLE_SILENCE));
+    if let Some(since) = stream.channel.sender.get_unanswered_since() {
+        let since = if is_link_busy { since.max(heard_at.unwrap_or_default()) } else { since };
+        silence = silence.max(now - since.max(stream.timers_started_at));
+    }
+    stream.silence_history.record_sample(context, heard_at, silence);
+    silence
 }
 
 /// Whether an item has waited for over `threshold` since the last call, or a record of the daemon does.
@@ -115,8 +140,15 @@ pub(super) fn assess_suspended_daemon(
     late_threshold: Duration,
     stall_time: Duration,
 ) -> LeafVerdict {
-    let (now, threshold) = (context.now, late_threshold * 3 / 4);
+    let now = context.now;
+    let failure_count = sequencer.get_daemon(stream.attachment.slot).failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
+    // Only a daemon that was late, or has failed often, must do better than an active one.
+    let threshold = match failure_count {
+        MAX_BACKOFF_FAILURE_COUNT => late_threshold * 3 / 4,
+        _ => late_threshold.max(context.get_duration(Timeouts::NORMAL_LAG)),
+    };
     stream.late_period = None;
+    measure_silence(context, stream, true);
     let is_late = check_lateness(context, stream, threshold);
     let max_silence =
         context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + context.get_duration(Timeouts::NORMAL_LAG) + threshold;
@@ -125,7 +157,6 @@ pub(super) fn assess_suspended_daemon(
     // Without a quorum, a late daemon is better than none.
     let is_needed = !sequencer.has_quorum;
     if is_answering && (!is_late || is_needed) && stream.is_current(now, Duration::MAX) {
-        let failure_count = sequencer.get_daemon(stream.attachment.slot).failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
         let backoff = context.get_duration(Timeouts::MIN_RESUMPTION_BACKOFF) * (1 << failure_count);
         let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || is_needed;
         return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };

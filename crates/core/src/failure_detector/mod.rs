@@ -5,12 +5,14 @@ mod leaf_detector;
 mod leaf_verdict;
 mod payload_wait;
 mod progress_tracker;
+mod silence_history;
 mod slow_replica;
 mod stalled_member;
 mod state_change_batcher;
 
 pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
+pub(crate) use silence_history::SilenceHistory;
 pub(crate) use slow_replica::SlowReplicaDetector;
 pub(crate) use stalled_member::StalledMemberDetector;
 pub(crate) use state_change_batcher::StateChangeBatcher;

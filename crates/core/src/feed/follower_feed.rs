@@ -11,6 +11,7 @@ use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed};
+use crate::failure_detector::SilenceHistory;
 use crate::peak_delay::PeakDelay;
 use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
@@ -19,8 +20,7 @@ use crate::status::{DemotionReason, SuspensionReason};
 use crate::timeouts::Timeouts;
 
 /// In silence limits: how long a follower may send no report, and how far it may lag.
-const REPORT_LIMIT_COUNT: u32 = 3;
-const LAG_LIMIT_COUNT: u32 = 4;
+const LAG_LIMIT_COUNT: u32 = 3;
 
 pub(super) struct FollowerFeed {
     pub channel: Channel,
@@ -29,6 +29,7 @@ pub(super) struct FollowerFeed {
     is_suspect: bool,
     opened_at: Time,
     peak_delay: PeakDelay,
+    silence_history: SilenceHistory,
     /// The last entry that the follower has or is being sent. `None` until it has stated that.
     sent_seq: Option<u64>,
     /// Whether the next entry has left this replica's log.
@@ -62,6 +63,7 @@ impl FollowerFeed {
             is_suspect: feed.is_suspect,
             opened_at: now,
             peak_delay: PeakDelay::default(),
+            silence_history: SilenceHistory::default(),
             sent_seq: None,
             is_entry_missing: false,
             sent_epoch: 0,
@@ -210,7 +212,7 @@ impl FollowerFeed {
     }
 
     pub fn assess_follower(
-        &self,
+        &mut self,
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
@@ -220,25 +222,34 @@ impl FollowerFeed {
         if self.is_report_current(context, conditions) {
             requests = self.report.requests.clone();
         }
-        let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
         let silence = self.measure_silence(context, is_link_busy);
-        let max_lag =
-            (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::LATE_PERIOD) * u32::from(is_link_busy));
-        let are_most_lagging = conditions.load.is_some_and(|load| load.lagging_count > load.daemon_count / 2);
+        self.silence_history.record_sample(context, self.channel.heard_at, silence);
+        let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
+        let limit = limit.max(self.silence_history.get_min_limit(context));
+        let max_lag = (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::MAX_FOLLOWER_LAG));
+        // The daemons behind this feed count as lagging too, and do not excuse it.
+        let are_many_lagging = conditions.load.is_some_and(|load| {
+            Load { lagging_count: load.lagging_count.saturating_sub(self.report.load.daemon_count), ..load }
+                .are_many_lagging()
+        });
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
+        // A report answers a status, which a stalled feed does not deliver.
+        let report_age = self.get_age(context, self.reported_at);
+        let is_stalled =
+            self.reported_at.is_some() && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
         let change = match () {
             _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
             _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
                 StateChange::Demote(DemotionReason::Unresponsive)
             }
-            _ if self.get_age(context, self.reported_at) > REPORT_LIMIT_COUNT * limit => {
-                // A report answers a status, which a stalled feed does not deliver.
-                let is_stalled = self.reported_at.is_some()
-                    && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
-                StateChange::Demote(if is_stalled { DemotionReason::Lagging } else { DemotionReason::Unresponsive })
+            _ if !is_stalled && report_age > LAG_LIMIT_COUNT * limit => {
+                StateChange::Demote(DemotionReason::Unresponsive)
             }
-            _ if self.is_entry_missing || (self.get_lag(context) > max_lag && !are_most_lagging) => {
+            _ if self.is_entry_missing
+                || report_age > max_lag
+                || (self.get_lag(context) > max_lag && !are_many_lagging) =>
+            {
                 StateChange::Demote(DemotionReason::Lagging)
             }
             _ => {

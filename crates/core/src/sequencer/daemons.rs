@@ -254,7 +254,12 @@ impl Sequencer {
             events.push(match change {
                 StateChange::Suspend(reason) => {
                     self.suspended_daemons.insert(slot);
-                    self.demote_daemon(slot, reason == SuspensionReason::Lagging);
+                    self.demote_daemon(slot, false);
+                    // A late daemon is often on time for a moment, so it starts with the longest backoff.
+                    if reason == SuspensionReason::Lagging {
+                        let daemon = self.get_daemon_mut(slot);
+                        daemon.failure_count = daemon.failure_count.max(MAX_BACKOFF_FAILURE_COUNT);
+                    }
                     Event::Suspension { daemon, reason }
                 }
                 StateChange::Resume => {
@@ -282,9 +287,7 @@ impl Sequencer {
     }
 
     pub(super) fn demote_daemon(&mut self, slot: Slot, is_slow: bool) {
-        // A slow daemon is often on time for a moment, so it starts with the longest backoff before a resumption.
-        let daemon = self.get_daemon_mut(slot);
-        daemon.failure_count = (daemon.failure_count + 1).max(if is_slow { MAX_BACKOFF_FAILURE_COUNT } else { 0 });
+        self.get_daemon_mut(slot).failure_count += 1;
         self.effects.changes.push(Change::Demoted { slot, is_slow });
     }
 

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::Kind;
 use crate::descriptor::PayloadId;
+use crate::failure_detector::SilenceHistory;
 use crate::peak_delay::PeakDelay;
 use crate::record::Attachment;
 use crate::sequencer::Sequencer;
@@ -96,6 +97,7 @@ pub(crate) struct DaemonStream {
     peak_delay: PeakDelay,
     /// The longest time by which a checkpoint was overdue, since the last [`Self::take_max_delay`].
     max_delay: Duration,
+    pub silence_history: SilenceHistory,
     /// From the first to the last time that the daemon was late, unless that has ended.
     pub late_period: Option<Range<Time>>,
     /// Since when the daemon has answered and kept up.
@@ -130,6 +132,7 @@ impl DaemonStream {
             timers_started_at: now,
             peak_delay: PeakDelay::default(),
             max_delay: Duration::ZERO,
+            silence_history: SilenceHistory::default(),
             late_period: None,
             healthy_since: None,
             are_records_lost: false,

@@ -108,6 +108,19 @@ fn stalls_of_every_daemon_suspend_none() {
 }
 
 #[test]
+fn daemon_that_has_stalled_before_stays_active_through_a_longer_stall() {
+    for role in [Role::Leaf, Role::Replica] {
+        let (mut loaded, _) = start_cluster(9, 500);
+        let host = loaded.simulation.cluster.list_hosts_with_role(role)[0];
+        for stall_ms in [80, 160, 320] {
+            loaded.simulation.run_for(2 * SECOND);
+            loaded.run_fault(Fault::Pause(vec![host]), stall_ms * MILLISECOND);
+        }
+        assert_eq!(loaded.finish_run().count_suspensions(), 0, "{role:?}");
+    }
+}
+
+#[test]
 fn leaf_that_receives_a_flood_stays_active() {
     let (mut loaded, leaf) = start_cluster(3, 500);
     let simulation = &mut loaded.simulation;
