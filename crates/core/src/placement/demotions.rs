@@ -56,6 +56,15 @@ impl Demotions {
         self.daemons.entry(slot).or_default().record_failure(now, is_slow);
     }
 
+    /// Failures that have affected most of `daemon_count` daemons show no unreliable one. Their backoffs would only
+    /// leave a small ring, which the next partition can stop.
+    pub fn reset_common_backoffs(&mut self, now: Time, daemon_count: usize) {
+        let failed_count = self.daemons.values().filter(|backoff| now - backoff.last_at < BACKOFF_EXPIRY).count();
+        if 4 * failed_count > 3 * daemon_count {
+            self.daemons.values_mut().filter(|backoff| !backoff.is_slow).for_each(|backoff| backoff.count = 1);
+        }
+    }
+
     /// `is_new_member` is whether the last reformation had promoted that member.
     pub fn record_replacement(&mut self, now: Time, is_new_member: bool) {
         let mut backoff = self.replacements.take().filter(|_| is_new_member).unwrap_or_default();

@@ -307,7 +307,11 @@ impl Member {
     fn apply_entries(&mut self, context: &mut Context) {
         for change in self.upstream.apply_entries(context, &self.ring) {
             match change {
-                Change::Demoted { slot, is_slow } => self.planner.demotions.record_demotion(context.now, slot, is_slow),
+                Change::Demoted { slot, is_slow } => {
+                    self.planner.demotions.record_demotion(context.now, slot, is_slow);
+                    let daemon_count = self.upstream.replicated.sequencer.iterate_daemons().count();
+                    self.planner.demotions.reset_common_backoffs(context.now, daemon_count);
+                }
                 Change::Removed { incarnation, address, .. } if self.ring.index == Some(0) => {
                     context.send_control(address, &Control::Removed { incarnation });
                 }

@@ -74,6 +74,7 @@ fn run_partitions(loaded: &mut LoadedCluster, count: usize) -> Vec<(Vec<HostInde
 fn majority_keeps_ordering_through_120_partitions() {
     let mut loaded = LoadedCluster::start_default(build_parameters(16));
     let partitions = run_partitions(&mut loaded, 120);
+    loaded.simulation.wait_until("the ring is complete", 2 * SECOND, Cluster::is_formed);
     let SendCounts { accepted, refused } = loaded.simulation.cluster.get_send_counts();
     assert!(refused * 1000 < accepted, "{refused} sends were refused, and {accepted} accepted");
     let outcome = loaded.finish_run();
