@@ -22,7 +22,9 @@ impl Timeout {
 
     #[inline]
     pub fn scale_to(self, suspicion_timeout: Duration) -> Duration {
-        Duration::from_nanos(suspicion_timeout.as_nanos() as u64 * self.default_us / DEFAULT_SUSPICION_TIMEOUT_US)
+        Duration::from_nanos(
+            (suspicion_timeout.as_nanos() as u64).saturating_mul(self.default_us) / DEFAULT_SUSPICION_TIMEOUT_US,
+        )
     }
 }
 

@@ -107,8 +107,10 @@ fn change_timeouts_stepwise(simulation: &mut Simulation) {
 #[test]
 fn failure_detection_follows_the_new_timeout() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 5));
-    let (hosts, leaf) = (loaded.simulation.cluster.list_running_hosts(), loaded.leaves[0]);
+    let hosts = loaded.simulation.cluster.list_running_hosts();
     for (timeouts, expected_count) in [([LONG_TIMEOUT; 2], 0), ([SHORT_TIMEOUT, LONG_TIMEOUT], 1)] {
+        // A leaf that has returned from a stall has a longer limit.
+        let leaf = loaded.leaves.remove(0);
         hosts.iter().for_each(|&host| reload_timeout(&mut loaded.simulation.cluster, host, timeouts).unwrap());
         wait_for_adoption(&mut loaded.simulation, &hosts, timeouts[0]);
         loaded.run_fault(Fault::Pause(vec![leaf]), 300 * MILLISECOND);
