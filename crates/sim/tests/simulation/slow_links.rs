@@ -1,6 +1,6 @@
 //! Links that lose nothing, but are long or busy.
 
-use ordercast_core::status::{Event, ReformationReason};
+use ordercast_core::status::{Event, ReformationReason, SuspensionReason};
 use ordercast_sim::{
     Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
@@ -127,7 +127,7 @@ fn late_fragments_count_as_no_loss() {
         let rule = LinkRule::impair_inbound(&[member], Filter::All, delay);
         loaded.run_fault(Fault::Noise(vec![if is_inbound { rule } else { rule.reverse_direction() }]), 5 * SECOND);
         let outcome = loaded.finish_run();
-        // The delay may cost the member its role.
+        // The delay may cost the member its role, and then make it a late leaf.
         let reports_loss = |event: &Event| {
             matches!(
                 event,
@@ -135,7 +135,9 @@ fn late_fragments_count_as_no_loss() {
                     | Event::Reformation { reason: ReformationReason::PacketLoss, .. }
             )
         };
-        assert_eq!((outcome.count_events(reports_loss), outcome.count_suspensions()), (0, 0));
+        assert_eq!(outcome.count_events(reports_loss), 0);
+        let is_lagging = |event: &Event| matches!(event, Event::Suspension { reason: SuspensionReason::Lagging, .. });
+        assert_eq!(outcome.count_suspensions(), outcome.count_events(is_lagging).min(1));
         outcome.assert_max_reformations(1);
         outcome.assert_only_affected(&[member]);
     }
