@@ -1,8 +1,10 @@
 //! A set of daemons. Each group and each item has one, so it is small and cheap to clone. See `journal/descriptor-cost.md`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// A daemon's index in the sequencer's table. It is reused after the daemon's removal.
 pub(crate) type Slot = u16;
@@ -11,6 +13,18 @@ pub(crate) type Slot = u16;
 const MAX_LISTED_SLOT_COUNT: usize = 11;
 /// Fills the end of a list. It exceeds every daemon's slot.
 const UNUSED_SLOT: Slot = Slot::MAX;
+
+/// A bitmap under construction.
+type Words = SmallVec<[u64; 16]>;
+
+#[inline]
+fn set_bit(words: &mut Words, slot: Slot) {
+    let index = usize::from(slot / 64);
+    if index >= words.len() {
+        words.resize(index + 1, 0);
+    }
+    words[index] |= 1 << (slot % 64);
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Slots {
@@ -90,7 +104,10 @@ impl DaemonSet {
                     .iter_mut()
                     .for_each(|each| (*each, carried_slot) = (carried_slot.min(*each), carried_slot.max(*each)));
             }
-            _ => self.get_words_mut(usize::from(slot / 64) + 1)[usize::from(slot / 64)] |= 1 << (slot % 64),
+            Slots::Bitmap(words) if usize::from(slot / 64) < words.len() => {
+                Arc::make_mut(words)[usize::from(slot / 64)] |= 1 << (slot % 64)
+            }
+            _ => *self = Self::from_union([Cow::Borrowed(&*self), Cow::Owned(Self::from_slot(slot))].into_iter()),
         }
     }
 
@@ -105,14 +122,12 @@ impl DaemonSet {
     }
 
     #[inline]
-    pub fn insert_all(&mut self, other: &DaemonSet) {
-        match &other.0 {
-            _ if self.is_empty() => self.clone_from(other),
-            Slots::List(_) => other.set_bits(self.get_words_mut(other.count_words())),
-            Slots::Bitmap(words) => {
-                self.get_words_mut(words.len()).iter_mut().zip(&**words).for_each(|(word, other)| *word |= other)
-            }
-        }
+    pub fn from_union<'a>(mut sets: impl Iterator<Item = Cow<'a, Self>>) -> Self {
+        let Some(first) = sets.next() else { return Self::default() };
+        let Some(second) = sets.next() else { return first.into_owned() };
+        let mut words = Words::new();
+        [first, second].into_iter().chain(sets).for_each(|set| set.set_bits(&mut words));
+        Self(Slots::Bitmap(words[..].into()))
     }
 
     /// Removes the slots that `other` lacks.
@@ -126,24 +141,18 @@ impl DaemonSet {
         *self = self.iterate_intersection(other).collect();
     }
 
-    /// Returns the size of the shortest bitmap for this set.
-    fn count_words(&self) -> usize {
-        self.iterate_slots().last().map_or(0, |slot| usize::from(slot / 64) + 1)
-    }
-
-    fn set_bits(&self, words: &mut [u64]) {
-        self.iterate_slots().for_each(|slot| words[usize::from(slot / 64)] |= 1 << (slot % 64));
-    }
-
-    /// Converts the set to a bitmap of at least `min_word_count` words.
-    fn get_words_mut(&mut self, min_word_count: usize) -> &mut [u64] {
-        if !matches!(&self.0, Slots::Bitmap(words) if words.len() >= min_word_count) {
-            let mut words = Arc::from_iter(std::iter::repeat_n(0, self.count_words().max(min_word_count)));
-            self.set_bits(Arc::make_mut(&mut words));
-            self.0 = Slots::Bitmap(words);
+    /// Adds this set to the bitmap `words`.
+    #[inline]
+    fn set_bits(&self, words: &mut Words) {
+        match &self.0 {
+            Slots::List(slots) => {
+                slots.iter().take_while(|&&slot| slot != UNUSED_SLOT).for_each(|&slot| set_bit(words, slot))
+            }
+            Slots::Bitmap(own_words) => {
+                words.resize(words.len().max(own_words.len()), 0);
+                words.iter_mut().zip(&**own_words).for_each(|(word, own_word)| *word |= own_word);
+            }
         }
-        let Slots::Bitmap(words) = &mut self.0 else { unreachable!("the set has been converted") };
-        Arc::make_mut(words)
     }
 
     /// Iterates in ascending order.
@@ -217,7 +226,7 @@ mod tests {
             retained.retain_all(&other);
             assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));
             assert_eq!(set.is_empty(), expected.is_empty());
-            set.insert_all(&other);
+            set = DaemonSet::from_union([&set, &other].into_iter().map(Cow::Borrowed));
             expected.extend(&other_expected);
             assert!(set.iterate_slots().eq(expected.iter().copied()));
             assert!((0..end_slot).chain([Slot::MAX]).all(|slot| set.contains(slot) == expected.contains(&slot)));

@@ -1,5 +1,6 @@
 //! The group table: joins, leaves, views and the routing of messages.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -89,16 +90,11 @@ impl GroupIndexes {
 impl Sequencer {
     #[inline]
     pub fn route_message(&self, route: Route) -> DaemonSet {
-        let mut destinations = DaemonSet::default();
-        for name in route.iterate_names() {
-            if let Some(group) = self.groups.find_group(name) {
-                destinations.insert_all(&group.daemons);
-            } else if let Some(&slot) =
-                parse_direct_name(name).and_then(|(_, daemon_name)| self.slots_by_name.get(daemon_name))
-            {
-                destinations.insert(slot);
-            }
-        }
+        let find_daemons = |name| match self.groups.find_group(name) {
+            Some(group) => Some(Cow::Borrowed(&group.daemons)),
+            None => Some(Cow::Owned(DaemonSet::from_slot(*self.slots_by_name.get(parse_direct_name(name)?.1)?))),
+        };
+        let mut destinations = DaemonSet::from_union(route.iterate_names().filter_map(find_daemons));
         if self.has_departures() {
             destinations.retain_all(&self.all_daemons);
         }
