@@ -32,7 +32,7 @@ const NORMAL_READ_DELAY: Duration = Duration::from_micros(180);
 /// A burst of entries takes about this long to apply.
 const NORMAL_APPLY_LAG: Duration = Duration::from_millis(1);
 /// At this spacing the batches of one member cost a few percent of a core.
-const MAX_ADAPTIVE_SPACING: Duration = Duration::from_micros(400);
+const MAX_ADAPTIVE_SPACING: Duration = Duration::from_micros(600);
 /// The interval between one leaf's batches, as a multiple of the delay beyond that.
 const INTERVAL_PER_READ_DELAY: u32 = 24;
 /// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
@@ -168,9 +168,10 @@ impl Streams {
             let delay = Duration::from_micros((total_leaf_delay_us / stream_count).into()) + context.read_delay;
             let max_interval = context.get_suspicion_timeout() / 6;
             let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY).min(max_interval);
-            // A backlog comes in waves, so its effect decays slowly.
-            self.backlog_interval =
-                (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG)).max(self.backlog_interval * 31 / 32).min(max_interval);
+            // A backlog comes in waves, so its effect decays slowly. It may cost more delay, because refusals would follow.
+            self.backlog_interval = (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG))
+                .max(self.backlog_interval * 31 / 32)
+                .min(max_interval * 3 / 2);
             self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
         context.config.tuning.stream_batch_spacing.max(self.adaptive_spacing)
