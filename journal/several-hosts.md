@@ -225,3 +225,7 @@ Two runs on 400 hosts of 2 cores had no report 130 s after their drain. Three ot
 | Each host killed its daemon after its own clock estimate, so the later estimates ran while the remaining daemons probed every host | All daemons end before the first estimate | Not measured on separate hosts |
 
 Every host now prints the generators' own totals before these steps, and host 0 prints the progress of the transfer.
+
+With these changes, a run of 10 s on 400 hosts printed those totals, but had no report 55 s after its drain. Host 0 receives about 300 Mbit/s there.
+After 6 s at 100,000 sends/s, one of 400 histories had 2.7 MB. Zstandard reduced it to 665 KB at level 1, to 607 KB at level 3, which is now used, and to 552 KB at level 19. Grouping the bytes of equal significance first gave 1,314 KB.
+Each host's received names add 240 KB. A run of 15 s at 150,000 sends/s therefore sends host 0 an estimated 600 MB, which takes 16 s, before a check of 25 s.

@@ -14,7 +14,7 @@ use crate::channel::{read_message, write_message};
 use crate::host_result::{HostResult, format_history_name};
 use crate::parallel::run_in_parallel;
 
-const COMPRESSION_LEVEL: i32 = 1;
+const COMPRESSION_LEVEL: i32 = 3;
 const HOSTS_PER_PROGRESS_LINE: usize = 100;
 
 impl HostGroup {
