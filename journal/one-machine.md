@@ -89,3 +89,32 @@ With an `mtu` of 1,500 on both sides, 40 daemons at 40,000 sends/s took 63,644 p
 
 The digest and the CRC are each under 1% of the daemons' time, and each protects against a restored process, so both stay. No single function explains the 8% lower highest rate.
 That profile is not of a saturated machine with 400 daemons, which is the next measurement to make. The 20-byte watermark in each channel header is the next thing to shrink.
+
+## Recovering the regression
+
+**Result:** the figures are again within the spread of 50e1c55's, except 64 groups per send. The targets of 300,000 sends/s, of 10 / 20 ms and of 0.7 times the latency of `torvane-safe` are still missed.
+
+| Cause, from profiles of both builds | Share | Change |
+| --- | --- | --- |
+| The nonce's digest of each plaintext took as long as AES-GCM itself | 4.6 to 5% of a ring member, and 2.6% of a follower. The first estimate was under 1% | A batch of full datagrams uses one `RDRAND` value. One per datagram was rejected, because the instruction is slow on some processors |
+| The generators inserted each sender's name into a hash set | 11% of a generator, or about 0.5 cores | Lookups in batches of 256. At 150,000 sends/s, the generators fell from 3.9-4.2 to 3.5-3.6 cores, against 3.3-3.5 at 50e1c55 |
+| Wake-ups at the highest rate | A fixed `stream_batch_spacing_us` of 700 raised it from 206, 217 and 212 to 228, 252 and 234 thousand sends/s | The interval can reach 25 ms instead of 17 while entries wait to be applied |
+
+Fat LTO and the [smaller items](descriptor-cost.md) were in place before the first two were found, and together accepted only 226,000 to 228,000 sends/s. The wrong guess was that the sequencer mattered here.
+Leaves showed no regression. Neither the nonce nor fat LTO has a figure of its own beyond its share of a profile and the runs above.
+
+Runs of 3 s after 1 s, alternating, with the cores of steal time in parentheses where it exceeded 0.3.
+
+| Measurement | 50e1c55 | With all changes |
+| --- | --- | --- |
+| `torvane` at 300,000/s, accepted thousands/s | 189 (3.1), 221 (0.8), 256 | 185 (2.5), 247, 233 |
+| `torvane`, agreed p99 | 35.8 (3.7), 15.0, 12.7 | 21.5 (1.1), 12.8, 14.5 |
+| `torvane`, safe p99 | 68.1 (3.7), 27.8, 24.1 | 41.2 (1.1), 23.7, 26.5 |
+| `torvane-safe`, agreed p99 | 35.6 (2.9), 24.1 (0.9), 19.5 | 26.0 (0.6), 17.2, 18.0 |
+| `torvane-safe`, safe p99 | 63.5 (2.9), 46.3 (0.9), 36.1 | 49.4 (0.6), 30.8, 33.5 |
+| `peers-32` at 300,000/s, p99 | 18.0 (0.9), 10.0 (1.1), 4.3, 5.6, 11.9, 64.8 | 14.7, 12.7, 9.7, 5.2, 10.4, 6.0 |
+| A client's send of 1 byte, µs | 0.56, 0.40, 0.48 | 0.59, 0.50, 0.42 |
+| A send to 64 groups, µs | 7.7, 5.7, 6.6 | 8.4, 7.0, 6.7 |
+
+In both builds, the p99 of `peers-32` falls in each second of a run, to 3 to 4 ms in the third of a quiet one. The likely cause is first-touch page faults.
+A member's remaining profile is flat: copies 13%, wake-ups 11%, AES-GCM 11% and the sequencer 12%. The machine is full at its highest rate, with 10 cores for the members, 11 for the leaves and 4.6 for the generators.

@@ -58,6 +58,9 @@ The envelope grows from 29 to 37 bytes, so at MTU 1,500 a datagram carries 1,424
 The nonce is the counter and a 64-bit keyed digest of the counter, the recipient and the plaintext. One process never repeats it. Two processes with one session repeat it for equal datagrams, which is a replay,
 or if their digests collide at one counter. PolymurHash's stated bound for that is about 2^-50 at 1,424 bytes. It needs no entropy after the restore.
 
+In a profile of a busy ring member, the digest took [5%](one-machine.md#recovering-the-regression). A batch whose first datagram has 1 KiB or more therefore uses one `RDRAND` value instead, if the processor has the instruction.
+A process that is restored within a batch repeats that value, but also the batch's remaining plaintexts.
+
 ## Sessions and random numbers
 
 A daemon starts a new session when it enters a state other than `active`, and every second while it stays there. While it searches, the event loop replaces the core's seed after each poll, which gives
