@@ -31,15 +31,17 @@ struct Flood {
     service: Service,
     groups: Vec<String>,
     payload_bytes: usize,
+    connection_count: usize,
 }
 
-fn list_floods() -> [Flood; 5] {
+fn list_floods() -> [Flood; 6] {
     let small_groups = Vec::from_iter((0..SMALL_GROUP_COUNT).map(|index| format!("flood/{index}")));
     let build_flood = |name, service, groups: &[String], payload_bytes| Flood {
         name,
         service,
         groups: groups.to_vec(),
         payload_bytes,
+        connection_count: 1,
     };
     [
         build_flood("safe", Service::Safe, &small_groups[..1], 700),
@@ -47,6 +49,8 @@ fn list_floods() -> [Flood; 5] {
         build_flood("2,000 members", Service::Agreed, &["flood/large".into()], 700),
         build_flood("1 MiB", Service::Agreed, &small_groups[..1], 1 << 20),
         build_flood("1 MiB, safe", Service::Safe, &small_groups[..1], 1 << 20),
+        // These fill the send buffer that they share with clients of the workload.
+        Flood { connection_count: 16, ..build_flood("16 connections", Service::Agreed, &small_groups[..1], 700) },
     ]
 }
 
@@ -100,7 +104,12 @@ fn run_floods(directory: &Path, start: Instant) -> Result<Vec<f64>> {
         let reader = scope.spawn(|| discard_events(&mut members, &is_done));
         let run_flood = |(index, flood): (usize, &Flood)| {
             thread::sleep(get_time(index * PERIOD_S).saturating_duration_since(Instant::now()));
-            send_flood(&socket_paths[socket_paths.len() / 2], flood, get_time(index * PERIOD_S + FLOOD_S))
+            let (socket_path, end) = (&socket_paths[socket_paths.len() / 2], get_time(index * PERIOD_S + FLOOD_S));
+            thread::scope(|scope| {
+                let spawn_sender = |_| scope.spawn(|| send_flood(socket_path, flood, end));
+                let senders = Vec::from_iter((0..flood.connection_count).map(spawn_sender));
+                senders.into_iter().map(|sender| sender.join().expect("a sender does not panic")).sum::<Result<f64>>()
+            })
         };
         let rates = list_floods().iter().enumerate().map(run_flood).collect();
         is_done.store(true, Ordering::Relaxed);
