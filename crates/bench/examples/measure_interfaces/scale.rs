@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
-use ordercast::{Connection, EventRef, Service, Transport};
+use ordercast::{ConnectOptions, Connection, EventRef, Service, Transport};
 
 use crate::library::{receive_messages, retry_request};
 use crate::meter::{DAEMON_COUNT, LEAF_INDEX, MEMBER_INDEX, Meter, OTHER_LEAF_INDEX};
@@ -27,6 +27,8 @@ pub enum Scenario {
     FanOut { transport: Transport, message_count: usize, payload_bytes: usize, member_count: usize },
     /// This many groups of one member each, spread over all daemons.
     ManyGroups(usize),
+    /// One client of a leaf in this many groups.
+    LargeClient(usize),
     /// Messages at full speed, each to this many groups.
     GroupsPerSend(usize),
 }
@@ -48,7 +50,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
     };
     let scenarios = [Transport::SharedMemory, Transport::Socket].into_iter().flat_map(list_for_transport);
     scenarios
-        .chain([Scenario::ManyGroups(50_000), Scenario::ManyGroups(200_000), Scenario::GroupsPerSend(64)])
+        .chain([
+            Scenario::ManyGroups(50_000),
+            Scenario::ManyGroups(200_000),
+            Scenario::LargeClient(990_000),
+            Scenario::GroupsPerSend(64),
+        ])
         .collect()
 }
 
@@ -83,6 +90,7 @@ impl Scenario {
             Self::LargeGroup(transport, member_count) => format!("large-group {transport:?} {member_count}"),
             Self::OneDaemon(transport, member_count) => format!("one-daemon {transport:?} {member_count}"),
             Self::FanOut { transport, member_count, .. } => format!("fan-out {transport:?} {member_count}"),
+            Self::LargeClient(group_count) => format!("large-client {group_count}"),
             Self::ManyGroups(group_count) => format!("many-groups {group_count}"),
             Self::GroupsPerSend(group_count) => format!("groups-per-send {group_count}"),
         }
@@ -110,6 +118,7 @@ impl Scenario {
                 )?;
             }
             Self::ManyGroups(group_count) => measure_many_groups(meter, name, group_count, executable)?,
+            Self::LargeClient(group_count) => measure_large_client(meter, name, group_count, executable)?,
             Self::GroupsPerSend(group_count) => measure_groups_per_send(meter, name, group_count)?,
         }
         meter.check_cluster()
@@ -201,5 +210,44 @@ fn measure_many_groups(meter: &mut Meter, name: &str, group_count: usize, execut
         }
         drop(members);
         observers.iter_mut().try_for_each(|observer| wait_for_removals(observer, 1))
+    })
+}
+
+fn measure_large_client(meter: &mut Meter, name: &str, group_count: usize, executable: &Path) -> Result<()> {
+    let format_group = |index: usize| format!("{GROUP}/{index:07}");
+    let (daemon_index, socket_path) =
+        (meter.indices[LEAF_INDEX], meter.cluster.get_socket_path(meter.indices[LEAF_INDEX]));
+    let mut member = ConnectOptions::new().track_views(false).receive_limit_bytes(64 << 20).connect(&socket_path)?;
+    let receive_views =
+        |member: &mut Connection, count| (0..count).try_for_each(|_| member.receive_ref(TIMEOUT).map(drop));
+    time_step(meter, &format!("{name}: join"), group_count, |_| {
+        for first_index in (0..group_count).step_by(GROUPS_PER_CLIENT) {
+            for group in (first_index..first_index + GROUPS_PER_CLIENT).map(format_group) {
+                retry_request(&mut member, |member| member.join(&group))?;
+            }
+            receive_views(&mut member, GROUPS_PER_CLIENT)?;
+        }
+        Ok(())
+    })?;
+    time_step(meter, &format!("{name}: `groups`"), group_count, |_| {
+        let mut command = Command::new(executable);
+        ensure!(
+            command.args(["groups", "--socket"]).arg(&socket_path).stdout(Stdio::null()).status()?.success(),
+            "`groups` has failed"
+        );
+        Ok(())
+    })?;
+    time_step(meter, &format!("{name}: pause its daemon"), 2 * group_count, |meter| {
+        meter.cluster.send_signal(daemon_index, Signal::SIGSTOP)?;
+        thread::sleep(Duration::from_millis(500));
+        meter.cluster.send_signal(daemon_index, Signal::SIGCONT)?;
+        Ok(receive_views(&mut member, 2 * group_count)?)
+    })?;
+    meter.expected_faults.suspension_count += 1;
+    // The groups are left in the order of their names.
+    let mut observer = meter.connect_member(OTHER_LEAF_INDEX, &format_group(group_count - 1))?;
+    time_step(meter, &format!("{name}: disconnect"), group_count, |_| {
+        drop(member);
+        wait_for_removals(&mut observer, 1)
     })
 }
