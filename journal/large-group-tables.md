@@ -49,3 +49,18 @@ The snapshot was taken first, so the members kept the log throughout the copy of
 
 The reply was one vector. Its growth, the insertion of the header and its release each touched 90 MB, at up to 1.3 ms per MiB of new pages, and the daemon was suspended as silent.
 The suspension then caused the stall above. The reply now stays in its chunks until the socket takes them.
+
+## Results
+
+30 daemons, one run each. "Before" had 10,000 sends/s on a busy machine, and "after" had 40,000 on 32 cores without other work. The waits are the longest of clients on other daemons.
+
+| A client in 990,000 groups | Before | After | After, with 18 replicas |
+| --- | --- | --- | --- |
+| Joins | 4 to 8 false suspensions | None | None |
+| Exits | 5,131 ms, and 3 false reformations | 32 ms | 30 ms |
+| Its daemon pauses for 0.3 s | 2,937 ms, and a false reformation | 105 ms, the time to suspend any leaf | 110 ms |
+| Its daemon crashes and restarts | Not measured | 105 ms, likewise | |
+| `ordercast groups` lists them | 232 ms in a run without a suspension of that daemon | 22 ms | |
+| A ring member crashes at 150,000 sends/s, time until its role is refilled | Over 9 s, with only the snapshot unchanged | 2.7 s | 2.6 s |
+
+The other clients of the paused daemon wait 1.4 s for its 2 million views. Deferring the views per client would remove that, and is not built.
