@@ -34,3 +34,4 @@ The neighbors' sends still wait behind the buffer: their median latency was 24 t
 
 The requests that closed connections had left counted against the buffer, so that short-lived senders cannot each use a new share. A busy sender leaves up to 2 MiB, and its exit then set every share to 0:
 after 64 busy connections had closed, their neighbors lost 675 sends in 2 s. Only connections that were opened during a backlog now count. The others hold no more memory than they did while they were open.
+With 16 busy connections beside `torvane.toml`, including their exit, three runs of `measure_floods` had 0, 0 and 1 refusals.

@@ -35,5 +35,6 @@ The origin needs the sizes of large groups, so the announcements of [dense group
 | 1 MiB | 19 | 10.2 | 81 | 31 | 32 | 33 |
 | 1 MiB, safe | 272 | 91 | Refusals | 256 | 348 | 157 |
 
+The final rule gave 1.0 to 1.8 times the usual p99 in the four middle rows; see [Performance](../docs/performance.md#floods).
 The last row misses the goal. One such message occupies every stream for over 100 ms, so only a rate below one in 10 s would hide it from the p99.
 Sending its payload in paced parts would remove that wait, and is not built.

@@ -21,10 +21,7 @@ const BASELINE_S: usize = 3;
 const FLOOD_S: usize = 3;
 /// From the start of one flood to the next, so that the sender's backlog drains.
 const PERIOD_S: usize = 7;
-const LARGE_GROUP_MEMBER_COUNT: usize = 2000;
-const SMALL_GROUP_MEMBER_COUNT: usize = 4;
 const SMALL_GROUP_COUNT: usize = 64;
-const READ_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Flood {
     name: &'static str,
@@ -56,6 +53,8 @@ fn list_floods() -> [Flood; 6] {
 
 /// Spreads the members of all groups over the daemons.
 fn connect_members(socket_paths: &[PathBuf]) -> Result<Vec<Connection>> {
+    const LARGE_GROUP_MEMBER_COUNT: usize = 2000;
+    const SMALL_GROUP_MEMBER_COUNT: usize = 4;
     let options = ConnectOptions::new().track_views(false).receive_limit_bytes(64 << 20);
     let mut members = Vec::new();
     for (index, socket_path) in (0..LARGE_GROUP_MEMBER_COUNT).zip(socket_paths.iter().rev().cycle()) {
@@ -70,6 +69,7 @@ fn connect_members(socket_paths: &[PathBuf]) -> Result<Vec<Connection>> {
 }
 
 fn discard_events(members: &mut [Connection], is_done: &AtomicBool) -> Result<()> {
+    const READ_INTERVAL: Duration = Duration::from_millis(20);
     while !is_done.load(Ordering::Relaxed) {
         for member in members.iter_mut() {
             while member.try_receive_ref()?.is_some() {}
