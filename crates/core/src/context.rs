@@ -70,10 +70,6 @@ impl Context<'_> {
         has_expired
     }
 
-    pub fn get_suspicion_timeout(&self) -> Duration {
-        self.config.settings.suspicion_timeout
-    }
-
     /// Returns the value of an entry of [`Timeouts`] under the present settings.
     #[inline]
     pub fn get_duration(&self, timeout: Timeout) -> Duration {

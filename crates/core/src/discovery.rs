@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::datagram::Control;
 use crate::host_list::HostList;
 use crate::status::{Event, RefusalReason};
+use crate::timeouts::Timeouts;
 
 /// Hosts before the candidate that are probed in each round.
 const SWEEP_HOST_COUNT: usize = 3;
@@ -41,7 +42,7 @@ pub(crate) struct Discovery {
 }
 
 fn get_probe_interval(context: &Context) -> Duration {
-    context.get_suspicion_timeout() / 4
+    context.get_duration(Timeouts::DISCOVERY_INTERVAL)
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {

@@ -15,6 +15,7 @@ use crate::participant::Participant;
 use crate::status::Event;
 use crate::stop::Stop;
 use crate::submission::Clients;
+use crate::timeouts::Timeouts;
 use crate::version::decode_versioned;
 
 pub(crate) enum Phase {
@@ -125,7 +126,6 @@ impl Lifecycle {
                 &self.clients,
             )));
         }
-        let suspicion_timeout = context.get_suspicion_timeout();
         self.is_available = false;
         if let Phase::Participating(participant) = &mut self.phase {
             if participant.poll_output(context, &mut self.clients).is_err() {
@@ -134,7 +134,8 @@ impl Lifecycle {
             }
             if participant.has_quorum() {
                 self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
-                self.is_available = context.now - participant.heard_at < 5 * suspicion_timeout;
+                self.is_available =
+                    context.now - participant.heard_at < context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
             }
             let has_failed = !participant.delivery.has_seen_quorum
                 && context.check_deadline(participant.get_quorum_deadline(context));

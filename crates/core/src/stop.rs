@@ -16,11 +16,7 @@ use crate::participant::Participant;
 use crate::record::StopReport;
 use crate::replica::Upstream;
 use crate::submission::Clients;
-
-/// In suspicion timeouts: the limit of each wait on which no accepted request of a stopping daemon depends.
-const SHORT_TIMEOUT_COUNT: u32 = 20;
-/// Reports per suspicion timeout. Several must be lost before another daemon can leave without knowing of this stop.
-const REPORT_RATE: u32 = 5;
+use crate::timeouts::Timeouts;
 
 pub(crate) struct Stop {
     /// `Clients::discarded_request_count` when the stop began.
@@ -38,7 +34,7 @@ pub(crate) struct Stop {
 }
 
 fn get_short_timeout(context: &Context) -> Duration {
-    (SHORT_TIMEOUT_COUNT * context.get_suspicion_timeout()).min(context.config.settings.removal_timeout)
+    context.get_duration(Timeouts::MAX_STOP_WAIT).min(context.config.settings.removal_timeout)
 }
 
 impl Stop {
@@ -63,7 +59,7 @@ impl Stop {
         if self.last_report.replace(report) != Some(report) {
             self.report_at = context.now;
         }
-        if !context.check_interval(&mut self.report_at, context.get_suspicion_timeout() / REPORT_RATE) {
+        if !context.check_interval(&mut self.report_at, context.get_duration(Timeouts::STOP_REPORT_INTERVAL)) {
             return;
         }
         if let Some(upstream) = participant.get_upstream_address() {
@@ -86,7 +82,8 @@ impl Stop {
     fn check_departure(&mut self, context: &mut Context, state: StopState) -> bool {
         self.last_stop.take_if(|(running_count, _)| *running_count > state.running_count);
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
-        let delay = if state.ends_quorum { get_short_timeout(context) } else { context.get_suspicion_timeout() };
+        let delay =
+            if state.ends_quorum { get_short_timeout(context) } else { context.get_duration(Timeouts::MIN_STOP_WAIT) };
         state.stage == StopStage::Complete && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
     }
 }
@@ -123,7 +120,8 @@ impl Lifecycle {
         if let Some(requested_at) = stop.requested_at {
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
             let is_last = state.is_some_and(|state| state.running_count == 0);
-            let timeout = if is_last { context.get_suspicion_timeout() } else { get_short_timeout(context) };
+            let timeout =
+                if is_last { context.get_duration(Timeouts::MIN_STOP_WAIT) } else { get_short_timeout(context) };
             return !self.is_available || context.check_deadline(requested_at + timeout);
         }
         stop.send_report(context, participant, is_drained);

@@ -16,8 +16,12 @@ pub(crate) struct Timeout {
 }
 
 impl Timeout {
+    const fn from_micros(default_us: u64) -> Self {
+        Self { default_us }
+    }
+
     const fn from_millis(default_ms: u64) -> Self {
-        Self { default_us: 1000 * default_ms }
+        Self::from_micros(1000 * default_ms)
     }
 
     #[inline]
@@ -179,6 +183,98 @@ impl Timeouts {
     pub const SUSPENDED_PAYLOAD_WAIT: Timeout = Timeout::from_millis(50);
 }
 
+/// Channels.
+impl Timeouts {
+    /// A round trip that exceeds the shortest by this shows a queue.
+    pub const QUEUEING_DELAY: Timeout = Timeout::from_millis(10);
+    /// So does a request for missing data that is this late.
+    pub const QUEUED_REQUEST_DELAY: Timeout = Timeout::from_millis(25);
+    /// Between the probes of one of many senders to a peer that does not answer.
+    pub const MAX_PROBE_INTERVAL: Timeout = Timeout::from_millis(500);
+    /// Between two retransmissions of the same bytes on a queueing path.
+    pub const MAX_REPETITION_INTERVAL: Timeout = Timeout::from_millis(50);
+}
+
+/// Streams and delivery.
+impl Timeouts {
+    /// How long an item or a pushed payload may wait for its batch.
+    pub const MAX_BATCH_DELAY: Timeout = Timeout::from_micros(16_666);
+    /// How long an upstream counts as a sender to dense groups.
+    pub const DENSE_ACTIVITY_LIFETIME: Timeout = Timeout::from_millis(100);
+    /// A daemon with an older undelivered item reports that it is behind.
+    pub const MAX_DELIVERY_BACKLOG_AGE: Timeout = Timeout::from_millis(5);
+    /// How long a message that fills its group's window keeps that after it is ordered. Its recipients report in that
+    /// time that they are behind.
+    pub const EXCLUSIVE_WINDOW_HOLD: Timeout = Timeout::from_millis(10);
+    pub const COPY_BACKLOG_POLL_INTERVAL: Timeout = Timeout::from_micros(500);
+    /// A member that applies entries this much more than a rotation late causes backpressure.
+    pub const MAX_APPLY_LAG: Timeout = Timeout::from_millis(25);
+    /// Between the checkpoints at which replicas compare their state.
+    pub const DIGEST_INTERVAL: Timeout = Timeout::from_millis(50);
+}
+
+/// Payloads.
+impl Timeouts {
+    /// Between two batches of an intake.
+    pub const MAX_INTAKE_INTERVAL: Timeout = Timeout::from_millis(5);
+    /// How long a batch without a position counts toward the intake's window.
+    pub const UNORDERED_BATCH_LIFETIME: Timeout = Timeout::from_millis(300);
+    /// How long a late backup is the last choice.
+    pub const BACKUP_AVOIDANCE: Timeout = Timeout::from_millis(300);
+    /// How long a batch waits for its first answer before it bypasses its backups.
+    pub const FIRST_BACKUP_WAIT: Timeout = Timeout::from_millis(100);
+    /// From the loss of a holder until the search for the payloads that need another.
+    pub const HOLDER_SCAN_DELAY: Timeout = Timeout::from_millis(200);
+    pub const PAYLOAD_SWEEP_INTERVAL: Timeout = Timeout::from_millis(50);
+}
+
+/// Reformation.
+impl Timeouts {
+    /// The least range over which the members' token timeouts are spread.
+    pub const COORDINATOR_SPREAD: Timeout = Timeout::from_millis(10);
+    pub const MIN_PHASE_TIMEOUT: Timeout = Timeout::from_millis(50);
+    /// The further time for the answer of a member that was just promoted, or whose link is queueing.
+    pub const PROMOTED_MEMBER_CATCH_UP: Timeout = Timeout::from_millis(100);
+    pub const MAX_QUEUED_REPLY_DELAY: Timeout = Timeout::from_millis(100);
+    /// What each attempt that fails for a long round trip adds to the retry interval, and the limit of that.
+    pub const RETRY_MARGIN_STEP: Timeout = Timeout::from_millis(10);
+    pub const MAX_RETRY_MARGIN: Timeout = Timeout::from_millis(200);
+    /// How long entries must need repair before the ring abandons multicast.
+    pub const MULTICAST_FAILURE_PERIOD: Timeout = Timeout::from_millis(200);
+    /// The window of a slower rotation shrinks.
+    pub const MAX_GROWING_ROTATION: Timeout = Timeout::from_micros(66_666);
+}
+
+/// Promotions.
+impl Timeouts {
+    pub const PLAN_INTERVAL: Timeout = Timeout::from_millis(10);
+    /// After a token timeout, so that a snapshot does not compete with the backlog.
+    pub const PROMOTION_DELAY: Timeout = Timeout::from_millis(300);
+    /// How long a learner that is ready waits for the others.
+    pub const MIN_LEARNER_WAIT: Timeout = Timeout::from_millis(300);
+    pub const MAX_LEARNER_LAG: Timeout = Timeout::from_millis(3000);
+    pub const MAX_LEARNER_SILENCE: Timeout = Timeout::from_millis(1000);
+    pub const LEARNER_CHECKPOINT_INTERVAL: Timeout = Timeout::from_millis(10);
+    /// How much longer a member may stall while a snapshot shares the links.
+    pub const TRANSFER_STALL: Timeout = Timeout::from_millis(500);
+}
+
+/// Admission and stop.
+impl Timeouts {
+    pub const DISCOVERY_INTERVAL: Timeout = Timeout::from_millis(25);
+    /// After this silence of its upstream, a daemon reports that it cannot order.
+    pub const UNAVAILABILITY_SILENCE: Timeout = Timeout::from_millis(500);
+    /// Between the announcements that two processes use one address, and how long one counts.
+    pub const DUPLICATE_REPORT_INTERVAL: Timeout = Timeout::from_millis(300);
+    pub const DUPLICATE_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
+    pub const ISOLATION_PROBE_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// The limit of each wait on which no accepted request of a stopping daemon depends.
+    pub const MAX_STOP_WAIT: Timeout = Timeout::from_millis(2000);
+    pub const STOP_REPORT_INTERVAL: Timeout = Timeout::from_millis(20);
+    /// How long a stopping daemon waits for further stops.
+    pub const MIN_STOP_WAIT: Timeout = Timeout::from_millis(100);
+}
+
 /// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
 macro_rules! assert_shorter {
     ($($($count:literal *)? $term:ident),+ => $limit:ident) => {
@@ -216,3 +312,9 @@ assert_shorter!(REDUCED_LEASE => BASE_LEASE);
 assert_shorter!(SUSPENDED_PAYLOAD_WAIT => MIN_SILENCE_LIMIT);
 assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
+// Several reports must be lost before another daemon can leave without knowing of a stop.
+assert_shorter!(4 * STOP_REPORT_INTERVAL => MIN_STOP_WAIT);
+// A shared address is never promoted between two reports.
+assert_shorter!(DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
+// Batching alone makes no daemon lag.
+assert_shorter!(2 * MAX_BATCH_DELAY => NORMAL_LAG);

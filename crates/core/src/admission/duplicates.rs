@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::datagram::Control;
 use crate::sequencer::Sequencer;
 use crate::status::RefusalReason;
+use crate::timeouts::Timeouts;
 
 /// The process `process_id` applies with the name or the address of the incarnation `holder`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +41,7 @@ pub(super) struct Duplicates(BTreeMap<u64, (Time, Claim)>);
 impl Duplicates {
     /// Returns whether the denial is due for an announcement. The interval is below the shortest promotion backoff.
     pub fn record_denial(&mut self, context: &Context, claim: &Claim) -> bool {
-        let interval = 3 * context.get_suspicion_timeout();
+        let interval = context.get_duration(Timeouts::DUPLICATE_REPORT_INTERVAL);
         if self.0.get(&claim.process_id).is_some_and(|&(time, _)| context.now - time < interval) {
             return false;
         }
@@ -52,11 +53,11 @@ impl Duplicates {
         true
     }
 
-    /// Whether two processes have used `address` within the last ten suspicion timeouts.
+    /// Whether two processes have used `address` recently.
     pub fn is_address_shared(&self, context: &Context, address: SocketAddr) -> bool {
         self.0.values().any(|(time, claim)| {
             (claim.address, claim.reason) == (address, RefusalReason::DuplicateAddress)
-                && context.now - *time < 10 * context.get_suspicion_timeout()
+                && context.now - *time < context.get_duration(Timeouts::DUPLICATE_REPORT_LIFETIME)
         })
     }
 

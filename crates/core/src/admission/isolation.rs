@@ -8,6 +8,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::discovery::send_probe;
 use crate::participant::Participant;
+use crate::timeouts::Timeouts;
 
 #[derive(Default)]
 pub(super) struct IsolationProbe {
@@ -20,11 +21,10 @@ impl IsolationProbe {
     /// Needs no deadline for the first probe, because an isolated daemon also repeats pre-votes or reattachments.
     #[inline]
     pub fn poll_output(&mut self, context: &mut Context, participant: &Participant, applicant: &Applicant) {
-        let suspicion_timeout = context.get_suspicion_timeout();
         let heard_at = participant.replica.get_member().map_or(participant.heard_at, |member| member.ring.progress_at);
-        if context.now - heard_at >= 2 * suspicion_timeout
+        if context.now - heard_at >= context.get_duration(Timeouts::UPSTREAM_SILENCE)
             && let Some(ring) = &participant.delivery.ring
-            && context.check_interval(&mut self.send_at, suspicion_timeout)
+            && context.check_interval(&mut self.send_at, context.get_duration(Timeouts::ISOLATION_PROBE_INTERVAL))
         {
             let addresses = ring.members.iter().map(|&(_, address)| address);
             let addresses = Vec::from_iter(addresses.filter(|&address| address != context.config.address));

@@ -10,6 +10,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, MissingRange};
 use crate::delay_estimator::DelayEstimator;
+use crate::timeouts::Timeouts;
 
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
@@ -184,7 +185,8 @@ impl Sender {
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(batch, _)| batch.end <= received_offset) {
             self.record_round_trip(context, context.now - sent_at);
-            self.is_queueing = context.now - sent_at > self.round_trip.get_min() + context.get_suspicion_timeout() / 10;
+            self.is_queueing =
+                context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
         self.timeout_count = 0;
@@ -195,7 +197,9 @@ impl Sender {
     /// The shortest round trip extends the peer's timeouts. One late acknowledgement, which a peer that has since failed
     /// can have sent, must not set it, so a long first sample counts only if the next one confirms it.
     fn record_round_trip(&mut self, context: &Context, sample: Duration) {
-        if std::mem::replace(&mut self.has_timed_ack, true) || sample < context.get_suspicion_timeout() {
+        if std::mem::replace(&mut self.has_timed_ack, true)
+            || sample < context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
+        {
             self.round_trip.record_sample(sample);
         }
     }
@@ -209,7 +213,7 @@ impl Sender {
         // heartbeats, whose answers show it what is missing.
         if self.is_one_of_many {
             let backoff = self.round_trip.get_mean().max((context.now - self.advanced_at) / 4);
-            max_interval = backoff.clamp(max_interval, 5 * context.get_suspicion_timeout());
+            max_interval = backoff.clamp(max_interval, context.get_duration(Timeouts::MAX_PROBE_INTERVAL));
         }
         self.timeout_at = if self.acked_offset < self.sent_offset {
             context.now + self.round_trip.get_timeout(self.timeout_count, max_interval) + self.peer_ack_delay
@@ -247,9 +251,9 @@ impl Sender {
         // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
         if let Some((batch, sent_at)) = self.timed_batch.take().filter(|_| self.round_trip.has_sample()) {
             let (delay, min_round_trip) = (context.now - sent_at, self.round_trip.get_min());
-            if delay > 2 * min_round_trip + context.get_suspicion_timeout() / 4 {
+            if delay > 2 * min_round_trip + context.get_duration(Timeouts::QUEUED_REQUEST_DELAY) {
                 self.is_queueing = true;
-            } else if delay < min_round_trip * 3 / 2 + context.get_suspicion_timeout() / 10
+            } else if delay < min_round_trip * 3 / 2 + context.get_duration(Timeouts::QUEUEING_DELAY)
                 && ranges.last().is_some_and(|range| range.start.get() >= batch.start)
             {
                 self.is_queueing = false;
@@ -299,7 +303,8 @@ impl Sender {
             return;
         }
         let stall_time = context.now - self.advanced_at;
-        let interval = self.round_trip.get_mean().max(stall_time / 2).min(context.get_suspicion_timeout() / 2);
+        let interval =
+            self.round_trip.get_mean().max(stall_time / 2).min(context.get_duration(Timeouts::MAX_REPETITION_INTERVAL));
         let is_due = context.now - self.retransmitted_at >= interval;
         let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
         if is_due {

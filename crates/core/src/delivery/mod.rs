@@ -29,6 +29,7 @@ use crate::sequencer::LargeGroups;
 use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
+use crate::timeouts::Timeouts;
 use crate::version::decode_versioned;
 use crate::{CopyBacklog, Time};
 use groups::Groups;
@@ -160,12 +161,13 @@ impl Delivery {
         clients.submit_due_requests(context);
         self.backlog_since =
             peek_frame(uplink.receiver.get_readable()).map(|_| self.backlog_since.unwrap_or(context.now));
-        let is_late =
-            self.backlog_since.is_some_and(|since| context.now - since > context.get_suspicion_timeout() / 20);
+        let is_late = self
+            .backlog_since
+            .is_some_and(|since| context.now - since > context.get_duration(Timeouts::MAX_DELIVERY_BACKLOG_AGE));
         let has_copy_backlog = context.output.get_copy_backlog() != CopyBacklog::Low;
         if has_copy_backlog {
             // The caller polls again only while it has copies left.
-            context.wake_at(context.now + context.get_suspicion_timeout() / 200);
+            context.wake_at(context.now + context.get_duration(Timeouts::COPY_BACKLOG_POLL_INTERVAL));
         }
         uplink.set_delivery_behind(context.now, is_late || has_copy_backlog);
         Ok(())

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::context::Context;
 use crate::ring::{Circulation, Ring};
+use crate::timeouts::Timeouts;
 
 /// An entry that every member must reach.
 struct ProgressTarget {
@@ -31,7 +32,8 @@ impl StalledMemberDetector {
         is_transferring: bool,
     ) -> Option<usize> {
         // An incomplete ring has the most work and the least tolerance, and a reformation would end its transfers.
-        let transfer_time = if is_transferring { 5 * context.get_suspicion_timeout() } else { Duration::ZERO };
+        let transfer_time =
+            if is_transferring { context.get_duration(Timeouts::TRANSFER_STALL) } else { Duration::ZERO };
         // In a large ring, a healthy member can need many requests to find a holder of an entry that most have lost.
         let search_time = 2 * context.get_max_retry_interval() * (ring.get_member_count() / 10).min(20) as u32;
         let (now, summary) = (context.now, circulation.summary?);

@@ -15,6 +15,7 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::delay_estimator::DelayEstimator;
 use crate::failure_domains::count_by_domain;
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 /// The least time for which a backup may lag behind the first one that has answered.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
@@ -98,7 +99,7 @@ impl Backups {
 
     pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {
         if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.slot == slot) {
-            candidate.avoided_until = context.now + 3 * context.get_suspicion_timeout();
+            candidate.avoided_until = context.now + context.get_duration(Timeouts::BACKUP_AVOIDANCE);
         }
     }
 
@@ -108,7 +109,7 @@ impl Backups {
     pub fn get_bypass_time(&self, context: &Context, sent_at: Time, first_ack_delay: Option<Duration>) -> Time {
         match first_ack_delay {
             Some(delay) => sent_at + 3 * delay.max(self.ack_delay.get_mean()) + MIN_BYPASS_DELAY,
-            None => sent_at + context.get_suspicion_timeout() + 2 * self.ack_delay.get_mean(),
+            None => sent_at + context.get_duration(Timeouts::FIRST_BACKUP_WAIT) + 2 * self.ack_delay.get_mean(),
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::delay_estimator::DelayEstimator;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::stream::Streams;
+use crate::timeouts::Timeouts;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// No batch starts while the released records that wait for the log add up to this.
@@ -64,12 +65,16 @@ impl Intake {
 
     /// A push only has to arrive before its descriptor is committed, so it waits for a part of that time.
     pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
-        (self.ordering_delay.get_mean() / 2).min(MAX_PUSH_INTERVAL).min(context.get_suspicion_timeout() / 6)
+        (self.ordering_delay.get_mean() / 2).min(MAX_PUSH_INTERVAL).min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
     }
 
     /// One batch per round trip. A host that is short of CPU time gains more from larger batches.
     fn get_batch_interval(&self, context: &Context) -> Duration {
-        self.backups.ack_delay.get_mean().min(MAX_BATCH_INTERVAL).min(context.get_suspicion_timeout() / 20)
+        self.backups
+            .ack_delay
+            .get_mean()
+            .min(MAX_BATCH_INTERVAL)
+            .min(context.get_duration(Timeouts::MAX_INTAKE_INTERVAL))
     }
 
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
@@ -92,7 +97,7 @@ impl Intake {
         // Without followers, records go from the streams to the log once the intake has drained.
         let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
         if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
-            let is_ordering = context.now - self.ordered_at < context.get_suspicion_timeout() / 4;
+            let is_ordering = context.now - self.ordered_at < context.get_duration(Timeouts::LOAD_FEEDBACK_DELAY);
             self.window.update_size(context, load, is_ordering);
             let budget_bytes = self.compute_batch_bytes();
             if budget_bytes > 0 && !load.is_backlog_full {
@@ -138,7 +143,7 @@ impl Intake {
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
                 self.ordered_at = context.now;
-            } else if context.now - taken_at < 3 * context.get_suspicion_timeout() {
+            } else if context.now - taken_at < context.get_duration(Timeouts::UNORDERED_BATCH_LIFETIME) {
                 break;
             }
             self.unordered.pop_front();

@@ -27,6 +27,7 @@ use crate::item::Item;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::stream::{ItemStore, PayloadSource, Streams};
+use crate::timeouts::Timeouts;
 use fetcher::Fetcher;
 pub(crate) use intake::Intake;
 use links::{LinkMessage, Links, Recipients};
@@ -114,7 +115,7 @@ impl PayloadExchange {
 
     /// Most items are acknowledged within this delay, and then need no new holder.
     fn schedule_scan(&mut self, context: &Context) {
-        self.scan_at = self.scan_at.min(context.now + 2 * context.get_suspicion_timeout());
+        self.scan_at = self.scan_at.min(context.now + context.get_duration(Timeouts::HOLDER_SCAN_DELAY));
     }
 
     pub fn handle_datagram(
@@ -247,7 +248,9 @@ impl PayloadExchange {
         let Some(slot) = self.slot else { return };
         self.scan_items(context, sequencer, items, slot);
         self.fetcher.poll_fetches(context, sequencer, slot, &mut self.links);
-        if self.store.needs_sweep() && context.check_interval(&mut self.sweep_at, context.get_suspicion_timeout() / 2) {
+        if self.store.needs_sweep()
+            && context.check_interval(&mut self.sweep_at, context.get_duration(Timeouts::PAYLOAD_SWEEP_INTERVAL))
+        {
             self.store.sweep_payloads(context.now, sequencer);
         }
     }

@@ -106,7 +106,7 @@ impl Planner {
         let replicated = &mut upstream.replicated;
         self.poll_transfers(context, ring, replicated);
         let sequencer = &replicated.sequencer;
-        let interval = context.get_suspicion_timeout() / 10;
+        let interval = context.get_duration(Timeouts::PLAN_INTERVAL);
         // The summary shows that every member of this epoch has caught up and passed the token.
         if circulation.summary.is_none()
             || sequencer.ring.epoch != ring.config.epoch
@@ -143,7 +143,8 @@ impl Planner {
         }
         // After a failure, a snapshot would compete with the backlog that the stall has left.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
-            && context.now - *self.started_at.get_or_insert(context.now) < 3 * context.get_suspicion_timeout();
+            && context.now - *self.started_at.get_or_insert(context.now)
+                < context.get_duration(Timeouts::PROMOTION_DELAY);
         // A follower has the state of a member already.
         let mut promoted = Vec::new();
         if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
@@ -279,7 +280,7 @@ impl Planner {
         let Some(started_at) = ready.iter().map(|transfer| transfer.started_at).min() else { return Vec::new() };
         // A reformation ends the other transfers, so they get as much time again as the first one took.
         let ready_at = *self.ready_at.get_or_insert(now);
-        let has_waited = now - ready_at > (ready_at - started_at).max(3 * context.get_suspicion_timeout());
+        let has_waited = now - ready_at > (ready_at - started_at).max(context.get_duration(Timeouts::MIN_LEARNER_WAIT));
         let is_due = is_reforming || ready.len() == self.transfers.len() || has_waited;
         ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
     }
@@ -292,10 +293,10 @@ impl Planner {
                 return false;
             }
             let has_expired = now - transfer.started_at > 3 * context.config.settings.removal_timeout
-                || transfer.get_lag(now) > 30 * context.get_suspicion_timeout();
+                || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG);
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
-            let is_unreachable = transfer.get_silence(now) > 10 * context.get_suspicion_timeout();
+            let is_unreachable = transfer.get_silence(now) > context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
             if has_failed || is_unreachable {
                 self.demotions.record_demotion(now, slot, false);
             }

@@ -46,11 +46,11 @@ pub(super) struct Coordinator {
 
 /// The range over which the members' timeouts are spread, so that usually only one of them coordinates.
 pub(super) fn get_spread(context: &Context, ring: &Ring) -> Duration {
-    context.get_suspicion_timeout() / 10 + 10 * TIME_PER_MEMBER * ring.get_member_count() as u32
+    context.get_duration(Timeouts::COORDINATOR_SPREAD) + 10 * TIME_PER_MEMBER * ring.get_member_count() as u32
 }
 
 pub(super) fn get_phase_timeout(context: &Context, ring: &Ring) -> Duration {
-    context.get_suspicion_timeout() / 2 + 4 * get_retry_interval(context, ring)
+    context.get_duration(Timeouts::MIN_PHASE_TIMEOUT) + 4 * get_retry_interval(context, ring)
 }
 
 pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
@@ -62,7 +62,7 @@ pub(super) fn get_retry_interval(context: &Context, ring: &Ring) -> Duration {
 /// The further time that members get to answer while promoted ones may still be fetching the entries up to the cut.
 fn get_catch_up_time(context: &Context, ring: &Ring) -> Duration {
     let has_rotated = ring.known_hop > ring.get_member_count() as u64;
-    context.get_suspicion_timeout() * u32::from(!has_rotated && ring.has_promoted_member())
+    context.get_duration(Timeouts::PROMOTED_MEMBER_CATCH_UP) * u32::from(!has_rotated && ring.has_promoted_member())
 }
 
 /// How much longer than usual a working member may take to answer.
@@ -70,7 +70,7 @@ pub(super) fn get_reply_delay(context: &Context, ring: &Ring) -> Duration {
     // Streams keep a slow link full after the token has stopped, and a queue's peak is about twice its mean. The usual
     // wait has two retry intervals to spare.
     let queueing_delay = (2 * ring.max_member_delay).saturating_sub(2 * get_retry_interval(context, ring));
-    get_catch_up_time(context, ring) + queueing_delay.min(context.get_suspicion_timeout())
+    get_catch_up_time(context, ring) + queueing_delay.min(context.get_duration(Timeouts::MAX_QUEUED_REPLY_DELAY))
 }
 
 impl Coordinator {

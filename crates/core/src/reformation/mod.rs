@@ -15,6 +15,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
 use crate::ring::{Circulation, Ring, RingConfig};
+use crate::timeouts::Timeouts;
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
@@ -257,8 +258,8 @@ impl Reformation {
         let is_token_moving = coordinator.is_pre_voting() && context.now < timeout_at;
         if is_token_moving || context.check_deadline(coordinator.expires_at) {
             if std::mem::take(&mut self.has_late_grant) && !is_token_moving {
-                let suspicion_timeout = context.get_suspicion_timeout();
-                ring.retry_margin = (ring.retry_margin + suspicion_timeout / 10).min(2 * suspicion_timeout);
+                ring.retry_margin = (ring.retry_margin + context.get_duration(Timeouts::RETRY_MARGIN_STEP))
+                    .min(context.get_duration(Timeouts::MAX_RETRY_MARGIN));
             }
             self.coordinator = None;
             self.backoff_until = context.now + context.draw_duration(2 * spread);

@@ -9,15 +9,16 @@ use crate::datagram::Control;
 use crate::record::ControlRecord;
 use crate::sequencer::{Divergence, Sequencer};
 use crate::status::Event;
+use crate::timeouts::Timeouts;
 
 /// In checkpoint intervals: when a replica other than the leader requests a checkpoint, because only its own sequencer
 /// may have changed.
 const FALLBACK_INTERVAL_COUNT: u32 = 4;
 /// Likewise: how long a diverged replica waits for the log to order its report.
-const REPORT_TIMEOUT_COUNT: u32 = 10;
+const REPORT_INTERVAL_COUNT: u32 = 10;
 
 fn get_checkpoint_interval(context: &Context) -> Duration {
-    context.get_suspicion_timeout() / 2
+    context.get_duration(Timeouts::DIGEST_INTERVAL)
 }
 
 #[derive(Default)]
@@ -64,7 +65,7 @@ impl Upstream {
     pub fn poll_divergence(&mut self, context: &mut Context) -> bool {
         let Some(divergence) = self.replicated.sequencer.find_divergence(self.incarnation) else { return false };
         let diverged_at = *self.digest_check.diverged_at.get_or_insert(context.now);
-        let deadline = diverged_at + REPORT_TIMEOUT_COUNT * get_checkpoint_interval(context);
+        let deadline = diverged_at + REPORT_INTERVAL_COUNT * get_checkpoint_interval(context);
         if divergence == Divergence::Unreported && !context.check_deadline(deadline) {
             return false;
         }

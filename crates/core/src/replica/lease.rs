@@ -32,7 +32,7 @@ fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
 }
 
 pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
-    compute_lease_duration(&context.config.settings, context.get_suspicion_timeout(), MAX_DAEMON_COUNT)
+    compute_lease_duration(&context.config.settings, context.config.settings.suspicion_timeout, MAX_DAEMON_COUNT)
 }
 
 fn compute_lease_duration(settings: &Settings, suspicion_timeout: Duration, host_count: usize) -> Duration {

@@ -12,6 +12,7 @@ use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
+use crate::timeouts::Timeouts;
 use crate::{InputDeferral, Time};
 
 /// A member that holds more unapplied or uncommitted entries stops the admission of client records.
@@ -259,7 +260,7 @@ impl Member {
             self.forwarding.visit_token(token, index, if has_lease { budget_bytes } else { 0 }, &mut add_record);
         self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
         let mut load = self.upstream.measure_load(context, &conditions);
-        let max_apply_lag = context.get_suspicion_timeout() / 4 + conditions.rotation_time;
+        let max_apply_lag = context.get_duration(Timeouts::MAX_APPLY_LAG) + conditions.rotation_time;
         load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit

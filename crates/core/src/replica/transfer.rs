@@ -27,6 +27,7 @@ use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
 use crate::stream::{Archive, ItemStore};
+use crate::timeouts::Timeouts;
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
 /// Bytes that either end handles in one poll.
@@ -226,7 +227,7 @@ impl Transfer {
             write_part(output, &Part::Checkpoint(seq));
             self.checkpoint =
                 Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, is_conclusive });
-            self.next_checkpoint_at = now + context.get_suspicion_timeout() / 10;
+            self.next_checkpoint_at = now + context.get_duration(Timeouts::LEARNER_CHECKPOINT_INTERVAL);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Time;
 use crate::context::Context;
+use crate::timeouts::Timeouts;
 
 /// A repair outweighs this many first transmissions, so a loss of over a third is a failure.
 const REPAIR_WEIGHT: u32 = 2;
@@ -28,6 +29,6 @@ impl MulticastCheck {
 
     pub fn has_failed(&self, context: &Context) -> bool {
         let duration = self.repair_times.1 - self.repair_times.0;
-        self.excess > MAX_EXCESS / 2 && duration > 2 * context.get_suspicion_timeout()
+        self.excess > MAX_EXCESS / 2 && duration > context.get_duration(Timeouts::MULTICAST_FAILURE_PERIOD)
     }
 }

@@ -3,6 +3,7 @@
 use super::Token;
 use crate::Time;
 use crate::context::Context;
+use crate::timeouts::Timeouts;
 
 /// Entry bytes in one rotation are limited to this, plus [`WINDOW_BYTES_PER_MEMBER`] for each member.
 pub(super) const BASE_WINDOW_BYTES: usize = 1 << 20;
@@ -49,7 +50,7 @@ impl Window {
 
     fn adapt_growth(&mut self, context: &Context, token: &Token, window_bytes: usize) {
         let rotation = context.now - std::mem::replace(&mut self.visited_at, context.now);
-        if rotation > context.get_suspicion_timeout() * 2 / 3 {
+        if rotation > context.get_duration(Timeouts::MAX_GROWING_ROTATION) {
             self.growth_bytes -= self.growth_bytes.div_ceil(8);
         } else if token.rotation_bytes >= window_bytes / 4 * 3 {
             self.growth_bytes = (self.growth_bytes + BASE_WINDOW_BYTES / 8).min(MAX_GROWTH_BYTES);

@@ -9,6 +9,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 /// About the least that a delivery costs a daemon. No upstream admits faster.
 const MIN_DELIVERY_TIME: Duration = Duration::from_nanos(150);
@@ -30,7 +31,7 @@ pub(crate) struct DensePacer {
 
 impl DensePacer {
     pub fn is_active(&self, context: &Context) -> bool {
-        self.clock > Time(0) && context.now - self.clock < context.get_suspicion_timeout()
+        self.clock > Time(0) && context.now - self.clock < context.get_duration(Timeouts::DENSE_ACTIVITY_LIFETIME)
     }
 
     pub fn update_share(&mut self, context: &Context, sequencer: &Sequencer, conditions: &RingConditions) {

@@ -17,6 +17,7 @@ use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
+use crate::timeouts::Timeouts;
 pub(crate) use archive::Archive;
 pub use daemon_stream::AwaitedPayload;
 use daemon_stream::Backlog;
@@ -166,7 +167,7 @@ impl Streams {
             let total_leaf_delay_us: u32 =
                 self.streams.iter().map(|stream| u32::from(stream.channel.received_pacing_us)).sum();
             let delay = Duration::from_micros((total_leaf_delay_us / stream_count).into()) + context.read_delay;
-            let max_interval = context.get_suspicion_timeout() / 6;
+            let max_interval = context.get_duration(Timeouts::MAX_BATCH_DELAY);
             let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY).min(max_interval);
             // A backlog comes in waves, so its effect decays slowly. It may cost more delay, because refusals would follow.
             self.backlog_interval = (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG))

@@ -13,15 +13,13 @@ use ordercast_wire::request::{Content, Request, Service};
 use crate::Time;
 use crate::context::Context;
 use crate::sequencer::LargeGroups;
+use crate::timeouts::Timeouts;
 
 /// The deliveries on one daemon that fill a window. They take about 10 ms.
 const WINDOW_DELIVERY_COUNT: u32 = 64 << 10;
 /// A message with this many deliveries fills its window alone. Its copies take longer than ordering the next one, and
 /// the origin's other clients wait for the copies of each message in the window.
 const EXCLUSIVE_DELIVERY_COUNT: usize = 3 * WINDOW_DELIVERY_COUNT as usize;
-/// Such a message keeps its window for `suspicion_timeout` divided by this after it is ordered. Its recipients report
-/// in that time that they are behind, before further messages are ordered.
-const RELEASE_DELAY_DIVISOR: u32 = 10;
 /// The joins and leaves that fill a group's window. The origin does not know the group's size at their positions.
 const GROUP_CHANGE_COUNT: u32 = 32;
 /// A connection's unordered changes beyond that number, usually of different groups, share one window of this many.
@@ -117,7 +115,7 @@ impl GroupWindows {
     /// Returns the delayed charges whose release is due, and schedules a poll for the others.
     #[inline]
     pub fn take_due_charges(&mut self, context: &mut Context) -> Vec<Charge> {
-        let new_release_at = context.now + context.get_suspicion_timeout() / RELEASE_DELAY_DIVISOR;
+        let new_release_at = context.now + context.get_duration(Timeouts::EXCLUSIVE_WINDOW_HOLD);
         self.delayed_charges
             .extract_if(.., |(_, release_at)| context.check_deadline(*release_at.get_or_insert(new_release_at)))
             .map(|(charge, _)| charge)
