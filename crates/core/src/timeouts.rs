@@ -46,6 +46,9 @@ impl Timeouts {
     /// A daemon that returns from a shorter silence has a higher limit, up to this, for the lifetime below.
     pub const MAX_STALL: Timeout = Timeout::from_millis(400);
     pub const STALL_LIFETIME: Timeout = Timeout::from_millis(60_000);
+    /// A ring member's stall above this raises the limit of all members, for the lifetime below.
+    pub const MIN_MEMBER_STALL: Timeout = Timeout::from_millis(33);
+    pub const MEMBER_STALL_LIFETIME: Timeout = Timeout::from_millis(3000);
     /// The least limit on a path that is younger than [`Self::NEW_PATH_AGE`].
     pub const NEW_PATH_SILENCE_LIMIT: Timeout = Timeout::from_millis(250);
     pub const NEW_PATH_AGE: Timeout = Timeout::from_millis(600);
@@ -289,6 +292,7 @@ assert_shorter!(FEED_HEARTBEAT_DELAY, 6 * HEARTBEAT_INTERVAL => MIN_SILENCE_LIMI
 assert_shorter!(IDLE_SILENCE => IDLE_HEARTBEAT_DELAY);
 assert_shorter!(IDLE_HEARTBEAT_DELAY => MIN_SILENCE_LIMIT);
 assert_shorter!(MAX_STALL => LATE_PERIOD);
+assert_shorter!(2 * MAX_STALL, 2 * LEASE_ROUND_INTERVAL => BASE_LEASE);
 assert_shorter!(MAX_STALL => MAX_FOLLOWER_LAG);
 assert_shorter!(NEW_PATH_SILENCE_LIMIT => MAX_SILENCE_LIMIT);
 // A stall that is too short for a suspension as silent does not start a late period that the next one completes.

@@ -118,6 +118,8 @@ pub(crate) enum RingMessage {
     ForwardedRecords(ForwardedRecords),
     /// Asks the leader to release an idle token.
     TokenRequest,
+    /// The sender has just returned from a stall of this length. It counts in any epoch.
+    Stall(std::time::Duration),
     /// Asks for fragments of entries, by `seq`.
     RepairRequest(Vec<(u64, FragmentSet)>),
     /// Provokes a [`Control::Decided`] from a daemon in a later epoch.

@@ -50,10 +50,11 @@ fn get_control_kind(message: &Control) -> &'static str {
             RingMessage::Token(_) => "Token",
             RingMessage::Progress { .. } | RingMessage::TokenRequest | RingMessage::EpochQuery => "Progress",
             RingMessage::ForwardedRecords(_) => "ForwardedRecords",
+            RingMessage::Stall(_) => "Heartbeat",
             RingMessage::RepairRequest(_) => "RepairRequest",
             RingMessage::Reformation(message) => match message {
                 ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
-                ReformationMessage::Heartbeat => "Heartbeat",
+                ReformationMessage::Heartbeat(_) => "Heartbeat",
                 ReformationMessage::Prepare(_) => "Prepare",
                 ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
                 ReformationMessage::Accept { .. } => "Accept",

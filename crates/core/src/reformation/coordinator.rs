@@ -169,6 +169,11 @@ impl Coordinator {
 
     /// Moves to the next phase if the replies allow it. Returns the decision after the last one.
     pub fn advance_phase(&mut self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> Option<RingConfig> {
+        // A member can begin to stall at any time, and the report of another's stall can arrive during the wait.
+        if let Phase::Prepare { wait_until, .. } = &mut self.phase {
+            let extension = self.phase_started_at + ring.stalls.get_min_limit(context) - *wait_until;
+            (*wait_until, self.expires_at) = (*wait_until + extension, self.expires_at + extension);
+        }
         let has_quorum = is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies);
         match &self.phase {
             Phase::PreVote if has_quorum => self.begin_prepare(context, ring),

@@ -31,10 +31,8 @@ impl Heartbeats {
             && context.check_deadline(start)
             && context.check_interval(&mut self.send_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
         {
-            let others = ring.config.members.iter().enumerate().filter(|&(index, _)| Some(index) != ring.index);
-            let destinations = Vec::from_iter(others.map(|(_, member)| member.address));
-            let message = ring.wrap_message(RingMessage::Reformation(ReformationMessage::Heartbeat));
-            context.broadcast_control(&destinations, &message);
+            let longest_stall = ring.stalls.get_longest_stall(context.now);
+            ring.broadcast_message(context, RingMessage::Reformation(ReformationMessage::Heartbeat(longest_stall)));
         }
     }
 
@@ -42,6 +40,6 @@ impl Heartbeats {
     pub fn is_member_silent(&self, context: &Context, ring: &Ring, member_index: usize) -> bool {
         ring.get_member_count() <= MAX_MEMBER_COUNT
             && context.now - self.received_at[member_index].max(ring.get_activity_time())
-                >= context.get_duration(Timeouts::MIN_SILENCE_LIMIT)
+                >= context.get_duration(Timeouts::MIN_SILENCE_LIMIT).max(ring.stalls.get_min_limit(context))
     }
 }

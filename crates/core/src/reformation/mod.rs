@@ -9,6 +9,8 @@ mod redundancy;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -58,8 +60,8 @@ pub(crate) enum ReformationMessage {
     Accepted(Ballot),
     /// The receiver has promised this higher ballot.
     Rejected(Ballot),
-    /// The sender is running, and its token is overdue.
-    Heartbeat,
+    /// The sender is running, and its token is overdue. It states the members' longest stall, for promoted ones.
+    Heartbeat(Duration),
 }
 
 /// One member's state for one epoch, as a voter and possibly as a coordinator.
@@ -163,7 +165,10 @@ impl Reformation {
                     None
                 })
             }
-            ReformationMessage::Heartbeat => return self.heartbeats.record_heartbeat(context.now, sender_index),
+            ReformationMessage::Heartbeat(stall) => {
+                ring.stalls.record_stall(context, stall);
+                return self.heartbeats.record_heartbeat(context.now, sender_index);
+            }
             ReformationMessage::Rejected(ballot) => return self.yield_to_ballot(context, ring, ballot),
             ReformationMessage::PreVoteGranted(ballot)
                 if self.coordinator.as_ref().is_none_or(|coordinator| coordinator.ballot != ballot) =>
@@ -205,8 +210,11 @@ impl Reformation {
             // Under loss an attempt needs many retransmissions, and a fixed time would let each preempt the last.
             let timeout = coordinator::get_phase_timeout(context, ring)
                 + 4 * self.preempted_count * coordinator::get_retry_interval(context, ring);
-            self.backoff_until =
-                context.now + coordinator::get_reply_delay(context, ring) + timeout + context.draw_duration(timeout);
+            self.backoff_until = context.now
+                + coordinator::get_reply_delay(context, ring)
+                + ring.stalls.get_min_limit(context)
+                + timeout
+                + context.draw_duration(timeout);
         }
     }
 
@@ -249,7 +257,8 @@ impl Reformation {
         }
         self.poll_acceptance(context, ring, circulation);
         let spread = coordinator::get_spread(context, ring);
-        let timeout = circulation.get_conditions(context).get_reformation_timeout();
+        let timeout =
+            circulation.get_conditions(context).get_reformation_timeout().max(ring.stalls.get_min_limit(context));
         let timeout_at = ring.get_activity_time() + timeout + spread.mul_f32(self.jitter);
         if self.coordinator.is_none() && context.check_deadline(timeout_at.max(self.backoff_until)) {
             self.coordinator = Some(Coordinator::new(context, ring, self.take_ballot(), None));

@@ -149,7 +149,7 @@ impl Epoch {
         for (destination, bytes) in self.environment.take_datagrams() {
             let message = decode_message(&bytes);
             let (description, is_heartbeat) =
-                (describe_message(&message), matches!(message, ReformationMessage::Heartbeat));
+                (describe_message(&message), matches!(message, ReformationMessage::Heartbeat(_)));
             self.members[destination].inbox.push((source, message));
             if !is_heartbeat && self.sent_messages.insert((source, destination, description.clone())) {
                 match new_messages.last_mut().filter(|(_, last)| *last == description) {
@@ -207,7 +207,7 @@ fn describe_message(message: &ReformationMessage) -> String {
             format!("Accept {} {} holder=m{holder_index}", describe_ballot(ballot), describe_config(proposal))
         }
         ReformationMessage::Accepted(ballot) => format!("Accepted {}", describe_ballot(ballot)),
-        ReformationMessage::Heartbeat => "Heartbeat".into(),
+        ReformationMessage::Heartbeat(_) => "Heartbeat".into(),
         ReformationMessage::Rejected(ballot) => format!("Rejected promised={}", describe_ballot(ballot)),
     }
 }

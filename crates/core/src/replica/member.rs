@@ -91,7 +91,7 @@ impl Member {
             RingMessage::Reformation(message) => {
                 self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message);
             }
-            RingMessage::RepairRequest(_) | RingMessage::EpochQuery => {}
+            RingMessage::RepairRequest(_) | RingMessage::Stall(_) | RingMessage::EpochQuery => {}
         }
     }
 
@@ -143,6 +143,7 @@ impl Member {
 
     /// Returns the next ring if this member has just decided it.
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
+        self.ring.report_own_stall(context);
         self.circulation.poll_entries(context, &self.ring);
         // Their records can join this visit.
         self.upstream.feeds.receive_messages(context);

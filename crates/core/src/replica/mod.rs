@@ -27,6 +27,7 @@ use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{GenerationSettings, Sequencer};
 use crate::status::ReformationReason;
 use crate::stream::ItemStore;
+use crate::timeouts::Timeouts;
 use follower::Follower;
 use incremental_drop::IncrementalDrop;
 use lease::NewVoters;
@@ -271,6 +272,9 @@ impl Replica {
             self.measure_lateness(context);
         }
         let Some(ring) = self.get_ring_mut() else { return };
+        if let RingMessage::Stall(stall) = message {
+            ring.stalls.record_stall(context, stall);
+        }
         if !ring.check_epoch(context, source, generation, epoch, false) {
             return;
         }
@@ -500,6 +504,9 @@ impl Replica {
                 false
             }
             Stage::Retired { ring, since, voter } => {
+                if context.now - *since < context.get_duration(Timeouts::MIN_SILENCE_LIMIT) {
+                    ring.report_own_stall(context);
+                }
                 if let Some(voter) = voter {
                     ring.poll_repair(context, voter.circulation.get_rotation_time());
                     voter.reformation.poll_acceptance(context, ring, &voter.circulation);

@@ -10,6 +10,7 @@ mod log;
 mod multicast;
 mod pacer;
 mod repair;
+mod stalls;
 mod token;
 mod visit_limit;
 mod window;
@@ -35,6 +36,7 @@ pub(crate) use log::FragmentSet;
 use log::{Fragment, Log};
 use multicast::MulticastCheck;
 use repair::Repair;
+use stalls::MemberStalls;
 pub(crate) use token::{LeaseState, Load, Summary, Token};
 
 /// Entries that every member holds are kept up to this size, for a learner that is about to be promoted.
@@ -60,6 +62,7 @@ pub(crate) struct Ring {
     pub known_hop: u64,
     /// When the token was last known to move, or the epoch began.
     pub progress_at: Time,
+    pub stalls: MemberStalls,
     /// The highest entry of this epoch whose first transmission has begun to arrive, and when it did.
     last_entry: (u64, Time),
     /// Measured on the hop to the successor.
@@ -91,6 +94,7 @@ impl Ring {
             acknowledgements: None,
             known_hop: 0,
             progress_at: now,
+            stalls: MemberStalls::default(),
             last_entry: (0, now),
             round_trip: DelayEstimator::default(),
             retry_margin: Duration::ZERO,
@@ -323,6 +327,12 @@ impl Ring {
     pub fn wrap_message(&self, message: RingMessage) -> Control {
         let RingConfig { generation, epoch, .. } = self.config;
         Control::Ring { generation, epoch, sender_index: self.get_sender_index(), message }
+    }
+
+    pub fn broadcast_message(&self, context: &mut Context, message: RingMessage) {
+        let others = self.config.members.iter().enumerate().filter(|&(index, _)| Some(index) != self.index);
+        let destinations = Vec::from_iter(others.map(|(_, member)| member.address));
+        context.broadcast_control(&destinations, &self.wrap_message(message));
     }
 
     pub fn send_message(&self, context: &mut Context, member_index: usize, message: RingMessage) {

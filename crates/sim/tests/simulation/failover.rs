@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_core::Time;
-use ordercast_core::status::Role;
-use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, SendCounts, Trigger, WorkloadParameters};
+use ordercast_core::status::{Event, ReformationReason, Role};
+use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, SendCounts, StallPattern, Trigger, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, get_wait};
 
@@ -54,6 +54,25 @@ fn member_that_stalls_during_a_reformation_stays_on_the_ring() {
     let stalled = *loaded.ring.iter().find(|&&member| member != crashed && member != coordinator).unwrap();
     loaded.run_fault(Fault::Pause(vec![stalled]), 40 * MILLISECOND);
     loaded.finish_run().assert_only_affected(&[crashed]);
+}
+
+/// Members can be excluded only until the first has returned from its stall, which is within two token timeouts.
+#[test]
+fn stalls_of_every_daemon_do_not_exclude_one_member_after_another() {
+    for seed in 0..8 {
+        let mut parameters = Parameters { seed, ..build_parameters(30) };
+        parameters.tuning.replica_count = Some(if seed % 2 == 0 { 9 } else { 20 });
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let pattern =
+            StallPattern { run_time: Duration::ZERO..=SECOND, stall_time: 50 * MILLISECOND..=300 * MILLISECOND };
+        loaded.run_fault(Fault::Stalls(Vec::from_iter(0..30), pattern), 3 * SECOND);
+        let outcome = loaded.finish_run();
+        outcome.assert_no_disconnect();
+        let exclusion_count = outcome.count_events(|event| {
+            matches!(event, Event::Reformation { reason: ReformationReason::TokenTimeout, removed, .. } if !removed.is_empty())
+        });
+        assert!(exclusion_count <= 2, "seed {seed}: {exclusion_count} reformations excluded members");
+    }
 }
 
 /// Cuts off `count` random minorities in turn, 1.2 per second. Returns the hosts and the time of each partition.
