@@ -1,5 +1,7 @@
 # When silence means failure
 
+[Late leaves](late-leaves.md) has since replaced the rules for lagging leaves and most of the allowances below.
+
 ## Problem
 
 The starting design suspends any daemon that is silent for 100 ms, on the ground that a false suspicion costs little. On a CPU-starved machine that was wrong.
