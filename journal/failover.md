@@ -7,12 +7,18 @@ On 100 hosts at 150,000 sends/s, other clients waited 1.3 s after a member's pau
 `crates/sim/examples/failover.rs` does. It has round trips of 2 to 3 ms, limited links, and on every daemon a stall of up to 40 ms about once a second. At full size a member's pause cost 1,284 ms, but one run took 4 minutes.
 The figures below are single runs with `--daemon-count 110 --replica-count 50 --rate 30000 --link-mbit-s 150`, which has the same shape. Without a fault its longest wait is about 125 ms.
 
-| Fault | Before | After |
-| --- | --- | --- |
-| A member pauses | 920 ms, with refusals | 462 ms, before the last changes to the token timeout |
-| A member crashes | Not run | 361 ms. Latency is normal after 0.4 s, and every role is filled after 0.6 s |
-| A follower pauses | 262 ms | 254 ms |
-| A tenth of the daemons crash | Not run | 609 ms. Latency is normal and every role is filled after 0.8 s |
+| Fault | Before | After | Every role is filled after |
+| --- | --- | --- | --- |
+| A member pauses | 920 ms, with refusals | 428 ms | 0.64 s |
+| A member crashes | Not run | 428 ms | 0.64 s |
+| A follower pauses | 262 ms | 252 ms | 0.25 s |
+| A leaf pauses | Not run | 169 ms | |
+| A tenth of the daemons crash | Not run | 789 ms | 1.06 s |
+
+No send was refused afterwards. Before the longer limits for [stalling hosts](#a-general-stall) and the new detector of slow replicas, the two crashes cost 361 and 609 ms.
+
+One run of `torvane.toml` with real daemons, on a shared machine with 32 cores, had waits of 209 ms for a leaf's pause, 281 ms for a member's pause and 277 ms for its crash.
+Detection took 165 to 178 ms of that, probably because slow acknowledgements had raised the silence limit. The goal of 200 ms is not met.
 
 The changes of the next two sections were not measured separately. The first shortened the stall from 255 to about 150 ms.
 
