@@ -27,7 +27,7 @@ fn set_bit(words: &mut Words, slot: Slot) {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Slots {
+pub(crate) enum Slots {
     /// Ascending.
     List([Slot; MAX_LISTED_SLOT_COUNT]),
     /// Copied on write.

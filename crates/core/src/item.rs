@@ -122,7 +122,7 @@ pub(crate) struct MemberStateChange {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Content {
+pub(crate) enum Content {
     /// The frame has the position, the first `field_count` of `fields`, and `body`, which usually is part of a log entry.
     /// Most replicas never write it.
     Frame {

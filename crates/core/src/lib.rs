@@ -25,6 +25,8 @@ mod dynamic_settings;
 mod failure_detector;
 mod failure_domains;
 mod feed;
+#[cfg(test)]
+mod fixtures;
 mod group_table;
 mod host_change;
 mod host_list;

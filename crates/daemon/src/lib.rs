@@ -7,6 +7,8 @@ mod clock;
 pub mod config;
 mod envelope;
 mod event_loop;
+#[cfg(test)]
+mod fixtures;
 mod logging;
 mod monitoring;
 mod network;

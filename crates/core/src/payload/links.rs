@@ -32,7 +32,7 @@ pub(super) fn get_max_transfer_time(byte_count: usize) -> Duration {
 pub(super) type Recipients = SmallVec<[Slot; 12]>;
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum LinkMessage<'a> {
+pub(crate) enum LinkMessage<'a> {
     /// `position` is one at which the origin was admitted. A backup pushes the payload to `recipients`.
     Payload {
         id: PayloadId,

@@ -30,7 +30,8 @@ use crate::stream::{ItemStore, PayloadSource, Streams};
 use crate::timeouts::Timeouts;
 use fetcher::Fetcher;
 pub(crate) use intake::Intake;
-use links::{LinkMessage, Links, Recipients};
+pub(crate) use links::LinkMessage;
+use links::{Links, Recipients};
 use splitter::Splitter;
 use store::PayloadStore;
 

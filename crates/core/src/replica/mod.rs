@@ -34,6 +34,8 @@ use lease::NewVoters;
 pub(crate) use lease::{estimate_voter_wait, get_max_lease_duration};
 pub(crate) use member::Member;
 use transfer::Learner;
+#[cfg(test)]
+pub(crate) use transfer::Part;
 pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number, poll_export};
 pub(crate) use upstream::Upstream;
 

@@ -39,7 +39,7 @@ const MAX_GROUP_BACKLOG_BYTES: usize = 1 << 20;
 
 /// In the order of the channel.
 #[derive(Clone, Serialize, Deserialize)]
-enum Part {
+pub(crate) enum Part {
     /// A chunk of the sequencer's export.
     Groups(Bytes),
     Start {

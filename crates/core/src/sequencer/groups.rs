@@ -38,7 +38,7 @@ const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Group {
+pub(crate) struct Group {
     pub daemons: DaemonSet,
     /// Boxed, because routing does not need it.
     pub membership: Box<Membership>,
@@ -50,7 +50,7 @@ pub(super) struct Group {
 const _: () = assert!(size_of::<usize>() != 8 || size_of::<(crate::routing::GroupName, Group)>() == 64);
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Membership {
+pub(crate) struct Membership {
     /// See [`GroupIndexes`].
     index: u32,
     /// Their `is_suspended` flags are not maintained here, so a suspension changes no group.

@@ -51,13 +51,16 @@ pub(crate) use divergence::Divergence;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
+pub(crate) use groups::Group;
 pub use groups::MAX_MEMBERSHIP_COST_BYTES;
-use groups::{Connections, Group, GroupIndexes};
+use groups::{Connections, GroupIndexes};
 pub(crate) use large_groups::{LargeGroups, WIDE_MEMBER_COUNT};
 pub(crate) use quorum::NonVotingMembers;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
 use safe::SafeMessages;
+#[cfg(test)]
+pub(crate) use safe::WaitingRecord;
 pub(crate) use settings::GenerationSettings;
 use stops::Stops;
 

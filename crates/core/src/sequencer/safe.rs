@@ -28,7 +28,7 @@ struct UnreleasedMessage {
 
 /// A connection's record behind one of its safe messages.
 #[derive(Serialize, Deserialize)]
-enum WaitingRecord {
+pub(crate) enum WaitingRecord {
     Inline(RecordType, Bytes),
     /// With the message's group names.
     Descriptor(PayloadRef, Bytes),
