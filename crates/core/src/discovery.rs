@@ -23,6 +23,8 @@ use crate::timeouts::Timeouts;
 const SWEEP_HOST_COUNT: usize = 3;
 /// Rounds in which a founder with a majority probes the hosts that have not answered.
 const SURVEY_ROUND_COUNT: u32 = 8;
+const HOSTS_PER_INTERVAL_FACTOR: usize = 100;
+const MAX_INTERVAL_FACTOR: usize = 4;
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
@@ -41,8 +43,13 @@ pub(crate) struct Discovery {
     probe_at: Time,
 }
 
+/// Lengthens `interval` in a large cluster, in which all daemons send their requests to one founder.
+pub(crate) fn scale_request_interval(context: &Context, interval: Duration) -> Duration {
+    interval * (context.config.hosts.len() / HOSTS_PER_INTERVAL_FACTOR).clamp(1, MAX_INTERVAL_FACTOR) as u32
+}
+
 fn get_probe_interval(context: &Context) -> Duration {
-    context.get_duration(Timeouts::DISCOVERY_INTERVAL)
+    scale_request_interval(context, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {
