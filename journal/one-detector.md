@@ -53,6 +53,9 @@ A reformation no longer probes for loss. Each promise states how many of the mem
 
 Members had delays of 0.7 to 3.3 ms, and followers of 0.6 to 5.5 ms. Followers got 2 ms. Members kept 5 ms, because each replacement is a reformation, and one run shows little.
 
+A later run of 60 s replaced a member at a score of 206 against 194, and an overload of equal links in the simulator replaced one at 603 against 594.
+A member's delay below twice the threshold must now last for 2 s.
+
 ## Tests that changed
 
 - Faults that dropped or delayed only one kind of datagram, to stand for a bad link, now also affect pings.

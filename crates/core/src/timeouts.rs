@@ -129,6 +129,8 @@ impl Timeouts {
     /// The mean delay of pings that each role tolerates among replicas that are not late at all.
     pub const FOLLOWER_LATENESS: Timeout = Timeout::from_millis(2);
     pub const MEMBER_LATENESS: Timeout = Timeout::from_millis(5);
+    /// How long a member must be late if its score is below twice the threshold.
+    pub const MARGINAL_LATENESS_DURATION: Timeout = Timeout::from_millis(2000);
     pub const LATENESS_REPORT_INTERVAL: Timeout = Timeout::from_millis(100);
     /// What a replica with an unusual load tolerates instead, once that load is longer than a burst.
     pub const LOADED_LATENESS: Timeout = Timeout::from_millis(25);

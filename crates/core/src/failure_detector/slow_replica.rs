@@ -59,6 +59,8 @@ struct Report {
     number: u64,
     /// The last period with an unusual load, and with samples from that load.
     load_period: Range<Time>,
+    /// Since when the score has been above the threshold.
+    excess_since: Option<Time>,
     is_slow: bool,
 }
 
@@ -128,8 +130,13 @@ impl SlowReplicaDetector {
                     report.record_unusual_load(context);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
-                let is_exempt = report.does_load_explain_delay(context, tolerated_delay);
-                report.is_slow = if was_slow { score > threshold / 2 } else { score > threshold && !is_exempt };
+                let is_lossy = 2 * sustained.compute_loss_score() > score;
+                let is_excessive = score > threshold && !report.does_load_explain_delay(context, tolerated_delay);
+                report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
+                let is_marginal = !is_follower && !is_lossy && score < 2 * threshold;
+                let min_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION) * u32::from(is_marginal);
+                report.is_slow = report.excess_since.is_some_and(|since| context.now - since >= min_duration)
+                    || (was_slow && score > threshold / 2);
                 if report.is_slow && !was_slow {
                     let daemon = sequencer.get_daemon(slot).identity.name.clone();
                     let Lateness { delay_us, loss_permille } = sustained;
@@ -142,8 +149,7 @@ impl SlowReplicaDetector {
                     });
                 }
                 if report.is_slow {
-                    slow_replicas
-                        .push((score, SlowReplica { slot, is_lossy: 2 * sustained.compute_loss_score() > score }));
+                    slow_replicas.push((score, SlowReplica { slot, is_lossy }));
                 }
             }
         }

@@ -43,7 +43,8 @@ fn burst_that_fits_the_send_buffers_is_not_refused_and_drains_within_5_s() {
             get_max_backlog_bytes(cluster) < MAX_USUAL_BACKLOG_BYTES
         });
         assert_eq!(simulation.cluster.get_send_counts().refused, 0);
-        assert_eq!(loaded.finish_run().count_suspensions(), 0);
+        let outcome = loaded.finish_run();
+        assert_eq!((outcome.count_suspensions(), outcome.count_reformations()), (0, 0));
     }
 }
 
@@ -59,5 +60,6 @@ fn long_overload_is_refused_before_it_fills_the_send_buffers() {
     }
     assert!(loaded.simulation.cluster.get_send_counts().refused > 0);
     loaded.simulation.get_workload_mut().mean_interval = SECOND / USUAL_RATE;
-    assert_eq!(loaded.finish_run().count_suspensions(), 0);
+    let outcome = loaded.finish_run();
+    assert_eq!((outcome.count_suspensions(), outcome.count_reformations()), (0, 0));
 }
