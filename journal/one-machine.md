@@ -92,7 +92,7 @@ That profile is not of a saturated machine with 400 daemons, which is the next m
 
 ## Recovering the regression
 
-**Result:** the figures are again within the spread of 50e1c55's, except 64 groups per send. The targets of 300,000 sends/s, of 10 / 20 ms and of 0.7 times the latency of `torvane-safe` are still missed.
+**Result:** the figures at full load are again within the spread of 50e1c55's. `torvane-light`, `one-origin`, `large-payloads` and 64 groups per send remain slower. The targets of 300,000 sends/s, of 10 / 20 ms and of 0.7 times the latency of `torvane-safe` are still missed.
 
 | Cause, from profiles of both builds | Share | Change |
 | --- | --- | --- |
@@ -118,3 +118,16 @@ Runs of 3 s after 1 s, alternating, with the cores of steal time in parentheses 
 
 In both builds, the p99 of `peers-32` falls in each second of a run, to 3 to 4 ms in the third of a quiet one. The likely cause is first-touch page faults.
 A member's remaining profile is flat: copies 13%, wake-ups 11%, AES-GCM 11% and the sequencer 12%. The machine is full at its highest rate, with 10 cores for the members, 11 for the leaves and 4.6 for the generators.
+
+The other workloads, in runs of 2 s after 1 s. Each is the agreed p99, except for `all-safe`. `scale-1000`, `many-groups` and 3 daemons were not measured again.
+
+| Workload | 50e1c55 | 23ff69b |
+| --- | --- | --- |
+| `torvane`, 225,000/s | 2.8% refused, 30.2, 58.4 (1.2) | 36.9, 34.3, 36.4 |
+| `torvane-light` | 4.1, 4.2, 4.4 | 6.0 (0.4), 4.5, 6.4 (0.4) |
+| `peers-32` | 1.3, 1.4, 1.4 | 1.3, 1.5, 1.4 |
+| `shapes/one-origin` | 4.8, 5.0, 5.2 | 5.1, 5.8, 6.3 (0.4) |
+| `shapes/every-group` | 3.0, 3.2, 3.1 | 3.0, 3.1, 3.0 |
+| `shapes/all-safe` | 7.1, 8.0, 8.3 (0.5) | 12.9, 8.6, 7.5 |
+| `shapes/two-groups` | 3.9, 4.0, 4.5 (0.4) | 4.0, 4.3, 6.2 (1.6) |
+| `shapes/large-payloads` | 12.2, 12.5, 13.6 | 12.8, 14.5, 14.4 |
