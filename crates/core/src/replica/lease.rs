@@ -71,7 +71,7 @@ fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
         || count + retired_count > sequencer.ring.members.len() / 2
 }
 
-/// The daemons that have recently been admitted, each with the real time until which another generation may
+/// The daemons that have recently been admitted or resumed, each with the real time until which another generation may
 /// count it too, in ascending order. No lease from before that event covers such a daemon.
 #[derive(Default)]
 pub(super) struct NewVoters(Vec<(Slot, Time)>);

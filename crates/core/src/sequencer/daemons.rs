@@ -263,6 +263,9 @@ impl Sequencer {
                     Event::Suspension { daemon, reason }
                 }
                 StateChange::Resume => {
+                    if !self.waiting_daemons.contains(slot) {
+                        self.record_new_voter(slot);
+                    }
                     self.waiting_daemons.remove(slot);
                     Event::Resumption { daemon }
                 }

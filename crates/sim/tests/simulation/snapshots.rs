@@ -170,3 +170,47 @@ fn restore_without_a_lost_past_is_a_pause() {
         simulation.finish_run();
     }
 }
+
+fn run_restore_into_old_generation(pause: Duration) {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut parameters = build_ring_parameters(HOST_COUNT, 3);
+        parameters.settings.commit_copies = 2;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(2 * SECOND);
+        let host = select_host(&simulation.cluster, 4);
+        (simulation, host)
+    });
+    let ring = simulation.cluster.list_ring_members();
+    let [other_leaf, host] = [3, 4].map(|index| select_host(&simulation.cluster, index));
+    let (old_hosts, new_hosts) = (vec![ring[0], ring[1]], vec![ring[2], other_leaf]);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(old_hosts.clone()));
+    simulation.cluster.restart_daemons(&[ring[2], other_leaf, host]);
+    simulation.run_for(4 * SECOND);
+    let senders = [ring[0], other_leaf].map(|host| simulation.cluster.connect_client(host, "sender").unwrap());
+    let run_senders = |simulation: &mut Simulation, senders: &[ConnectionIndex], duration: Duration| {
+        for _ in 0..duration.as_millis() / 5 {
+            senders
+                .iter()
+                .for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["empty"], 10));
+            simulation.run_for(5 * MILLISECOND);
+        }
+    };
+    run_senders(&mut simulation, &senders, 200 * MILLISECOND);
+    let pause_fault = simulation.cluster.inject_fault(Fault::Pause(new_hosts.clone()));
+    simulation.cluster.heal_fault(partition);
+    simulation.cluster.inject_fault(Fault::Partition(new_hosts));
+    simulation.restore_snapshot(snapshot, Duration::ZERO);
+    run_senders(&mut simulation, &senders[..1], pause);
+    simulation.cluster.heal_fault(pause_fault);
+    for _ in 0..10 {
+        run_senders(&mut simulation, &senders, 200 * MILLISECOND);
+    }
+}
+
+/// The other generation still has a lease on the daemon, so the one that resumes it must wait.
+#[test]
+fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
+    for pause_ms in [0, 200, 500] {
+        run_restore_into_old_generation(pause_ms * MILLISECOND);
+    }
+}
