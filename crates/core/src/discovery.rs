@@ -45,7 +45,9 @@ pub(crate) struct Discovery {
 
 /// Lengthens `interval` in a large cluster, in which all daemons send their requests to one founder.
 pub(crate) fn scale_request_interval(context: &Context, interval: Duration) -> Duration {
-    interval * (context.config.hosts.len() / HOSTS_PER_INTERVAL_FACTOR).clamp(1, MAX_INTERVAL_FACTOR) as u32
+    let factor = (context.config.hosts.len() / HOSTS_PER_INTERVAL_FACTOR).min(MAX_INTERVAL_FACTOR) as u32;
+    // Clients wait for a quorum only for `removal_timeout`.
+    (factor * interval).min(context.config.settings.removal_timeout / 24).max(interval)
 }
 
 fn get_probe_interval(context: &Context) -> Duration {

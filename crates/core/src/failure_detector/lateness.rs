@@ -227,10 +227,10 @@ impl LatenessMeter {
     /// Returns a report for the leader, if one is due.
     pub fn poll_report(&mut self, context: &Context) -> Option<LatenessReport> {
         let (now, timeout) = (context.get_real_time(), context.get_duration(Timeouts::PING_TIMEOUT));
-        // Retransmissions are no load that would move with the role.
+        // Retransmissions are no load that would move with the role. Each has about the size of a ping.
         let counters = &context.counters;
         let repeated_count = counters.channel_retransmission_count + counters.entry_retransmission_count;
-        let repeated_bytes = repeated_count * context.config.settings.max_datagram_bytes as u64;
+        let repeated_bytes = repeated_count * PADDING_BYTES as u64;
         let pushed_bytes = context.output.get_pushed_bytes() as i64 - repeated_bytes as i64;
         let (reported_at, reported_bytes) = self.reported;
         if now - reported_at < context.get_duration(Timeouts::LATENESS_REPORT_INTERVAL) {

@@ -100,8 +100,13 @@ impl SlowReplicaDetector {
         self.reports.get(&slot).map_or(u32::MAX, |report| report.lateness.sustained.compute_score(tolerated_delay))
     }
 
-    /// Returns the slow replicas, the worst first.
-    pub fn list_slow_replicas(&mut self, context: &mut Context, sequencer: &Sequencer) -> Vec<SlowReplica> {
+    /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
+    pub fn list_slow_replicas(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        is_ring_busy: bool,
+    ) -> Vec<SlowReplica> {
         self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
         let max_age = MAX_MISSED_REPORT_COUNT * self.reports.len() as u64;
         for report in self.reports.values_mut().filter(|report| self.report_count - report.number > max_age) {
@@ -133,7 +138,8 @@ impl SlowReplicaDetector {
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let is_excessive = score > threshold && !report.does_load_explain_delay(context, tolerated_delay);
                 report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
-                let is_marginal = !is_follower && !is_lossy && score < 2 * threshold;
+                let is_bottleneck = is_ring_busy && score > 3 * median_score;
+                let is_marginal = !is_follower && !is_bottleneck && !is_lossy && score < 2 * threshold;
                 let min_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION) * u32::from(is_marginal);
                 report.is_slow = report.excess_since.is_some_and(|since| context.now - since >= min_duration)
                     || (was_slow && score > threshold / 2);

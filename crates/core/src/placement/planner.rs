@@ -215,9 +215,11 @@ impl Planner {
         circulation: &Circulation,
     ) -> Option<(Peer, ReformationReason)> {
         let sequencer = &upstream.replicated.sequencer;
-        let (followers, members): (Vec<_>, Vec<_>) = (self.slow_replicas.list_slow_replicas(context, sequencer))
-            .into_iter()
-            .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
+        let is_ring_busy = circulation.get_conditions(context).is_ring_busy;
+        let (followers, members): (Vec<_>, Vec<_>) =
+            (self.slow_replicas.list_slow_replicas(context, sequencer, is_ring_busy))
+                .into_iter()
+                .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
         if let Some(follower) = followers.first()
             && context.now >= self.follower_demotion_at
             && can_spare_replica(context.config, sequencer)

@@ -39,6 +39,8 @@ impl Heartbeats {
     /// Whether the ring has been inactive, and that member has sent no heartbeat, for a whole silence limit.
     pub fn is_member_silent(&self, context: &Context, ring: &Ring, member_index: usize) -> bool {
         ring.get_member_count() <= MAX_MEMBER_COUNT
+            // This member's own link may have lost them.
+            && !ring.recent_rounds.is_late()
             && context.now - self.received_at[member_index].max(ring.get_activity_time())
                 >= context.get_duration(Timeouts::MIN_SILENCE_LIMIT).max(ring.stalls.get_min_limit(context))
     }

@@ -28,6 +28,7 @@ pub(crate) use store::ItemStore;
 /// Batches sent in one poll, so that the token waits little.
 const MAX_BATCHES_PER_POLL: u32 = 6;
 const STREAMS_PER_TIMER_FACTOR: usize = 56;
+const SPACING_PER_TIMER_FACTOR: Duration = Duration::from_micros(24);
 const SPACING_LIFETIME: Duration = Duration::from_millis(2);
 /// The delay at both ends together, on hosts that have idle CPUs.
 const NORMAL_READ_DELAY: Duration = Duration::from_micros(180);
@@ -182,8 +183,8 @@ impl Streams {
                 .min(max_interval * 3 / 2);
             self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
-        let spacing = context.config.tuning.stream_batch_spacing * self.get_timer_factor();
-        spacing.max(self.adaptive_spacing)
+        let min_spacing = SPACING_PER_TIMER_FACTOR * (self.get_timer_factor() - 1);
+        context.config.tuning.stream_batch_spacing.max(min_spacing).max(self.adaptive_spacing)
     }
 
     /// Sends batches, round-robin and at most one per `stream_batch_spacing` on average. A lightly loaded member thus

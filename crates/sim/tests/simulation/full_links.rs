@@ -115,12 +115,15 @@ impl LoadedCluster {
         interval
     }
 
-    /// Runs until a whole second has no refusal and no move, and returns that second.
-    fn wait_until_relieved(&mut self) -> Interval {
+    /// Runs until a whole second has no refusal and no move, and leaves no backlog.
+    fn wait_until_relieved(&mut self) {
         // The send buffers absorb the first second.
         self.run_interval(SECOND);
-        let mut intervals = (0..6).map(|_| self.run_interval(SECOND));
-        intervals.find(|each| (each.refused_count, each.moved_count) == (0, 0)).expect("7 s suffice for the moves")
+        let is_relieved = (0..6).any(|_| {
+            let interval = self.run_interval(SECOND);
+            (interval.refused_count, interval.moved_count) == (0, 0) && !self.has_send_backlog()
+        });
+        assert!(is_relieved, "7 s suffice for the moves");
     }
 
     /// Checks the history, and that the ring has not changed and no daemon was suspended.

@@ -50,6 +50,8 @@ fn slow_member_or_leader_is_replaced_within_1_s() {
         let outcome = loaded.finish_run();
         outcome.assert_max_reformations(1);
         outcome.assert_only_affected(&[member]);
+        outcome.assert_no_disconnect();
+        assert_eq!(outcome.count_suspensions(), 0);
     }
 }
 
@@ -72,4 +74,6 @@ fn replacements_back_off_if_every_candidate_is_slow() {
     let outcome = loaded.finish_run();
     outcome.assert_max_reformations(7);
     outcome.assert_only_affected(&slow_members);
+    outcome.assert_no_disconnect();
+    assert_eq!(outcome.count_suspensions(), 0);
 }
