@@ -55,6 +55,21 @@ Members had delays of 0.7 to 3.3 ms, and followers of 0.6 to 5.5 ms. Followers g
 
 A later run of 60 s replaced a member at a score of 206 against 194, and an overload of equal links in the simulator replaced one at 603 against 594.
 A member's delay below twice the threshold must now last for 2 s.
+That alone left a member with a full link on the ring for 2 s longer, so the wait does not apply on a busy ring to a member above three times the median.
+
+46c3e05, which had the wait without that exception, and 50e1c55 ran alternately on one set of 100 hosts:
+
+| Build | Offered, sends/s | Duration, s | p99 agreed / safe, ms | Also |
+| --- | --- | --- | --- | --- |
+| 50e1c55 | 150,000 | 10 | | 83,000/s accepted, and a reformation |
+| 46c3e05 | 150,000 | 60 | 61 / 162 | One leaf was suspended as lagging |
+| 46c3e05 | 240,000 | 30 | 344 / 586 | No refusal, 7 suspensions |
+| 46c3e05 | 150,000 | 60 | 55 / 135 | Two leaves were suspended as lagging |
+| 50e1c55 | 60,000 | 10 | 164 / 285 | |
+| 46c3e05 | 60,000 | 10 | 41 / 99 | |
+
+On other hosts, the build before the wait gave 65 / 206 for 60 s at 150,000/s, with that one reformation, and 100 / 233 for 15 s at 210,000/s.
+Most runs of either build had suspensions or reformations during the initial joins, before the measurement.
 
 ## Tests that changed
 
@@ -66,5 +81,6 @@ A member's delay below twice the threshold must now last for 2 s.
 ## Left open
 
 - A follower that lags, or a member whose log has stopped, is still found by its own rule. Both have failed, whatever their pings show.
+- A member that loses half of its entries, but no pings, stays. The loss meter had found it. Others then waited up to 162 ms instead of 7 in the simulator.
 - If all three peers of a healthy replica are faulty, it can be demoted first.
 - The backoff ends whether or not the host has recovered.

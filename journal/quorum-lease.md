@@ -140,7 +140,7 @@ Each member counts the remaining time from its own previous visit, so its first 
 | An omitted pause | A member that notices one puts its duration into the token, and the leader's lease clock advances by it |
 | The short wait with every host | The token also carries the lease on all hosts, so that each member ends its own waits for the epoch in which it leads |
 
-A resumed daemon no longer needs its wait by this argument, because its echo is its own proof. The wait first stayed, and was [removed](failover.md#repeated-partitions) because it stopped the majority during repeated partitions.
+A resumed daemon no longer needs its wait by this argument, because its echo is its own proof. The wait first stayed, and was [removed](failover.md#repeated-partitions) because it stopped the majority during repeated partitions. A snapshot restore refutes the argument, so it was restored.
 
 The wrong guess was that the lease caused most of the slow failovers with followers. It explained the stop and the failure of one member. [Follower failures](follower-failures.md) has the other causes.
 
