@@ -40,7 +40,9 @@ The simulator shows the same with a least transmission time per datagram. The ch
 | At most 32 admissions are unacknowledged | 0.9 s | 1.4 to 1.7 s |
 
 At 8,000 datagrams per second the cluster did not form before the last change, and was not shown to form after it. None of this has run on 400 hosts.
-One scheduler for a daemon's link would replace all of these rules.
+
+7607be3 has these changes, and their test. They are reverted, because two regression seeds with lossy flat rings of over 300 daemons then gave `no_quorum`:
+8000674 with the limit on admissions, and 3025468 with the scaled timers. The fault is therefore open. One scheduler for a daemon's link would replace all of these rules.
 
 ## A stall of every host
 

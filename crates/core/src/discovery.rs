@@ -23,8 +23,6 @@ use crate::timeouts::Timeouts;
 const SWEEP_HOST_COUNT: usize = 3;
 /// Rounds in which a founder with a majority probes the hosts that have not answered.
 const SURVEY_ROUND_COUNT: u32 = 8;
-const HOSTS_PER_INTERVAL_FACTOR: usize = 100;
-const MAX_INTERVAL_FACTOR: usize = 4;
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
@@ -43,15 +41,8 @@ pub(crate) struct Discovery {
     probe_at: Time,
 }
 
-/// Lengthens `interval` in a large cluster, in which all daemons send their requests to one founder.
-pub(crate) fn scale_request_interval(context: &Context, interval: Duration) -> Duration {
-    let factor = (context.config.hosts.len() / HOSTS_PER_INTERVAL_FACTOR).min(MAX_INTERVAL_FACTOR) as u32;
-    // Clients wait for a quorum only for `removal_timeout`.
-    (factor * interval).min(context.config.settings.removal_timeout / 24).max(interval)
-}
-
 fn get_probe_interval(context: &Context) -> Duration {
-    scale_request_interval(context, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
+    context.get_duration(Timeouts::DISCOVERY_INTERVAL)
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {

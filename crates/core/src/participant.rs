@@ -9,7 +9,7 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::Delivery;
-use crate::discovery::{scale_request_interval, send_probe};
+use crate::discovery::send_probe;
 use crate::host_list::HostList;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
@@ -245,9 +245,7 @@ impl Participant {
     }
 
     fn is_contact_silent(&self, context: &Context) -> bool {
-        !self.is_admitted()
-            && context.now - self.progress_at
-                >= scale_request_interval(context, context.get_duration(Timeouts::CONTACT_SILENCE))
+        !self.is_admitted() && context.now - self.progress_at >= context.get_duration(Timeouts::CONTACT_SILENCE)
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
@@ -355,10 +353,7 @@ impl Participant {
         let generation = self.generation;
         if !self.is_admitted() {
             if self.replica.get_member().is_none()
-                && context.check_interval(
-                    &mut self.request_at,
-                    scale_request_interval(context, context.get_duration(Timeouts::JOIN_INTERVAL)),
-                )
+                && context.check_interval(&mut self.request_at, context.get_duration(Timeouts::JOIN_INTERVAL))
             {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;

@@ -27,8 +27,7 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 
-const MAX_REQUESTS_PER_VISIT: usize = 64;
-const MAX_UNCONFIRMED_COUNT: usize = 32;
+const MAX_ADMISSIONS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
 
@@ -46,10 +45,6 @@ pub(crate) struct LeafFailureDetector {
     link_busy_until: Time,
     /// Until when a lag of many daemons explains that of one.
     many_lagging_until: Time,
-}
-
-fn is_admission(record: &ControlRecord) -> bool {
-    matches!(record, ControlRecord::Admit(_))
 }
 
 impl LeafFailureDetector {
@@ -117,8 +112,8 @@ impl LeafFailureDetector {
         }
     }
 
-    pub fn has_records(&self, sequencer: &Sequencer) -> bool {
-        !self.requests.iter().all(is_admission) || self.count_due_admissions(sequencer) > 0
+    pub fn has_records(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     /// Whether a safe message waits for an acknowledgement that this member has.
@@ -151,11 +146,7 @@ impl LeafFailureDetector {
             store.archive.continue_compaction(sequencer);
             context.wake_now();
         }
-        if !is_needed
-            || !context.check_interval(
-                &mut self.tick_at,
-                streams.get_timer_factor() * context.get_duration(Timeouts::HEARTBEAT_INTERVAL),
-            )
+        if !is_needed || !context.check_interval(&mut self.tick_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
         {
             return;
         }
@@ -225,20 +216,9 @@ impl LeafFailureDetector {
         self.compaction_at = self.compaction_at.max(context.now + context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
     }
 
-    /// Each admitted daemon is sent the list of all others, so admissions wait until earlier ones have acknowledged that.
-    fn count_due_admissions(&self, sequencer: &Sequencer) -> usize {
-        if self.requests.is_empty() {
-            return 0;
-        }
-        let unconfirmed = sequencer.iterate_active_daemons().filter(|(_, daemon)| !daemon.is_confirmed);
-        MAX_UNCONFIRMED_COUNT.saturating_sub(unconfirmed.count())
-    }
-
     /// Returns the requests and acknowledgements to put into the log now.
     pub fn take_records(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) -> Vec<ControlRecord> {
-        let mut admission_indexes = 0..self.count_due_admissions(sequencer);
-        let is_due = |record: &mut ControlRecord| !is_admission(record) || admission_indexes.next().is_some();
-        let mut records = Vec::from_iter(self.requests.extract_if(.., is_due).take(MAX_REQUESTS_PER_VISIT));
+        let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
         if now >= self.ack_at || self.has_urgent_acks(sequencer, streams) {
             self.ack_at = now + ACK_INTERVAL;
             let mut acks = Vec::new();

@@ -20,7 +20,6 @@ use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
 use crate::stream::{AwaitedPayload, DaemonStream, Streams};
-use crate::timeouts::Timeouts;
 
 /// The records and items that one poll handles, so that the token waits little.
 const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
@@ -317,7 +316,7 @@ impl Upstream {
     /// Whether a control record cannot wait for the next periodic one.
     pub(super) fn has_control_records(&self) -> bool {
         let sequencer = &self.replicated.sequencer;
-        self.leaf_detector.has_records(sequencer)
+        self.leaf_detector.has_records()
             || self.leaf_detector.has_urgent_acks(sequencer, &self.streams)
             || self.feeds.has_control_records(sequencer)
     }
@@ -330,8 +329,6 @@ impl Upstream {
     }
 
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
-        let min_limit = self.streams.get_timer_factor() * context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
-        let conditions = &RingConditions { silence_limit: conditions.silence_limit.max(min_limit), ..*conditions };
         let mut requests =
             self.leaf_detector.assess_daemons(context, &self.replicated.sequencer, &mut self.streams, conditions);
         let is_link_busy = self.leaf_detector.is_link_busy(context);

@@ -27,8 +27,6 @@ pub(crate) use store::ItemStore;
 
 /// Batches sent in one poll, so that the token waits little.
 const MAX_BATCHES_PER_POLL: u32 = 6;
-const STREAMS_PER_TIMER_FACTOR: usize = 56;
-const SPACING_PER_TIMER_FACTOR: Duration = Duration::from_micros(24);
 const SPACING_LIFETIME: Duration = Duration::from_millis(2);
 /// The delay at both ends together, on hosts that have idle CPUs.
 const NORMAL_READ_DELAY: Duration = Duration::from_micros(180);
@@ -96,12 +94,6 @@ impl Streams {
 
     pub fn as_mut_slice(&mut self) -> &mut [DaemonStream] {
         &mut self.streams
-    }
-
-    /// By how much the timers of the streams are lengthened. Heartbeats and retransmissions to hundreds of leaves would
-    /// otherwise fill the queue that has delayed their answers, as at a founder.
-    pub fn get_timer_factor(&self) -> u32 {
-        (self.streams.len() / STREAMS_PER_TIMER_FACTOR).max(1) as u32
     }
 
     #[inline]
@@ -183,8 +175,7 @@ impl Streams {
                 .min(max_interval * 3 / 2);
             self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
-        let min_spacing = SPACING_PER_TIMER_FACTOR * (self.get_timer_factor() - 1);
-        context.config.tuning.stream_batch_spacing.max(min_spacing).max(self.adaptive_spacing)
+        context.config.tuning.stream_batch_spacing.max(self.adaptive_spacing)
     }
 
     /// Sends batches, round-robin and at most one per `stream_batch_spacing` on average. A lightly loaded member thus
@@ -197,7 +188,7 @@ impl Streams {
         let is_paced = self.batch_clock + burst / 4 > now;
         let batch_interval_us =
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
-        let (mut batch_count, timer_factor) = (0, self.get_timer_factor());
+        let mut batch_count = 0;
         let mut budget_bytes = self.compute_link_budget(context);
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
@@ -206,7 +197,7 @@ impl Streams {
             }
             stream.channel.pacing_us = batch_interval_us;
             let sender = &mut stream.channel.sender;
-            (sender.is_link_full, sender.timer_factor) = (budget_bytes == 0, timer_factor);
+            sender.is_link_full = budget_bytes == 0;
             let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
@@ -238,13 +229,11 @@ impl Streams {
     /// Returns the bytes that all streams together may still send. There is a limit only after a queue has overflowed.
     fn compute_link_budget(&self, context: &Context) -> u64 {
         let mut congestion_times = self.streams.iter().filter_map(|stream| stream.channel.sender.congested_at);
-        if self.get_timer_factor() == 1
-            && congestion_times.all(|congested_at| context.now - congested_at >= CONGESTION_LIFETIME)
-        {
+        if congestion_times.all(|congested_at| context.now - congested_at >= CONGESTION_LIFETIME) {
             return u64::MAX;
         }
         let queued_bytes = self.streams.iter().map(|stream| stream.get_queued_bytes(context)).sum();
-        (self.compute_max_queued_bytes() / u64::from(self.get_timer_factor())).saturating_sub(queued_bytes)
+        self.compute_max_queued_bytes().saturating_sub(queued_bytes)
     }
 
     pub fn get_record_bytes(&self) -> usize {
