@@ -54,7 +54,7 @@ impl RingConditions {
 
     /// The time without activity after which a member starts a reformation.
     pub fn get_reformation_timeout(&self) -> Duration {
-        (self.silence_limit + self.rotation_time).max(4 * self.rotation_time)
+        (self.silence_limit + self.rotation_time).max(4 * self.rotation_time).min(self.get_token_timeout())
     }
 
     /// The time within which a working ring completes anything that needs a few rotations.
