@@ -9,7 +9,7 @@ use crate::ring::{Circulation, Ring};
 use crate::timeouts::Timeouts;
 
 /// Each member sends to all others, so a larger ring has no heartbeats.
-const MAX_MEMBER_COUNT: usize = 32;
+pub(super) const MAX_MEMBER_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Heartbeats {

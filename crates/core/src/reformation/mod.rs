@@ -210,7 +210,11 @@ impl Reformation {
             // Under loss an attempt needs many retransmissions, and a fixed time would let each preempt the last.
             let timeout = coordinator::get_phase_timeout(context, ring)
                 + 4 * self.preempted_count * coordinator::get_retry_interval(context, ring);
+            // Without heartbeats, the coordinator waits its whole time for a silent member before it proposes.
+            let has_heartbeats = ring.get_member_count() <= heartbeats::MAX_MEMBER_COUNT;
+            let promise_wait = coordinator::get_phase_timeout(context, ring) * u32::from(!has_heartbeats);
             self.backoff_until = context.now
+                + promise_wait
                 + coordinator::get_reply_delay(context, ring)
                 + ring.stalls.get_min_limit(context)
                 + timeout
