@@ -68,3 +68,12 @@ On 400 hosts, a moment in which all were slow took the ring from 9 to 3 healthy 
 | A longer timeout after every exclusion | Not built. It would also slow the response to repeated partitions, in which nobody stalls |
 
 The first members to stall are still excluded, because nothing yet distinguishes that from a pause.
+
+## Flat rings of hundreds
+
+Regression seed 6324817, a flat ring of 400, took 3.4 s to exclude a partitioned member, and restarted daemons gave `no_quorum`. It needed two changes, and each alone still failed it.
+
+- New members assumed 1 ms per hop, so they refused pre-votes for most of a second. Their first estimate of a rotation is now at most 128 ms.
+- A coordinator waited about 200 ms for the silent member, and the earliest of 399 backoffs ended at 212 ms, during its proposal. Rings without heartbeats now back off one phase longer.
+
+Limiting the reformation timeout to the token timeout came first, and did not suffice.

@@ -23,6 +23,8 @@ const MIN_HOPS_SINCE_VISIT: u64 = 4;
 /// The token is one hop beyond the last known holder, and forwarded records take another. The third allows for jitter.
 const FORWARDING_HOP_COUNT: u64 = 3;
 const INITIAL_HOP_TIME: Duration = Duration::from_millis(1);
+/// The new members of a large ring would otherwise refuse pre-votes for most of a second.
+const MAX_INITIAL_ROTATION: Duration = Duration::from_millis(128);
 /// A ring of one has no hop to pace its token while backpressure holds back its records.
 const THROTTLED_VISIT_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -93,7 +95,9 @@ impl Circulation {
             pacer: Pacer::default(),
             hop_time: previous
                 .filter(|previous| !previous.others.is_empty())
-                .map_or(INITIAL_HOP_TIME, |previous| previous.hop_time),
+                .map_or(INITIAL_HOP_TIME.min(MAX_INITIAL_ROTATION / ring.get_member_count() as u32), |previous| {
+                    previous.hop_time
+                }),
             is_link_late: false,
             backoff_count: 0,
             request_at: None,
