@@ -32,6 +32,25 @@ pub(crate) struct Identity {
     pub proposal: SettingsProposal,
 }
 
+#[cfg(test)]
+impl Identity {
+    pub fn build_for_test(incarnation: u64) -> Self {
+        Self {
+            name: format!("daemon{incarnation}"),
+            incarnation,
+            process_id: incarnation,
+            address: ([192, 0, 2, incarnation as u8], 4803).into(),
+            failure_domain: String::new(),
+            hosts_digest: 0,
+            first_origin_seq: 0,
+            first_connection_id: 0,
+            is_leaf_only: false,
+            offer_position: 0,
+            proposal: Default::default(),
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Control {
     /// Asks for a generation. A founding vote also allows the receiver to count the sender when it founds one.

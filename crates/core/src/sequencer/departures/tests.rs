@@ -12,19 +12,7 @@ const LARGE_ID: u64 = 1 << 40;
 const OBSERVER_ID: u64 = 2 << 40;
 
 fn admit_daemon(sequencer: &mut Sequencer, number: u64) -> Slot {
-    sequencer.admit_daemon(Identity {
-        process_id: number,
-        name: format!("daemon{number}"),
-        incarnation: number,
-        address: ([127, 0, 0, 1], number as u16).into(),
-        failure_domain: String::new(),
-        hosts_digest: 0,
-        first_connection_id: 0,
-        is_leaf_only: false,
-        first_origin_seq: 0,
-        offer_position: 0,
-        proposal: Default::default(),
-    });
+    sequencer.admit_daemon(Identity::build_for_test(number));
     sequencer.find_slot(number).unwrap()
 }
 

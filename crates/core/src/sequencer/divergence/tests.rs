@@ -1,5 +1,3 @@
-use std::net::SocketAddr;
-
 use super::*;
 use crate::datagram::Identity;
 use crate::host_list::HostList;
@@ -14,16 +12,7 @@ fn build_sequencer(member_count: u64) -> Sequencer {
     for incarnation in (1..=member_count).chain([LEAF]) {
         sequencer.apply_control(ControlRecord::Admit(Identity {
             name: format!("d{incarnation}"),
-            incarnation,
-            process_id: incarnation,
-            address: SocketAddr::from(([192, 0, 2, incarnation as u8], 4803)),
-            failure_domain: String::new(),
-            hosts_digest: 0,
-            first_origin_seq: 0,
-            first_connection_id: 0,
-            is_leaf_only: false,
-            offer_position: 0,
-            proposal: Default::default(),
+            ..Identity::build_for_test(incarnation)
         }));
     }
     let (members, reason) = (Vec::from_iter(1..=member_count), ReformationReason::Promotion);

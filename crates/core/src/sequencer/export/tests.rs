@@ -28,19 +28,7 @@ fn describe_groups(sequencer: &Sequencer) -> (BTreeMap<GroupName, Vec<u8>>, Conn
 #[test]
 fn import_equals_the_table_at_the_end_of_the_export() {
     let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
-    sequencer.admit_daemon(Identity {
-        process_id: 1,
-        name: "daemon".into(),
-        incarnation: 9,
-        address: ([127, 0, 0, 1], 1).into(),
-        failure_domain: String::new(),
-        hosts_digest: 0,
-        first_connection_id: 0,
-        is_leaf_only: false,
-        first_origin_seq: 0,
-        offer_position: 0,
-        proposal: Default::default(),
-    });
+    sequencer.admit_daemon(Identity::build_for_test(9));
     (0..GROUP_COUNT).for_each(|index| join_group(&mut sequencer, 1, index));
     let mut random = fastrand::Rng::with_seed(1);
     let mut importer = Sequencer::new(0, 0, HostList::new(&[]));

@@ -25,19 +25,7 @@ impl PayloadSource for FreedPayloads {
 #[test]
 fn stream_stops_waiting_for_a_payload_that_the_previous_upstream_has_acknowledged() {
     let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
-    sequencer.apply_control(ControlRecord::Admit(Identity {
-        name: "daemon".into(),
-        incarnation: 1,
-        process_id: 1,
-        address: ([192, 0, 2, 1], 4803).into(),
-        failure_domain: String::new(),
-        hosts_digest: 0,
-        first_origin_seq: 0,
-        first_connection_id: 0,
-        is_leaf_only: false,
-        offer_position: 0,
-        proposal: Default::default(),
-    }));
+    sequencer.apply_control(ControlRecord::Admit(Identity::build_for_test(1)));
     let (position, later_time, mut store) = (sequencer.position, Time(1000), ItemStore::default());
     let id = PayloadId { incarnation: 1, origin_seq: 0, checksum: 0 };
     let payload = PayloadRef { id, byte_count: 100, holders: Holders { position, slots: Default::default() } };
