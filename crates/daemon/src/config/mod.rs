@@ -241,7 +241,7 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     }
     if let Some(version) = file.protocol_version {
         let versions = get_supported_versions();
-        ensure!(versions.contains(version), "protocol_version = {version}: this build supports only {versions}");
+        ensure!(version <= versions.max, "protocol_version = {version}: this build supports only {versions}");
     }
     check_range("mtu", file.mtu.unwrap_or(DEFAULT_MTU), 640..=65_535)?;
     check_range("limits.max_client_count", limits.max_client_count, 1..=1_000_000)?;
@@ -285,7 +285,7 @@ fn derive_settings(file: &ConfigFile, address: SocketAddr) -> Settings {
         suspicion_timeout: Duration::from_millis(file.suspicion_timeout_ms),
         removal_timeout: Duration::from_millis(file.removal_timeout_ms),
         max_datagram_bytes: envelope::get_max_plaintext_bytes(select_mtu(file, address) - header_bytes),
-        protocol_version: file.protocol_version.unwrap_or(get_supported_versions().min),
+        protocol_version: file.protocol_version.unwrap_or_default().max(get_supported_versions().min),
     }
 }
 
