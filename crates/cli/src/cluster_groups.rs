@@ -1,6 +1,7 @@
 //! `ordercast groups --cluster`.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde::Serialize;
 
 use crate::escape::{escape_text, join_names};
 use crate::hosts::collect_reports;
-use crate::output::{write_json, write_table};
+use crate::output::{write_diagnostic, write_json, write_table};
 use crate::socket::{ReportArgs, SocketArgs};
 
 /// Of the groups that some daemon has received, and likewise of the others. All their names must fit one query.
@@ -89,10 +90,18 @@ pub fn run_cluster_groups(args: &ReportArgs, interval: Duration) -> anyhow::Resu
         interval <= MAX_TRAFFIC_INTERVAL,
         "--interval {interval:?}: --cluster allows up to {MAX_TRAFFIC_INTERVAL:?}"
     );
-    args.daemon.query_survey(Topic::BeginTraffic { interval })?;
+    let id = RandomState::new().hash_one(std::process::id());
+    args.daemon.query_survey(Topic::BeginTraffic { interval, id })?;
     thread::sleep(interval + 2 * TRAFFIC_MARGIN);
-    let entries = args.daemon.query_survey(Topic::Traffic)?.into_iter();
-    let mut rows = select_groups(entries.filter_map(|entry| Some((entry.name, entry.result.ok()?))).collect());
+    let entries = args.daemon.query_survey(Topic::TrafficById(id))?.into_iter();
+    let (reports, omitted): (Vec<_>, Vec<_>) = (entries.filter_map(|entry| Some((entry.name, entry.result.ok()?))))
+        .partition(|(_, report)| matches!(report, Report::Traffic(_)));
+    ensure!(!reports.is_empty(), "too many other measurements are running; try again later");
+    if !omitted.is_empty() {
+        let names = join_names(omitted.iter().map(|(name, _)| name));
+        write_diagnostic(format!("ordercast: the report omits the rates on {names}: not measured"));
+    }
+    let mut rows = select_groups(reports);
     count_members(&args.daemon, &mut rows)?;
     sort_rows(&mut rows);
     if args.json {

@@ -1,14 +1,13 @@
 //! `ordercast hosts`, and what the other cluster-wide reports share with it.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
 use std::net::SocketAddr;
 
 use ordercast_daemon::admin::{DaemonSummary, Report, SurveyEntry, SurveyError, Topic};
 use serde::Serialize;
 
 use crate::escape::{escape_message, escape_text, join_names};
-use crate::output::{VariantName, write_json, write_table};
+use crate::output::{VariantName, write_diagnostic, write_json, write_table};
 use crate::socket::{ReportArgs, SocketArgs};
 
 #[derive(Serialize)]
@@ -103,8 +102,7 @@ pub fn collect_reports(daemon: &SocketArgs, topic: Topic) -> anyhow::Result<Vec<
     let (answers, failures): (Vec<_>, _) =
         daemon.query_survey(topic)?.into_iter().partition(|entry| entry.result.is_ok());
     for (outcome, names) in list_outcomes(&failures) {
-        // The report is still useful if standard error is closed.
-        let _ = writeln!(io::stderr(), "ordercast: the report omits {names}: {outcome}");
+        write_diagnostic(format!("ordercast: the report omits {names}: {outcome}"));
     }
     Ok(answers.into_iter().filter_map(|entry| Some((entry.name, entry.result.ok()?))).collect())
 }

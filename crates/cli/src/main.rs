@@ -17,7 +17,6 @@ mod status;
 mod top;
 mod wait;
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
@@ -91,8 +90,7 @@ fn main() -> ExitCode {
         Ok(exit_code) => exit_code,
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
-            // The exit code reports the failure even if standard error is closed.
-            let _ = writeln!(io::stderr(), "ordercast: {}", escape::escape_message(&format!("{error:#}")));
+            output::write_diagnostic(format!("ordercast: {}", escape::escape_message(&format!("{error:#}"))));
             ExitCode::FAILURE
         }
     }

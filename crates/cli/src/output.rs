@@ -1,14 +1,19 @@
 //! Standard output, and the formats that several subcommands share.
 
-use std::fmt::{self, Display, Formatter};
+use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+pub use ordercast_daemon::admin::VariantName;
 use serde::Serialize;
 use tabwriter::TabWriter;
+
+const DIAGNOSTIC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The reader of standard output has exited, as `head` does. The process then ends without a message.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +27,14 @@ pub fn write_output(bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// Writes one line to standard error. It gives up after `DIAGNOSTIC_TIMEOUT` or an error, so that a closed, full or
+/// stalled standard error changes neither what the command does nor its exit code.
+pub fn write_diagnostic(line: String) {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    _ = thread::Builder::new().spawn(move || sender.send(writeln!(io::stderr(), "{line}").is_ok()));
+    _ = receiver.recv_timeout(DIAGNOSTIC_TIMEOUT);
 }
 
 /// Detects a closed pipe without writing to it.
@@ -45,15 +58,6 @@ pub fn write_table(lines: impl IntoIterator<Item = String>) -> anyhow::Result<()
         writeln!(table, "{line}")?;
     }
     write_output(table.into_inner()?)
-}
-
-/// Displays a unit variant under its name in JSON.
-pub struct VariantName<T>(pub T);
-
-impl<T: Serialize> Display for VariantName<T> {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        self.0.serialize(formatter)
-    }
 }
 
 /// Formats a duration in whole seconds, such as `3m 20s`.

@@ -1,7 +1,7 @@
 //! `ordercast reload`.
 
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -10,6 +10,8 @@ use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::Pid;
 use ordercast_daemon::ConfigSource;
 
+use crate::escape::join_names;
+use crate::output::write_output;
 use crate::socket::SocketArgs;
 use crate::wait::retry_until_timeout;
 
@@ -27,7 +29,7 @@ pub struct ReloadArgs {
 
 pub fn run_reload(args: ReloadArgs) -> anyhow::Result<()> {
     let daemon = match &args.config {
-        Some(path) => SocketArgs { socket: ConfigSource::read_socket_path(path)? },
+        Some(path) => find_daemon(path)?,
         None => args.daemon,
     };
     // The reply shows that the socket is a daemon's, but its `process_id` can belong to another PID namespace.
@@ -36,13 +38,29 @@ pub fn run_reload(args: ReloadArgs) -> anyhow::Result<()> {
     ensure!(process_id > 0, "the daemon at {:?} runs in another PID namespace", daemon.socket);
     kill(Pid::from_raw(process_id), Signal::SIGHUP)
         .with_context(|| format!("cannot send SIGHUP to the daemon's process {process_id}"))?;
-    let reload_error = retry_until_timeout(args.timeout, || {
+    let report = retry_until_timeout(args.timeout, || {
         let report = daemon.query_status()?;
         ensure!(!report.is_reloading, "the daemon is reloading its configuration");
-        Ok(report.reload_error)
+        Ok(report)
     })?;
-    if let Some(error) = reload_error {
+    if let Some(error) = report.reload_error {
         bail!("the daemon refused the reload, and keeps its previous configuration: {error}");
     }
+    if !report.restart_keys.is_empty() {
+        write_output(format!("these keys take effect at a restart: {}\n", join_names(&report.restart_keys)))?;
+    }
     Ok(())
+}
+
+/// The file can be damaged, or have another `socket_path` for the next restart. The daemon that reads it must get the
+/// reload even then, because it reports the outcome to `wait`, `status` and `hosts`.
+fn find_daemon(config_path: &Path) -> anyhow::Result<SocketArgs> {
+    let daemon = ConfigSource::read_socket_path(config_path).map(|socket| SocketArgs { socket });
+    daemon.and_then(|daemon| daemon.query_status().map(|_| daemon)).or_else(|error| {
+        let absolute_path = ConfigSource::from_path(config_path).format_absolute_path();
+        let sockets = ConfigSource::recover_socket_path(config_path).into_iter();
+        (sockets.chain([ordercast::get_default_socket_path()]).map(|socket| SocketArgs { socket }))
+            .find(|daemon| daemon.query_status().is_ok_and(|report| report.config_path == absolute_path))
+            .ok_or_else(|| error.context("no daemon was reloaded; if one runs, pass its socket as --socket"))
+    })
 }

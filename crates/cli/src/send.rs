@@ -1,16 +1,23 @@
 //! `ordercast send`.
 
+use std::cell::RefCell;
 use std::ffi::OsString;
-use std::io::{self, BufReader, IsTerminal};
-use std::time::Duration;
+use std::io::{self, BufReader, IsTerminal, Read};
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use nix::poll::{PollFd, PollFlags, poll};
 use ordercast::{ConnectOptions, Connection, Error, Service};
 
 use crate::lines::LineReader;
+use crate::output::write_diagnostic;
 use crate::socket::ConnectArgs;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
+/// Members can reply to the sender's direct address. Every wait discards those events at this interval, because the
+/// daemon would otherwise disconnect the command as a slow reader.
+const DISCARD_INTERVAL_MS: u16 = 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "A line ends with LF or CRLF, which is not sent, and may hold any other bytes. \
@@ -41,13 +48,13 @@ pub fn run_send(args: SendArgs) -> anyhow::Result<()> {
     });
     if let Some(hint) = &text_hint {
         ensure!(args.message.is_some() || !io::stdin().is_terminal(), "{hint}");
-        eprintln!("warning: {hint}");
+        write_diagnostic(format!("warning: {hint}"));
     }
     for group in args.groups.iter().filter(|group| group.find('@').is_some_and(|index| index > 0)) {
-        eprintln!(
+        write_diagnostic(format!(
             "warning: {group:?} is taken as a group, not as a member's name. \
              Pass a member's address from `listen --addresses`, or such a group with --group"
-        );
+        ));
     }
     let options = args.timeout.into_iter().fold(ConnectOptions::new(), ConnectOptions::timeout);
     let mut sender = Sender {
@@ -56,6 +63,7 @@ pub fn run_send(args: SendArgs) -> anyhow::Result<()> {
         groups: [args.groups, args.literal_groups].concat(),
         timeout: args.timeout,
         accepted_count: 0,
+        receive_error: None,
     };
     if let Some(message) = args.message {
         sender.send_message(message.as_encoded_bytes())?;
@@ -72,33 +80,79 @@ struct Sender {
     groups: Vec<String>,
     timeout: Option<Duration>,
     accepted_count: u64,
+    /// A denial or the end of the connection, which the next request reports.
+    receive_error: Option<Error>,
+}
+
+/// Standard input, whose reads discard the sender's events while they wait.
+struct Input<'a, 'b>(&'a RefCell<&'b mut Sender>);
+
+impl Read for Input<'_, '_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let input = io::stdin();
+        while poll(&mut [PollFd::new(input.as_fd(), PollFlags::POLLIN)], DISCARD_INTERVAL_MS)? == 0 {
+            self.0.borrow_mut().discard_events();
+        }
+        // `Stdin` has a buffer, which `poll` does not see.
+        Ok(nix::unistd::read(input, buffer)?)
+    }
 }
 
 impl Sender {
     fn send_input_lines(&mut self) -> anyhow::Result<()> {
-        let mut lines = LineReader::new(BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin().lock()));
+        let sender = RefCell::new(&mut *self);
+        let mut lines = LineReader::new(BufReader::with_capacity(INPUT_BUFFER_BYTES, Input(&sender)));
         let input_result = loop {
             match lines.read_line() {
-                Ok(Some(payload)) => self.send_message(payload)?,
-                result => break result,
+                Ok(Some(payload)) => sender.borrow_mut().send_message(payload)?,
+                result => break result.map(drop),
             }
         };
         self.flush_messages()?;
-        input_result.with_context(|| format!("stopped with {} messages sent and ordered", self.accepted_count))?;
-        Ok(())
+        input_result.with_context(|| format!("stopped with {} messages sent and ordered", self.accepted_count))
     }
 
     fn send_message(&mut self, payload: &[u8]) -> anyhow::Result<()> {
-        // Without this, an input that never ends would hide a denial.
-        self.connection.try_receive_ref().map(drop).map_err(|error| self.explain_error(error))?;
-        let result = self.connection.send_blocking(self.service, &self.groups, payload, self.timeout);
-        result.map_err(|error| self.explain_error(error))?;
+        self.wait_for_request(|sender, timeout| {
+            // Without this, an input that never ends would hide a denial.
+            sender.receive_error.take().map_or(Ok(()), Err)?;
+            sender.connection.send_blocking(sender.service, &sender.groups, payload, Some(timeout))
+        })?;
         self.accepted_count += 1;
         Ok(())
     }
 
     fn flush_messages(&mut self) -> anyhow::Result<()> {
-        self.connection.flush(self.timeout).map_err(|error| self.explain_error(error))
+        self.wait_for_request(|sender, timeout| {
+            // The end of the connection is no failure if every message is ordered.
+            sender.receive_error.take_if(|error| matches!(error, Error::SendDenied { .. })).map_or(Ok(()), Err)?;
+            sender.connection.flush(Some(timeout))
+        })
+    }
+
+    fn discard_events(&mut self) {
+        while self.receive_error.is_none() {
+            match self.connection.try_receive_ref() {
+                Ok(Some(_)) => {}
+                Ok(None) => break,
+                Err(error) => self.receive_error = Some(error),
+            }
+        }
+    }
+
+    /// Repeats `request` with a short timeout, until it has another result or `self.timeout` has passed.
+    fn wait_for_request(&mut self, request: impl Fn(&mut Self, Duration) -> Result<(), Error>) -> anyhow::Result<()> {
+        let interval = Duration::from_millis(DISCARD_INTERVAL_MS.into());
+        let (mut first_timeout_at, mut remaining_time) = (None, self.timeout.unwrap_or(Duration::MAX));
+        loop {
+            self.discard_events();
+            match request(self, remaining_time.min(interval)) {
+                Err(Error::Timeout) if remaining_time > interval => {}
+                result => return result.map_err(|error| self.explain_error(error)),
+            }
+            let elapsed = first_timeout_at.get_or_insert_with(Instant::now).elapsed() + interval;
+            remaining_time = self.timeout.unwrap_or(Duration::MAX).saturating_sub(elapsed);
+        }
     }
 
     /// Adds the outcome of the input to `error`, and replaces `Error::Closing` and `Error::SendsDenied` with their causes.

@@ -75,6 +75,9 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         format!("{} at {address}: {cause}", escape_text(name.as_deref().unwrap_or("an unlisted sender")))
     };
     fields.extend(abbreviate_list(&report.incompatible_peers, describe_peer).map(|line| ("incompatible", line)));
+    if !report.restart_keys.is_empty() {
+        fields.push(("needs a restart", join_names(&report.restart_keys)));
+    }
     if let Some(error) = &report.reload_error {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }

@@ -30,6 +30,7 @@ struct Proposal {
     cluster_digest: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct HostChange {
     /// The list of the last generation in which this daemon has seen a quorum, or else its initial list.
     cluster_hosts: HostList,

@@ -10,7 +10,6 @@ use ordercast_wire::request::Request;
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
-use crate::delivery::Traffic;
 use crate::discovery::Discovery;
 use crate::dynamic_settings::SettingsProposal;
 use crate::group_table::GroupCursor;
@@ -241,6 +240,11 @@ impl Node {
         Ok(())
     }
 
+    /// Decides whether [`Node::set_hosts`] accepts these lists.
+    pub fn check_hosts(&self, hosts: &[Host], previous_hosts: &[Host]) -> Result<(), HostChangeError> {
+        self.lifecycle.host_change.clone().accept_hosts(&self.config, hosts, previous_hosts)
+    }
+
     /// Decides whether [`Node::set_settings`] accepts `config`. A refused one can become acceptable when the cluster
     /// has completed a change.
     pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
@@ -411,12 +415,13 @@ impl Node {
     }
 
     /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.
-    pub fn begin_traffic_counts(&mut self, now: Time, send_window: Range<Time>) {
-        self.lifecycle.clients.traffic = Some(Box::new(Traffic::new(now, send_window)));
+    pub fn begin_traffic_counts(&mut self, now: Time, id: u64, send_window: Range<Time>) {
+        self.lifecycle.clients.traffic.get_or_insert_default().begin_measurement(now, id, send_window);
     }
 
-    pub fn get_group_traffic(&self, now: Time) -> GroupTraffic {
-        self.lifecycle.clients.traffic.as_ref().map(|traffic| traffic.build_report(now)).unwrap_or_default()
+    /// Returns `None` if the measurement `id` has not begun here, or has been discarded.
+    pub fn get_group_traffic(&self, now: Time, id: u64) -> Option<GroupTraffic> {
+        self.lifecycle.clients.traffic.as_ref()?.build_report(now, id)
     }
 
     pub fn count_local_members(&self, group: &str) -> usize {

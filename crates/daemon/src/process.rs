@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
-use ordercast_core::status::Role;
+use ordercast_core::status::{Role, State};
 use sd_notify::NotifyState;
 
 use crate::config::{Config, ConfigSource};
@@ -22,6 +22,10 @@ use crate::reload_signal::ReloadSignal;
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
+/// A daemon that has just resumed from a pause considers itself active until it hears from the cluster.
+const MIN_CATCH_UP_WAIT: Duration = Duration::from_secs(1);
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs a daemon on the calling thread until SIGTERM or SIGINT, with logs on standard error. SIGHUP reloads.
 ///
@@ -44,7 +48,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
         if stop_signals.wait().is_ok() {
             notify_stopping();
             // The event loop ends a stop that makes no progress, so systemd must wait for as long as the loop responds.
-            while controller.call_function(Duration::MAX, EventLoop::begin_stop).is_ok() {
+            while controller.run_command(EventLoop::begin_stop).is_ok() {
                 notify_systemd(&[NotifyState::ExtendTimeoutUsec(STOP_TIMEOUT_EXTENSION.as_micros() as u32)]);
                 thread::sleep(STOP_TIMEOUT_EXTENSION / 6);
             }
@@ -57,7 +61,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     if let Some(timeout) = sd_notify::watchdog_enabled() {
         let controller = event_loop.get_controller();
         spawn_thread("watchdog", move || {
-            while controller.call_function(Duration::MAX, |_| ()).is_ok() {
+            while controller.run_command(|_| ()).is_ok() {
                 notify_systemd(&[NotifyState::Watchdog]);
                 thread::sleep(timeout / 4);
             }
@@ -67,7 +71,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     spawn_thread("memory", move || {
         loop {
             thread::sleep(MEMORY_RELEASE_INTERVAL);
-            _ = controller.call_function(Duration::MAX, move |event_loop| {
+            _ = controller.run_command(move |event_loop| {
                 // A replica soon reuses its free memory, and the release would delay other daemons.
                 if event_loop.get_role() == Role::Leaf {
                     event_loop.compact_idle_sessions();
@@ -134,7 +138,7 @@ impl DaemonHandle {
 
     fn end_thread(&mut self, end_loop: fn(&mut EventLoop)) -> anyhow::Result<()> {
         // If the loop has already ended, the thread's result tells why.
-        _ = self.remote.controller.call_function(Duration::MAX, end_loop);
+        _ = self.remote.controller.run_command(end_loop);
         self.thread.take().map_or(Ok(()), join_thread)
     }
 }
@@ -155,13 +159,23 @@ struct RemoteDaemon {
 
 impl RemoteDaemon {
     fn reload_config(&self) -> anyhow::Result<()> {
-        let config = self.source.reload_config(&self.initial_config).map(|(config, restart_keys)| {
-            if !restart_keys.is_empty() {
-                tracing::warn!(keys = restart_keys.join(","), "changed configuration keys take effect at a restart");
+        let reload = self.source.reload_config(&self.initial_config);
+        // A daemon that has missed a change of the host list or the timeouts learns of it only when it catches up.
+        // The reload is in progress meanwhile, and its result is final.
+        let started_at = Instant::now();
+        while started_at.elapsed() < MAX_CATCH_UP_WAIT
+            && let Ok((config, _)) = &reload
+        {
+            let node_config = config.node.clone();
+            let (is_acceptable, state) = (self.controller).run_command(move |event_loop| {
+                (event_loop.check_reload(&node_config).is_ok(), event_loop.get_state())
+            })?;
+            if is_acceptable || (state == State::Active && started_at.elapsed() >= MIN_CATCH_UP_WAIT) {
+                break;
             }
-            config
-        });
-        self.controller.call_function(Duration::MAX, |event_loop| event_loop.apply_reload(config))?
+            thread::sleep(CATCH_UP_POLL_INTERVAL);
+        }
+        self.controller.run_command(|event_loop| event_loop.apply_reload(reload))?
     }
 }
 

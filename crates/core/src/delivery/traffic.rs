@@ -16,6 +16,8 @@ const MAX_GROUP_COUNT: usize = 16 << 10;
 /// The sum of [`ENTRY_BYTES`] and the name's length over one list of a report.
 const MAX_LIST_BYTES: usize = 48 << 10;
 const ENTRY_BYTES: usize = 24;
+/// A further measurement replaces the one that ends first.
+const MAX_MEASUREMENT_COUNT: usize = 8;
 /// The counts are freed this long after the last counted send.
 const RETENTION_TIME: Duration = Duration::from_secs(20);
 
@@ -47,35 +49,48 @@ impl GroupCounts {
     }
 }
 
-pub(crate) struct Traffic {
+struct Measurement {
+    id: u64,
     sent: GroupCounts,
     received: GroupCounts,
 }
 
+/// Several operators can measure at once.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    measurements: Vec<Measurement>,
+}
+
 impl Traffic {
     /// Counts deliveries from `now`, and sends within `send_window`.
-    pub fn new(now: Time, send_window: Range<Time>) -> Self {
+    pub fn begin_measurement(&mut self, now: Time, id: u64, send_window: Range<Time>) {
+        self.measurements.retain(|each| each.id != id && now < each.received.window.end);
+        self.measurements.sort_by_key(|each| Reverse(each.sent.window.end));
+        self.measurements.truncate(MAX_MEASUREMENT_COUNT - 1);
         let received = GroupCounts { counts: HashMap::new(), window: now..send_window.end + RETENTION_TIME };
-        Self { sent: GroupCounts { counts: HashMap::new(), window: send_window }, received }
+        let sent = GroupCounts { counts: HashMap::new(), window: send_window };
+        self.measurements.push(Measurement { id, sent, received });
     }
 
     pub fn has_expired(&self, now: Time) -> bool {
-        now >= self.received.window.end
+        self.measurements.iter().all(|each| now >= each.received.window.end)
     }
 
     #[cold]
     pub fn count_send<'a>(&mut self, now: Time, groups: impl Iterator<Item = &'a str>) {
-        let groups = groups.filter(|name| !name.starts_with(DIRECT_ADDRESS_PREFIX));
-        groups.for_each(|name| self.sent.count_message(now, name.as_bytes()));
+        for name in groups.filter(|name| !name.starts_with(DIRECT_ADDRESS_PREFIX)) {
+            self.measurements.iter_mut().for_each(|each| each.sent.count_message(now, name.as_bytes()));
+        }
     }
 
     #[cold]
     pub fn count_delivery(&mut self, now: Time, group: &[u8]) {
-        self.received.count_message(now, group);
+        self.measurements.iter_mut().for_each(|each| each.received.count_message(now, group));
     }
 
-    pub fn build_report(&self, now: Time) -> GroupTraffic {
-        GroupTraffic { sent: self.sent.list_rates(now), received: self.received.list_rates(now) }
+    pub fn build_report(&self, now: Time, id: u64) -> Option<GroupTraffic> {
+        let Measurement { sent, received, .. } = self.measurements.iter().find(|each| each.id == id)?;
+        Some(GroupTraffic { sent: sent.list_rates(now), received: received.list_rates(now) })
     }
 }
 
@@ -86,13 +101,27 @@ mod tests {
     #[test]
     fn report_has_the_busiest_groups_of_the_window_and_a_bounded_size() {
         let [start, end] = [1, 3].map(|seconds| Time(0) + Duration::from_secs(seconds));
-        let mut traffic = Traffic::new(Time(0), start..end);
+        let mut traffic = Traffic::default();
+        traffic.begin_measurement(Time(0), 1, start..end);
         [Time(0), start, start, start, end]
             .into_iter()
             .for_each(|now| traffic.count_send(now, ["busy", "@1@a"].into_iter()));
         (0..2 * MAX_GROUP_COUNT).for_each(|index| traffic.count_send(start, [&*format!("{index:08}")].into_iter()));
-        assert_eq!(traffic.sent.counts.len(), MAX_GROUP_COUNT);
-        let sent = traffic.build_report(end + RETENTION_TIME).sent;
+        assert_eq!(traffic.measurements[0].sent.counts.len(), MAX_GROUP_COUNT);
+        let sent = traffic.build_report(end + RETENTION_TIME, 1).unwrap().sent;
         assert_eq!((&sent[0], sent[1].1, sent.len()), (&("busy".to_owned(), 1.5), 0.5, MAX_LIST_BYTES / 32));
+    }
+
+    #[test]
+    fn later_measurement_leaves_an_earlier_one_unchanged_up_to_the_limit() {
+        let [start, end] = [1, 3].map(|seconds| Time(0) + Duration::from_secs(seconds));
+        let mut traffic = Traffic::default();
+        traffic.begin_measurement(Time(0), 0, start..end);
+        traffic.count_send(start, ["group"].into_iter());
+        for id in 1..=MAX_MEASUREMENT_COUNT as u64 {
+            assert_eq!(traffic.build_report(end, 0).unwrap().sent, [("group".to_owned(), 0.5)]);
+            traffic.begin_measurement(end, id, end..end + RETENTION_TIME);
+        }
+        assert!(traffic.build_report(end, 0).is_none());
     }
 }

@@ -3,6 +3,7 @@
 mod histogram;
 mod survey;
 
+use std::fmt::{self, Display, Formatter};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -30,6 +31,15 @@ pub fn query_daemon(socket_path: &Path, query: &Query, timeout: Duration) -> any
     match serde_json::from_slice(&body).context("cannot decode the daemon's reply")? {
         Reply::Error(message) => bail!("the daemon refused the query: {message}"),
         reply => Ok(reply),
+    }
+}
+
+/// Displays a unit variant under its name in JSON.
+pub struct VariantName<T>(pub T);
+
+impl<T: Serialize> Display for VariantName<T> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.0.serialize(formatter)
     }
 }
 
@@ -112,6 +122,12 @@ pub struct StatusReport {
     pub is_reloading: bool,
     /// Why the last reload was refused, unless a later one succeeded.
     pub reload_error: Option<String>,
+    /// The keys whose values in the last reloaded file take effect at a restart.
+    #[serde(default)]
+    pub restart_keys: Vec<String>,
+    /// The absolute path of the configuration file, with invalid UTF-8 replaced.
+    #[serde(default)]
+    pub config_path: Option<String>,
     /// The latest reformations, suspensions and other events, oldest first.
     pub recent_events: Vec<RecentEvent>,
 }

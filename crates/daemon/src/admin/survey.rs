@@ -21,8 +21,14 @@ pub enum Topic {
     /// Starts to count messages by group. Sends are counted from [`TRAFFIC_MARGIN`] later, for `interval`.
     BeginTraffic {
         interval: Duration,
+        /// Distinguishes concurrent measurements.
+        #[serde(default)]
+        id: u64,
     },
+    /// The result of the measurement with the id 0.
     Traffic,
+    /// The result of the measurement with this id.
+    TrafficById(u64),
     /// The number of local members of each of these groups.
     MemberCounts(Vec<String>),
 }
@@ -36,6 +42,8 @@ pub enum Report {
     SlowReaders(Vec<ClientStatus>),
     BeginTraffic,
     Traffic(GroupTraffic),
+    /// The daemon has missed the start of the measurement, or has discarded it.
+    NoTraffic,
     MemberCounts(Vec<usize>),
 }
 

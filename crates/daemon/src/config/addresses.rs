@@ -1,12 +1,22 @@
 //! Parsing and resolving the address of one daemon.
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
+use nix::sys::signal::SigSet;
 
 /// With one thread, 400 names take 400 DNS round trips.
 pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
+/// While names wait for a thread, the number of threads doubles at this interval, because each lookup can take seconds.
+const THREAD_GROWTH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RESOLVER_THREAD_COUNT: usize = 256;
+/// For one list of names. A start resolves up to three lists, and systemd allows it 90 s.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+
+type LookupResult = anyhow::Result<Vec<SocketAddr>>;
 
 /// An address as the file has it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,23 +63,47 @@ impl Endpoint {
     }
 }
 
-/// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`.
-pub(crate) fn resolve_endpoints(endpoints: &[&Endpoint]) -> Vec<anyhow::Result<Vec<SocketAddr>>> {
-    let resolve_chunk =
-        |chunk: &[&Endpoint]| Vec::from_iter(chunk.iter().map(|endpoint| endpoint.resolve_candidates()));
-    if endpoints.iter().filter(|endpoint| !endpoint.is_literal()).count() <= 1 {
-        return resolve_chunk(endpoints);
+/// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`, or an error after `LOOKUP_TIMEOUT`.
+/// The lookups start in the order of `endpoints`.
+pub(crate) fn resolve_endpoints(endpoints: &[&Endpoint]) -> Vec<LookupResult> {
+    run_lookups(endpoints, LOOKUP_TIMEOUT, Endpoint::resolve_candidates)
+}
+
+fn run_lookups(
+    endpoints: &[&Endpoint],
+    timeout: Duration,
+    resolve: impl Fn(&Endpoint) -> LookupResult + Clone + Send + 'static,
+) -> Vec<LookupResult> {
+    let mut results = Vec::from_iter(endpoints.iter().map(|&each| each.is_literal().then(|| resolve(each))));
+    let requests = endpoints.iter().map(|&each| each.clone()).enumerate().filter(|(_, each)| !each.is_literal());
+    let requests = Vec::from_iter(requests).into_iter();
+    let mut missing_count = requests.len();
+    let (sender, receiver) = mpsc::sync_channel(missing_count);
+    let requests = Arc::new(Mutex::new(requests));
+    let spawn_thread = || {
+        let (requests, sender, resolve) = (Arc::clone(&requests), sender.clone(), resolve.clone());
+        thread::Builder::new().name("lookup".to_owned()).spawn(move || {
+            // A lookup can outlast `timeout`, and the daemon's own threads must receive every signal.
+            _ = SigSet::all().thread_block();
+            let take_request = || requests.lock().unwrap_or_else(PoisonError::into_inner).next();
+            while take_request().is_some_and(|(index, endpoint)| sender.send((index, resolve(&endpoint))).is_ok()) {}
+        })
+    };
+    let (deadline, mut thread_count) = (Instant::now() + timeout, 0);
+    while missing_count > 0 && Instant::now() < deadline {
+        let target_count = (2 * thread_count).clamp(RESOLVER_THREAD_COUNT, MAX_RESOLVER_THREAD_COUNT);
+        let new_count = target_count.min(missing_count).saturating_sub(thread_count);
+        thread_count += (0..new_count).take_while(|_| spawn_thread().is_ok()).count();
+        let growth_at = deadline.min(Instant::now() + THREAD_GROWTH_INTERVAL);
+        while missing_count > 0
+            && let Ok((index, result)) = receiver.recv_timeout(growth_at.saturating_duration_since(Instant::now()))
+        {
+            results[index] = Some(result);
+            missing_count -= 1;
+        }
     }
-    thread::scope(|scope| {
-        let threads: Vec<_> = (endpoints.chunks(endpoints.len().div_ceil(RESOLVER_THREAD_COUNT)))
-            .map(|chunk| (chunk, thread::Builder::new().spawn_scoped(scope, move || resolve_chunk(chunk))))
-            .collect();
-        let results = threads.into_iter().flat_map(|(chunk, thread)| match thread {
-            Ok(thread) => thread.join().expect("resolve_candidates does not panic"),
-            Err(_) => resolve_chunk(chunk),
-        });
-        results.collect()
-    })
+    let build_error = || Err(anyhow!("the lookup has not ended within {timeout:?}"));
+    results.into_iter().map(|result| result.unwrap_or_else(build_error)).collect()
 }
 
 /// Selects independently of the resolver's order, so that all daemons agree.
@@ -98,4 +132,39 @@ pub(crate) fn select_reachable_address(
          check /etc/hosts, or write IP addresses"
     );
     Ok(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    fn build_endpoints(count: usize) -> Vec<Endpoint> {
+        (0..count).map(|index| Endpoint::parse(&format!("h{index}.invalid"), 1).unwrap()).collect()
+    }
+
+    #[test]
+    fn lookups_that_never_end_fail_at_the_timeout_and_spare_literal_addresses() {
+        let endpoints = [build_endpoints(2), vec![Endpoint::parse("192.0.2.1", 1).unwrap()]].concat();
+        let resolve = |endpoint: &Endpoint| {
+            while !endpoint.is_literal() {
+                thread::park();
+            }
+            endpoint.resolve_candidates()
+        };
+        let results = run_lookups(&Vec::from_iter(&endpoints), Duration::from_millis(10), resolve);
+        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [false, false, true]);
+    }
+
+    #[test]
+    fn slow_lookups_do_not_wait_for_each_other() {
+        let barrier = Arc::new(Barrier::new(100));
+        let resolve = move |_: &Endpoint| {
+            barrier.wait();
+            Ok(Vec::new())
+        };
+        let results = run_lookups(&Vec::from_iter(&build_endpoints(100)), Duration::from_secs(60), resolve);
+        assert!(results.iter().all(Result::is_ok));
+    }
 }

@@ -66,8 +66,8 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
         let hosts = vec![Host { name: identity.name.clone(), address: Some(identity.address) }];
         return Ok(ResolvedHosts { identity, hosts, previous_hosts: vec![], endpoints: vec![], warnings: vec![] });
     }
-    let entries = resolve_entries("hosts", &file.hosts, file.port)?;
-    let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port)?;
+    let entries = resolve_entries("hosts", &file.hosts, file.port, own_name)?;
+    let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port, own_name)?;
     let parse_non_voter_address =
         |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
     let non_voter_endpoint = file.address.as_deref().map(parse_non_voter_address).transpose()?;
@@ -90,7 +90,12 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
     Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings })
 }
 
-fn resolve_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> anyhow::Result<Vec<Entry<'a>>> {
+fn resolve_entries<'a>(
+    key: &str,
+    list: &'a [HostEntry],
+    default_port: u16,
+    own_name: Option<&str>,
+) -> anyhow::Result<Vec<Entry<'a>>> {
     ensure!(list.len() <= MAX_DAEMON_COUNT, "{key} has {} entries, and the limit is {MAX_DAEMON_COUNT}", list.len());
     let (mut index_by_name, mut index_by_address) = (HashMap::new(), HashMap::new());
     let mut entries = Vec::new();
@@ -110,8 +115,12 @@ fn resolve_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> a
         let endpoint = parse_entry().context(description.clone())?;
         entries.push(Entry { description, name, endpoint, candidates: Ok(Vec::new()) });
     }
-    let results = resolve_endpoints(&Vec::from_iter(entries.iter().map(|entry| &entry.endpoint)));
-    entries.iter_mut().zip(results).for_each(|(entry, candidates)| entry.candidates = candidates);
+    // The lookups have a timeout, and a start needs this daemon's own address.
+    let own_label = get_first_label(&own_name.map_or_else(read_host_name, |name| Ok(name.to_owned()))?);
+    let mut lookup_order = Vec::from_iter(&mut entries);
+    lookup_order.sort_by_key(|entry| get_first_label(entry.name) != own_label);
+    let results = resolve_endpoints(&Vec::from_iter(lookup_order.iter().map(|entry| &entry.endpoint)));
+    lookup_order.into_iter().zip(results).for_each(|(entry, candidates)| entry.candidates = candidates);
     Ok(entries)
 }
 
@@ -212,6 +221,14 @@ fn check_name(name: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn read_host_name() -> nix::Result<String> {
+    Ok(nix::unistd::gethostname()?.to_string_lossy().into_owned())
+}
+
+fn get_first_label(name: &str) -> String {
+    name.split('.').next().unwrap_or(name).to_ascii_lowercase()
+}
+
 fn find_own_index(
     entries: &[&Entry],
     addresses: &[anyhow::Result<SocketAddr>],
@@ -222,10 +239,9 @@ fn find_own_index(
             anyhow!("name = {name:?}: hosts has no entry with this name; a non-voter also needs `address`")
         });
     }
-    let host_name = nix::unistd::gethostname()?.to_string_lossy().into_owned();
+    let host_name = read_host_name()?;
     let has_local_address = |index: &usize| addresses[*index].as_ref().is_ok_and(|address| is_local(address.ip()));
     let mut local_indexes: Vec<_> = (0..entries.len()).filter(has_local_address).collect();
-    let get_first_label = |name: &str| name.split('.').next().unwrap_or(name).to_ascii_lowercase();
     let has_host_name = |index: &usize| get_first_label(entries[*index].name) == get_first_label(&host_name);
     let named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
     if local_indexes.len() > 1 {

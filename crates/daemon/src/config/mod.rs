@@ -57,6 +57,8 @@ pub struct ConfigSource {
 pub struct Config {
     /// The values as written, with the overrides of [`ConfigSource`].
     pub file: ConfigFile,
+    /// See [`ConfigSource::format_absolute_path`].
+    pub(crate) path: Option<String>,
     pub node: ordercast_core::Config,
     /// The address of each host as written, and that of this daemon if it is a non-voter, sorted by daemon name.
     pub(crate) endpoints: Vec<(String, Endpoint)>,
@@ -127,7 +129,12 @@ impl ConfigSource {
             let text = read_text(File::open(path)?)?;
             // A failed deployment must not turn each host into a cluster of its own.
             ensure!(!text.trim().is_empty(), "the file is empty; for a cluster of one daemon, write `hosts = []`");
-            let mut file = toml::from_str(&text)?;
+            let mut file: ConfigFile = toml::from_str(&text)?;
+            ensure!(
+                file.key_file.is_none() || text.parse::<toml::Table>()?.contains_key("hosts"),
+                "key_file is set, but hosts is missing, so the file may be cut off; \
+                 restore hosts, or for a cluster of one daemon, write `hosts = []`"
+            );
             adjust(&mut file)?;
             self.resolve_config(file, path.parent().unwrap_or(path), running_address)
         };
@@ -149,7 +156,20 @@ impl ConfigSource {
     pub fn read_socket_path(path: &Path) -> anyhow::Result<PathBuf> {
         let read_file = || anyhow::Ok(toml::from_str::<ConfigFile>(&read_text(File::open(path)?)?)?);
         let file = read_file().with_context(|| path.display().to_string())?;
-        Ok(find_socket_path(&file, path.parent().unwrap_or(path)))
+        Ok(find_socket_path(file.socket_path.as_deref(), path.parent().unwrap_or(path)))
+    }
+
+    /// Like [`Self::read_socket_path`], but skips the lines that do not parse.
+    pub fn recover_socket_path(path: &Path) -> anyhow::Result<PathBuf> {
+        let text = read_text(File::open(path)?)?;
+        let (table, _errors) = toml::de::DeTable::parse_recoverable(&text);
+        let socket_path = table.get_ref().get("socket_path").and_then(|value| value.get_ref().as_str());
+        Ok(find_socket_path(socket_path.map(Path::new), path.parent().unwrap_or(path)))
+    }
+
+    /// Identifies the file to `ordercast reload`, which can have another working directory.
+    pub fn format_absolute_path(&self) -> Option<String> {
+        Some(std::path::absolute(self.path.as_ref()?).ok()?.to_string_lossy().into_owned())
     }
 
     fn resolve_config(
@@ -184,7 +204,8 @@ impl ConfigSource {
             file.socket_path != Some(PathBuf::new()),
             "socket_path = \"\": expected a path; omit the key for the default"
         );
-        let socket_path = self.socket_path.clone().unwrap_or_else(|| find_socket_path(&file, directory));
+        let socket_path =
+            self.socket_path.clone().unwrap_or_else(|| find_socket_path(file.socket_path.as_deref(), directory));
         ensure!(
             socket_path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES,
             "socket_path = {socket_path:?}: a Unix socket's path has at most {MAX_SOCKET_PATH_BYTES} bytes"
@@ -201,12 +222,13 @@ impl ConfigSource {
         };
         let socket_mode = parse_socket_mode(&file.socket_mode)?;
         let metrics_address = parse_metrics_address(file.metrics_address.as_deref())?;
-        Ok(Config { file, node, endpoints, warnings, keys, socket_path, socket_mode, metrics_address })
+        let path = self.format_absolute_path();
+        Ok(Config { file, path, node, endpoints, warnings, keys, socket_path, socket_mode, metrics_address })
     }
 }
 
-fn find_socket_path(file: &ConfigFile, directory: &Path) -> PathBuf {
-    file.socket_path.as_ref().map_or_else(ordercast::get_default_socket_path, |path| directory.join(path))
+fn find_socket_path(socket_path: Option<&Path>, directory: &Path) -> PathBuf {
+    socket_path.map_or_else(ordercast::get_default_socket_path, |path| directory.join(path))
 }
 
 /// Reads UTF-8 text, without its byte order mark.

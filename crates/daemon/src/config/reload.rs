@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 
-use super::{Config, ConfigFile, ConfigSource};
+use super::{Config, ConfigFile, ConfigSource, check_ranges};
 
 const RELOADED_KEYS: &[&str] = &[
     "access",
@@ -30,8 +30,11 @@ impl ConfigSource {
                 "hosts: a change from or to an empty list needs a restart"
             );
             file.name = self.name.clone().or(file.name.take());
+            check_ranges(file)?;
             restart_keys = list_restart_keys(&initial.file, file)?;
-            file.name = Some(initial.node.name.clone());
+            // Of the keys that need a restart, these would affect the result.
+            (file.name, file.port) = (Some(initial.node.name.clone()), initial.file.port);
+            file.metrics_address = Some("off".to_owned());
             Ok(())
         })?;
         Ok((config, restart_keys))

@@ -202,3 +202,30 @@ fn reload_keeps_the_identity_of_a_retired_host_and_lists_keys_that_need_a_restar
     assert_eq!((&*config.node.name, config.node.address), ("b", initial.node.address));
     assert_eq!(restart_keys, ["mtu", "ring_size"]);
 }
+
+#[test]
+fn reload_uses_no_key_that_needs_a_restart() {
+    let fixture = Fixture::new();
+    let initial = fixture.load_text(CLUSTER_TEXT).unwrap();
+    fixture.write_file("ordercast.toml", &format!("port = 4900\nmetrics_address = 'a.invalid:1'\n{CLUSTER_TEXT}"));
+    let (config, restart_keys) = fixture.source.reload_config(&initial).unwrap();
+    assert_eq!(
+        (list_hosts(&config), restart_keys),
+        (list_hosts(&initial), vec!["metrics_address".into(), "port".into()])
+    );
+}
+
+#[test]
+fn file_that_is_cut_off_between_key_file_and_hosts_is_refused() {
+    let fixture = Fixture::new();
+    fixture.assert_error(CLUSTER_TEXT.split_once("hosts").unwrap().0, "write `hosts = []`");
+    for text in ["key_file = 'cluster.key'\nhosts = []", include_str!("../../../../packaging/debian/ordercast.toml")] {
+        assert_eq!(list_hosts(&fixture.load_text(text).unwrap()), ["localhost=127.0.0.1:0"]);
+    }
+}
+
+#[test]
+fn protocol_version_of_an_earlier_release_means_the_lowest_supported_one() {
+    let config = Fixture::new().load_text(&format!("protocol_version = 6\n{CLUSTER_TEXT}")).unwrap();
+    assert_eq!(config.node.settings.protocol_version, get_supported_versions().min);
+}

@@ -8,7 +8,7 @@ use ordercast_core::status::State;
 use super::EventLoop;
 use super::output::NodeOutput;
 use crate::config::{Config, Endpoint, is_local, select_reachable_address};
-use crate::resolver::Lookup;
+use crate::resolver::{Lookup, Priorities};
 
 impl EventLoop {
     pub(super) fn refresh_addresses(&mut self, now: Time) {
@@ -16,8 +16,11 @@ impl EventLoop {
         let own_name = (self.node.get_state() != State::Active).then(|| self.config.node.name.clone());
         let urgent_names: Vec<_> = own_name.into_iter().chain(refused_names).collect();
         let urgent_names: Vec<_> = urgent_names.iter().map(String::as_str).collect();
+        let hosts = self.config.node.hosts.iter().chain(&self.config.node.previous_hosts);
+        let unresolved_names = Vec::from_iter(hosts.filter(|host| host.address.is_none()).map(|host| &*host.name));
+        let priorities = Priorities { urgent_names: &urgent_names, unresolved_names: &unresolved_names };
         let mut has_changed = false;
-        for lookup in self.resolver.poll_lookups(now, &self.config.endpoints, &urgent_names) {
+        for lookup in self.resolver.poll_lookups(now, &self.config.endpoints, priorities) {
             has_changed |= self.apply_lookup(lookup);
         }
         if has_changed {

@@ -78,12 +78,13 @@ impl EventLoop {
                 clients.truncate(MAX_SLOW_READER_COUNT);
                 Report::SlowReaders(clients)
             }
-            Topic::BeginTraffic { interval } => {
+            Topic::BeginTraffic { interval, id } => {
                 let start = now + TRAFFIC_MARGIN;
-                self.node.begin_traffic_counts(now, start..start + interval.min(MAX_TRAFFIC_INTERVAL));
+                self.node.begin_traffic_counts(now, id, start..start + interval.min(MAX_TRAFFIC_INTERVAL));
                 Report::BeginTraffic
             }
-            Topic::Traffic => Report::Traffic(self.node.get_group_traffic(now)),
+            Topic::Traffic => Report::Traffic(self.node.get_group_traffic(now, 0).unwrap_or_default()),
+            Topic::TrafficById(id) => self.node.get_group_traffic(now, id).map_or(Report::NoTraffic, Report::Traffic),
             Topic::MemberCounts(groups) => {
                 Report::MemberCounts(groups.iter().map(|group| self.node.count_local_members(group)).collect())
             }

@@ -22,10 +22,6 @@ impl EventLoop {
     #[cold]
     pub(super) fn run_maintenance(&mut self, now: Time) {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
-        // A daemon that has missed a change of the host list or the timeouts learns of it only when it catches up.
-        if let Some(config) = self.refused_config.take() {
-            _ = self.apply_reload(Ok(*config));
-        }
         self.refresh_addresses(now);
         self.apply_timeouts();
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));

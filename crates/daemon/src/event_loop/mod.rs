@@ -32,7 +32,7 @@ use self::maintenance::Maintenance;
 use self::output::NodeOutput;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
-use crate::admin::get_build_info;
+use crate::admin::{VariantName, get_build_info};
 use crate::clients::Clients;
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
@@ -79,8 +79,8 @@ pub struct EventLoop {
     /// Differs from `config.node.address` until the daemon has moved.
     configured_address: SocketAddr,
     resolver: Resolver,
-    /// The last reload, while the node refuses its `hosts`.
-    refused_config: Option<Box<Config>>,
+    /// The keys whose values in the last reloaded file are not in use.
+    restart_keys: Vec<String>,
     maintenance: Maintenance,
     reload_error: Option<String>,
     reload_signal: Option<Arc<ReloadSignal>>,
@@ -135,7 +135,7 @@ impl EventLoop {
             config: Config { node: node_config.clone(), ..config.clone() },
             configured_address: node_config.address,
             resolver: Resolver::spawn_thread(now)?,
-            refused_config: None,
+            restart_keys: Vec::new(),
             maintenance: Maintenance::default(),
             reload_error: None,
             reload_signal: None,
@@ -269,7 +269,7 @@ impl EventLoop {
         self.priority.set_raised(role != Role::Leaf && !self.node.get_input_deferral().is_token_distant);
         if role != self.role {
             self.role = role;
-            tracing::info!(?role, "role changed");
+            tracing::info!(role = %VariantName(role), "role changed");
             self.network.set_multicast_membership(role == Role::RingMember);
             self.network.sender.set_fan_out_enabled(role != Role::Leaf);
         }

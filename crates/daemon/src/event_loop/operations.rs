@@ -95,6 +95,8 @@ impl EventLoop {
             client_count: self.clients.get_counters().client_count as usize,
             is_reloading: self.reload_signal.as_ref().is_some_and(|signal| signal.is_reloading()),
             reload_error: self.reload_error.clone(),
+            restart_keys: self.restart_keys.clone(),
+            config_path: self.config.path.clone(),
             recent_events: self.history.list_recent_events(read_clock()),
         }
     }
@@ -125,25 +127,31 @@ impl EventLoop {
         self.reload_signal = Some(signal);
     }
 
-    /// Adopts a reloaded configuration entirely or not at all. Records any error for `status`.
-    pub fn apply_reload(&mut self, config: anyhow::Result<Config>) -> anyhow::Result<()> {
-        self.refused_config = None;
-        let result = config.and_then(|config| self.adopt_config(config));
+    /// Adopts a result of `ConfigSource::reload_config` entirely or not at all. Records any error for `status`.
+    pub fn apply_reload(&mut self, reload: anyhow::Result<(Config, Vec<String>)>) -> anyhow::Result<()> {
+        let result = reload.and_then(|(config, restart_keys)| {
+            self.adopt_config(config)?;
+            if !restart_keys.is_empty() {
+                tracing::warn!(keys = restart_keys.join(","), "changed configuration keys take effect at a restart");
+            }
+            self.restart_keys = restart_keys;
+            Ok(())
+        });
         self.reload_error = result.as_ref().err().map(|error| format!("{error:#}"));
         result
     }
 
+    /// Decides whether the cluster's present state allows the timeouts and host lists of `config`.
+    pub fn check_reload(&self, config: &ordercast_core::Config) -> anyhow::Result<()> {
+        self.node.check_settings(config)?;
+        Ok(self.node.check_hosts(&config.hosts, &config.previous_hosts)?)
+    }
+
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
-        if let Err(error) = self.node.check_settings(&config.node) {
-            self.refused_config = Some(Box::new(config));
-            return Err(error.into());
-        }
+        self.check_reload(&config.node)?;
         if !config.file.hosts.is_empty() {
             self.keep_known_addresses(&mut config);
-            if let Err(error) = self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone()) {
-                self.refused_config = Some(Box::new(config));
-                return Err(error.into());
-            }
+            self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone())?;
             config.log_warnings();
             self.config.node.hosts = std::mem::take(&mut config.node.hosts);
             self.config.node.previous_hosts = std::mem::take(&mut config.node.previous_hosts);

@@ -6,7 +6,7 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, Refusal};
 use tracing::{error, info, warn};
 
-use crate::admin::{DurationRecorder, RecentEvent};
+use crate::admin::{DurationRecorder, RecentEvent, VariantName};
 
 const MAX_RECENT_EVENT_COUNT: usize = 128;
 
@@ -44,15 +44,15 @@ impl History {
 fn log_event(event: &Event) {
     match event {
         Event::Reformation { ring_epoch, reason, added, removed } => {
-            info!(ring_epoch, ?reason, added = added.join(","), removed = removed.join(","), "ring reformed");
+            info!(ring_epoch, reason = %VariantName(reason), added = added.join(","), removed = removed.join(","), "ring reformed");
         }
-        Event::Suspension { daemon, reason } => warn!(daemon, ?reason, "daemon suspended"),
-        Event::Demotion { daemon, reason } => warn!(daemon, ?reason, "replica demoted to a leaf"),
+        Event::Suspension { daemon, reason } => warn!(daemon, reason = %VariantName(reason), "daemon suspended"),
+        Event::Demotion { daemon, reason } => warn!(daemon, reason = %VariantName(reason), "replica demoted to a leaf"),
         Event::SlowReplica { daemon, score, threshold, delay_us, loss_permille } => {
             warn!(daemon, score, threshold, delay_us, loss_permille, "replica is too slow for its role")
         }
         Event::Resumption { daemon } => info!(daemon, "daemon resumed"),
-        Event::Removal { daemon, reason } => info!(daemon, ?reason, "daemon removed"),
+        Event::Removal { daemon, reason } => info!(daemon, reason = %VariantName(reason), "daemon removed"),
         Event::Admission { generation } => info!(generation, "admitted to the cluster"),
         Event::GenerationAbandoned { generation, was_removed } => {
             warn!(generation, was_removed, "left the generation, and searching for the cluster");
@@ -78,10 +78,10 @@ fn log_event(event: &Event) {
             error!(%peer, field, local_value, peer_value, "another daemon's configuration differs");
         }
         Event::Refusal(Refusal { is_received: true, daemon, address, reason }) => {
-            error!(daemon, %address, ?reason, "another daemon refused this daemon: {reason}");
+            error!(daemon, %address, reason = %VariantName(reason), "another daemon refused this daemon: {reason}");
         }
         Event::Refusal(Refusal { is_received: false, daemon, address, reason }) => {
-            error!(daemon, %address, ?reason, "refused another daemon: {reason}");
+            error!(daemon, %address, reason = %VariantName(reason), "refused another daemon: {reason}");
         }
         Event::MulticastFallback => {
             warn!("multicast does not arrive, so the ring uses unicast; check multicast routing and IGMP snooping");

@@ -1,0 +1,65 @@
+//! A reload applies wholly or not at all, and its outcome is visible.
+
+use std::fs;
+use std::thread;
+use std::time::Duration;
+
+use crate::support::{TestCluster, assert_contains, build_command, run_command};
+
+#[test]
+fn refused_file_is_not_applied_once_it_would_be_acceptable() {
+    let cluster = TestCluster::start(5, &["ring_size=3"]);
+    let reload_with_hosts = |index, host_count| {
+        cluster.edit_config(index, |config| config.hosts.truncate(host_count));
+        run_command(&mut cluster.build_command(index, &["reload"]), b"")
+    };
+    cluster.run_command(0, &["wait"], b"");
+    reload_with_hosts(0, 4).expect_success();
+    reload_with_hosts(0, 3).expect_failure(&["has not adopted the previous change"]);
+    (1..5).for_each(|index| _ = reload_with_hosts(index, 4).expect_success());
+    cluster.wait_for_status(0, "the adoption", |report| report.status.configured_daemon_count == 4);
+    // Three periodic checks of the daemon.
+    thread::sleep(Duration::from_millis(1500));
+    let report = cluster.query_status(0).unwrap();
+    assert!(report.reload_error.is_some() && report.status.is_host_list_current, "{report:?}");
+}
+
+#[test]
+fn daemon_learns_of_a_reload_whose_file_does_not_parse() {
+    let cluster = TestCluster::start(1, &[]);
+    let path = cluster.get_config_path(0);
+    let text = fs::read_to_string(&path).unwrap();
+    // The second file has lost its `socket_path`, and the daemon listens at the default one.
+    for (damaged_text, default_socket) in
+        [(format!("{text}\nsuspicion_timeout_"), "absent.sock".into()), ("na".to_owned(), cluster.get_socket_path(0))]
+    {
+        fs::write(&path, damaged_text).unwrap();
+        let mut command = build_command(&["reload", "--config"]);
+        run_command(command.arg(&path).env("ORDERCAST_SOCKET", default_socket), b"")
+            .expect_failure(&["refused the reload"]);
+        run_command(&mut cluster.build_command(0, &["wait", "--timeout", "0s"]), b"")
+            .expect_failure(&["refused its last reload"]);
+        fs::write(&path, &text).unwrap();
+        cluster.run_command(0, &["reload"], b"");
+    }
+}
+
+#[test]
+fn damaged_file_reloads_no_other_daemon() {
+    let cluster = TestCluster::start(1, &[]);
+    let path = cluster.directory.path().join("other.toml");
+    fs::write(&path, "na").unwrap();
+    let mut command = build_command(&["reload", "--config"]);
+    run_command(command.arg(&path).env("ORDERCAST_SOCKET", cluster.get_socket_path(0)), b"")
+        .expect_failure(&["no daemon was reloaded", "other.toml"]);
+}
+
+#[test]
+fn keys_that_need_a_restart_are_named_and_do_not_fail_the_reload() {
+    let cluster = TestCluster::start(1, &[]);
+    cluster.edit_config(0, |config| (config.port, config.socket_path) = (4900, Some("next.sock".into())));
+    let mut command = build_command(&["reload", "--config"]);
+    command.arg(cluster.get_config_path(0)).env("ORDERCAST_SOCKET", cluster.get_socket_path(0));
+    assert_contains(&run_command(&mut command, b"").expect_success(), &["at a restart", "port", "socket_path"]);
+    assert_contains(&cluster.run_command(0, &["status"], b""), &["needs a restart", "socket_path"]);
+}
