@@ -348,10 +348,8 @@ impl Planner {
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
             .filter(|&(slot, daemon)| {
                 let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
-                daemon.is_confirmed && !daemon.is_stopping && !daemon.identity.is_leaf_only && !is_member
+                daemon.is_confirmed && sequencer.is_eligible(slot) && !is_member
             })
-            // The failure of non-voters must not affect the hosts.
-            .filter(|(_, daemon)| daemon.is_configured)
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })

@@ -9,6 +9,7 @@ mod departures;
 mod descriptors;
 mod digest;
 mod divergence;
+mod eligibility;
 mod export;
 mod fan_out;
 mod groups;

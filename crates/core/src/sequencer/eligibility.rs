@@ -1,0 +1,17 @@
+//! Which daemons may have a role: as a ring member, learner, follower or holder.
+
+use super::Sequencer;
+use crate::daemon_set::Slot;
+
+impl Sequencer {
+    /// Whether `slot` has a daemon that `hosts` lists, that is not stopping and that is not `leaf_only`.
+    ///
+    /// An ineligible daemon gets no new role, and keeps its present one only until that is handed over. The result is
+    /// independent of suspensions and of the daemon's present role.
+    #[inline]
+    pub fn is_eligible(&self, slot: Slot) -> bool {
+        !self.stops.is_stopping(slot)
+            && (self.find_daemon(slot))
+                .is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping && !daemon.identity.is_leaf_only)
+    }
+}
