@@ -15,7 +15,9 @@ impl TestDaemon {
         // The daemons of a pair need the same key.
         std::fs::write(key_path, "5a".repeat(32)).unwrap();
         let common_config = "socket_path = 'daemon.sock'\nmetrics_address = 'off'\nkey_file = 'cluster.key'";
-        std::fs::write(&config_path, format!("{common_config}\n{config}")).unwrap();
+        let has_hosts = config.lines().any(|line| line.starts_with("hosts"));
+        let default_hosts = if has_hosts { "" } else { "hosts = []" };
+        std::fs::write(&config_path, format!("{common_config}\n{default_hosts}\n{config}")).unwrap();
         let handle = ordercast_daemon::start_daemon(ordercast_daemon::ConfigSource::from_path(config_path)).unwrap();
         Self { socket_path: handle.get_socket_path().to_owned(), handle, _directory: directory }
     }
