@@ -100,6 +100,8 @@ pub(crate) enum ClusterItem {
     /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::record::RecordType::SettingsProposal).
     ProposalOrdered,
     MemberStateChange(MemberStateChange),
+    /// To a former holder, at each change of its [`Sequencer::get_handover_progress`](crate::sequencer::Sequencer).
+    Handover(Option<u64>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

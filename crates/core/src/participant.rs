@@ -115,6 +115,14 @@ impl Participant {
         if is_founding { deadline.min(self.progress_at + growth_timeout) } else { deadline }
     }
 
+    /// Returns `None` unless a payload may depend on this former holder. The value changes while other replicas copy.
+    pub fn get_handover_progress(&self) -> Option<u64> {
+        match self.replica.get_upstream() {
+            Some(upstream) => upstream.get_handover_progress(),
+            None => self.delivery.handover_progress,
+        }
+    }
+
     pub fn get_upstream_address(&self) -> Option<SocketAddr> {
         self.uplink.as_ref().filter(|_| !self.is_uplink_local).map(|uplink| uplink.peer)
     }
@@ -279,6 +287,9 @@ impl Participant {
             return Ok(());
         }
         self.submit_records(context, clients);
+        if self.delivery.handover_progress.is_some() {
+            self.replica.keep_former_payloads(context);
+        }
         self.replica.poll_output(context);
         if !self.is_removed && self.replica.get_upstream_mut().is_some_and(|upstream| upstream.poll_divergence(context))
         {

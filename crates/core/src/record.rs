@@ -154,6 +154,16 @@ pub(crate) struct StopReport {
     pub is_drained: bool,
 }
 
+/// What a replica repeats while it copies the payloads of former holders.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct HandoverReport {
+    pub incarnation: u64,
+    /// Whether it has copied a payload since its last report.
+    pub has_advanced: bool,
+    /// The round for which it has all of its copies.
+    pub confirmed_round: Option<u64>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct DigestReport {
     #[serde(with = "postcard::fixint::le")]
@@ -181,6 +191,7 @@ pub(crate) enum ControlRecord {
     ReportDigest(DigestReport),
     /// Removes ended connections from some more of their groups.
     ContinueDepartures,
+    ReportHandover(HandoverReport),
 }
 
 impl ControlRecord {

@@ -14,7 +14,6 @@ use crate::item::{StopStage, StopState};
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::participant::Participant;
 use crate::record::StopReport;
-use crate::replica::Upstream;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 
@@ -27,8 +26,8 @@ pub(crate) struct Stop {
     progress: Option<(u64, Time)>,
     /// The lowest `StopState::running_count`, and when it was reached.
     last_stop: Option<(usize, Time)>,
-    /// Since when only its payloads have kept this replica from leaving.
-    handover_at: Option<Time>,
+    /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
+    handover: Option<(u64, Time)>,
     /// When the request for removal was queued.
     requested_at: Option<Time>,
 }
@@ -45,7 +44,7 @@ impl Stop {
             report_at: Time(0),
             progress: None,
             last_stop: None,
-            handover_at: None,
+            handover: None,
             requested_at: None,
         }
     }
@@ -74,6 +73,15 @@ impl Stop {
     fn check_stall(&mut self, context: &mut Context, position: u64) -> bool {
         self.progress.take_if(|(previous_position, _)| *previous_position != position);
         let (_, progress_at) = *self.progress.get_or_insert((position, context.now));
+        context.check_deadline(progress_at + context.config.settings.removal_timeout)
+    }
+
+    /// Returns whether other replicas have confirmed their copies of this daemon's payloads, or have copied none for
+    /// `removal_timeout`.
+    fn check_payload_handover(&mut self, context: &mut Context, participant: &Participant) -> bool {
+        let Some(progress) = participant.get_handover_progress() else { return true };
+        self.handover.take_if(|(previous_progress, _)| *previous_progress != progress);
+        let (_, progress_at) = *self.handover.get_or_insert((progress, context.now));
         context.check_deadline(progress_at + context.config.settings.removal_timeout)
     }
 
@@ -126,13 +134,8 @@ impl Lifecycle {
         }
         stop.send_report(context, participant, is_drained);
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
-        // Other replicas copy the payloads that a suspended daemon still needs.
-        let is_holding_payloads = participant.replica.get_upstream().is_some_and(Upstream::is_holding_payloads);
-        if is_drained
-            && can_depart
-            && (!is_holding_payloads
-                || context.check_deadline(*stop.handover_at.get_or_insert(context.now) + get_short_timeout(context)))
-        {
+        let ends_quorum = state.is_some_and(|state| state.ends_quorum);
+        if is_drained && can_depart && (ends_quorum || stop.check_payload_handover(context, participant)) {
             self.clients.submit_stop();
             stop.requested_at = Some(context.now);
             context.wake_now();

@@ -64,6 +64,8 @@ pub(crate) struct Delivery {
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
+    /// See [`ClusterItem::Handover`].
+    pub handover_progress: Option<u64>,
     pub large_groups: LargeGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
@@ -261,6 +263,7 @@ impl Delivery {
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
             ClusterItem::Followers(followers) => self.followers = followers,
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
+            ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event

@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::context::Context;
-use crate::daemon_set::{DaemonSet, Slot};
+use crate::daemon_set::Slot;
 use crate::delay_estimator::DelayEstimator;
-use crate::failure_domains::count_by_domain;
 use crate::sequencer::Sequencer;
 use crate::timeouts::Timeouts;
 
@@ -24,6 +23,8 @@ pub(super) struct Candidate {
     pub slot: Slot,
     pub address: SocketAddr,
     avoided_until: Time,
+    /// Whether it is a ring member that takes no payloads while the followers suffice.
+    is_spare: bool,
 }
 
 #[derive(Default)]
@@ -34,29 +35,11 @@ pub(super) struct Backups {
     columns: Vec<u8>,
     /// From sending a batch until its first acknowledgement.
     pub ack_delay: DelayEstimator,
-    /// The replicas in the failure domains whose loss leaves a majority of the daemons.
-    minority_replicas: DaemonSet,
-}
-
-fn get_domain(sequencer: &Sequencer, slot: Slot) -> &str {
-    &sequencer.get_daemon(slot).identity.failure_domain
-}
-
-fn list_minority_replicas(sequencer: &Sequencer) -> DaemonSet {
-    let slots = Vec::from_iter(sequencer.iterate_daemons().map(|(slot, _)| slot));
-    let counts = count_by_domain(&slots, |slot| get_domain(sequencer, slot));
-    sequencer
-        .replicas
-        .all
-        .iterate_slots()
-        .filter(|&slot| 2 * counts[get_domain(sequencer, slot)] < slots.len())
-        .collect()
 }
 
 impl Backups {
     pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, own_slot: Slot) {
-        self.minority_replicas = list_minority_replicas(sequencer);
-        let (order, group_size) = (&sequencer.replicas.holder_order, context.config.settings.commit_copies);
+        let (order, group_size) = (&sequencer.replicas.holders.order, context.config.settings.commit_copies);
         let index =
             order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
         let (before, after) = order.split_at(index / group_size * group_size);
@@ -66,35 +49,30 @@ impl Backups {
             .iter()
             .enumerate()
             .for_each(|(index, &slot)| self.columns[usize::from(slot)] = (index % group_size) as u8);
+        let mut spares = sequencer.replicas.holders.spares.clone();
+        let spare_index = index / group_size % spares.len().max(1);
+        spares.rotate_left(spare_index);
         let create_candidate = |&slot: &Slot| {
             let previous = self.candidates.iter().find(|candidate| candidate.slot == slot);
             let avoided_until = previous.map_or(Time(0), |candidate| candidate.avoided_until);
-            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until }
+            let is_spare = spares.contains(&slot);
+            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until, is_spare }
         };
-        self.candidates = after.iter().chain(before).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
+        let slots = after.iter().chain(before).chain(&spares);
+        self.candidates = slots.filter(|&&slot| slot != own_slot).map(create_candidate).collect();
     }
 
     pub fn get_column(&self, slot: Slot) -> u8 {
         self.columns.get(usize::from(slot)).copied().unwrap_or(0)
     }
 
-    /// Returns the best candidate that `is_usable` accepts. An avoided one is the last resort.
+    /// Returns the best candidate that `is_usable` accepts. Avoided ones come after the others, and spares last.
     pub fn select_backup(&self, now: Time, mut is_usable: impl FnMut(Slot) -> bool) -> Option<&Candidate> {
-        let preferred = self.candidates.iter().filter(|candidate| candidate.avoided_until <= now);
-        let avoided = self.candidates.iter().filter(|candidate| candidate.avoided_until > now);
-        preferred.chain(avoided).find(|candidate| is_usable(candidate.slot))
-    }
-
-    /// Whether `slot` and the `holders` in its failure domain would be `copy_count` copies that one failure can destroy.
-    pub fn fills_domain(
-        &self,
-        sequencer: &Sequencer,
-        slot: Slot,
-        holders: impl Iterator<Item = Slot>,
-        copy_count: usize,
-    ) -> bool {
-        let is_in_domain = |&holder: &Slot| get_domain(sequencer, holder) == get_domain(sequencer, slot);
-        self.minority_replicas.contains(slot) && holders.filter(is_in_domain).count() + 1 >= copy_count
+        let iterate_rank = |rank| {
+            self.candidates.iter().filter(move |candidate| (candidate.is_spare, candidate.avoided_until > now) == rank)
+        };
+        let ranks = [(false, false), (false, true), (true, false), (true, true)];
+        ranks.into_iter().flat_map(iterate_rank).find(|candidate| is_usable(candidate.slot))
     }
 
     pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {

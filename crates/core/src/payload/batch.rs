@@ -47,7 +47,7 @@ pub(super) struct Batch {
     position: u64,
     submissions: Vec<Submission>,
     pub byte_count: usize,
-    /// Includes this upstream's own, unless it is about to stop.
+    /// Includes this upstream's own, unless it is ineligible.
     copies: SmallVec<[BackupCopy; 8]>,
     first_ack_delay: Option<Duration>,
 }
@@ -153,7 +153,7 @@ impl Batch {
                 let (holders, copy_count) =
                     (self.copies.iter().map(|copy| copy.slot), context.config.settings.commit_copies);
                 sequencer.is_holder_since(slot, self.position)
-                    && !backups.fills_domain(sequencer, slot, holders, copy_count)
+                    && !sequencer.fills_domain(slot, holders, copy_count)
                     && self.copies.iter().all(|copy| copy.slot != slot)
                     && !peers.links.get_link(sequencer, slot).is_window_full()
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 
-use super::links::{LinkMessage, Links, get_max_transfer_time};
+use super::links::{Link, LinkMessage, Links, get_max_transfer_time};
 use super::search::Search;
 use crate::Time;
 use crate::context::Context;
@@ -43,6 +43,8 @@ pub(super) struct Fetcher {
     requested: Vec<PayloadId>,
     requested_bytes: usize,
     check_at: Time,
+    /// The fetches that have ended, of the payloads for which this replica is to be a holder.
+    pub copied_count: u64,
 }
 
 fn get_fetch_delay(context: &Context) -> Duration {
@@ -52,6 +54,11 @@ fn get_fetch_delay(context: &Context) -> Duration {
 impl Fetcher {
     pub fn is_lost(&self, id: PayloadId) -> bool {
         self.awaited.get(&id).is_some_and(|awaited| awaited.is_lost)
+    }
+
+    /// Whether this replica lacks a payload of which it is to be a holder, and of which a copy may exist.
+    pub fn has_duty_fetches(&self) -> bool {
+        self.awaited.values().any(|awaited| awaited.is_duty && !awaited.is_lost)
     }
 
     /// Returns whether `payload` was not yet awaited.
@@ -94,6 +101,7 @@ impl Fetcher {
         if awaited.request.is_some() {
             self.requested_bytes -= awaited.payload.byte_count as usize;
         }
+        self.copied_count += u64::from(awaited.is_duty);
         Some(awaited.is_duty)
     }
 
@@ -138,13 +146,17 @@ impl Fetcher {
         }
     }
 
-    /// A link is reliable, so a request is answered unless its peer has failed, or the link was replaced.
+    /// A link is reliable, so a request is answered unless its peer has failed, or the link was replaced. The answers
+    /// come in order, and asking another holder while they do would only add to the load of slow links.
     fn end_unanswered_requests(&mut self, context: &mut Context, links: &Links) {
-        let (now, timeout) = (context.now, 8 * get_fetch_delay(context) + get_max_transfer_time(self.requested_bytes));
+        let now = context.now;
+        let timeout = 8 * get_fetch_delay(context) + get_max_transfer_time(self.requested_bytes);
         for id in std::mem::take(&mut self.requested) {
             let Some((peer, asked_at)) = self.awaited[&id].request else { continue };
-            let silence = links.find_link(peer).map_or(Duration::MAX, |link| link.measure_silence(now, asked_at));
-            if silence > get_fetch_delay(context) || now - asked_at > timeout {
+            let is_unanswered = |link: &Link| {
+                link.measure_silence(now, asked_at) > timeout / 8 || now - asked_at.max(link.answered_at) > timeout
+            };
+            if links.find_link(peer).is_none_or(is_unanswered) {
                 self.handle_refusal(context, peer, id, false);
             } else {
                 self.requested.push(id);

@@ -57,6 +57,8 @@ pub(super) struct Link {
     channel: Channel,
     /// Whether a payload was dropped since the last [`LinkMessage::BackupRequest`].
     pub has_refused_payload: bool,
+    /// When the peer has last answered a fetch.
+    pub answered_at: Time,
     /// Whether the unsent data includes a message that must not wait for the next batch.
     is_urgent: bool,
     sent_at: Time,
@@ -166,6 +168,7 @@ impl Links {
         let create_link = || Link {
             channel: Channel::new(Kind::Link, peer, self.generation, number),
             has_refused_payload: false,
+            answered_at: Time(0),
             is_urgent: false,
             sent_at: Time(0),
         };

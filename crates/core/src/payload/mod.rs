@@ -9,6 +9,7 @@ mod batch;
 mod fetcher;
 mod intake;
 mod links;
+mod replacement;
 mod search;
 mod splitter;
 mod store;
@@ -24,6 +25,7 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{ChannelHeader, Malformed};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
+use crate::record::HandoverReport;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::stream::{ItemStore, PayloadSource, Streams};
@@ -32,11 +34,9 @@ use fetcher::Fetcher;
 pub(crate) use intake::Intake;
 pub(crate) use links::LinkMessage;
 use links::{Links, Recipients};
+use replacement::Replacement;
 use splitter::Splitter;
 use store::PayloadStore;
-
-/// Stored items that one step of the search for missing holders examines.
-const SCAN_STEP_ITEM_COUNT: usize = 2048;
 
 /// One replica's payloads, and its exchange of them with the other replicas. It outlives the role of replica, because
 /// a suspended daemon can need a payload whose holders have all been demoted.
@@ -51,12 +51,9 @@ pub(crate) struct PayloadExchange {
     forwarded: Vec<(PayloadId, u64, Recipients)>,
     /// This daemon's slot, once the applied log lists it as a replica.
     slot: Option<Slot>,
-    /// When to search the items for payloads that need this replica as a new holder.
-    scan_at: Time,
-    /// The last item that the search in progress has examined.
-    scan_position: Option<u64>,
+    replacement: Replacement,
     sweep_at: Time,
-    /// A position from which no batch names this replica as a holder, because it is about to stop.
+    /// A position from which no batch names this replica as a holder, because it is no longer eligible.
     stop_position: Option<u64>,
 }
 
@@ -82,8 +79,7 @@ impl PayloadExchange {
             duplicate_splitter: Splitter::default(),
             forwarded: Vec::new(),
             slot: None,
-            scan_at: Time::NEVER,
-            scan_position: None,
+            replacement: Replacement::default(),
             sweep_at: Time(0),
             stop_position: None,
         }
@@ -101,22 +97,25 @@ impl PayloadExchange {
         if let Some(slot) = self.slot {
             self.links.update_replicas(sequencer, slot);
             self.intake.update_replicas(context, sequencer, slot);
-            if !sequencer.is_holder_since(slot, u64::MAX) {
-                self.stop_position.get_or_insert(sequencer.position);
-            }
+            self.stop_position =
+                self.stop_position.or(Some(sequencer.position)).filter(|_| !sequencer.is_eligible(slot));
         }
         self.fetcher.handle_replica_change();
-        self.schedule_scan(context);
+        self.replacement.schedule_scan(context);
     }
 
-    /// Whether the log counts on this replica for a payload that some daemon needs, or a descriptor on its way may.
-    pub fn is_holding_payloads(&self) -> bool {
-        self.store.duty_count > 0 || self.store.has_unordered_payloads(self.stop_position.unwrap_or(u64::MAX))
+    /// Like [`Sequencer::get_handover_progress`] for this replica. It also knows whether any daemon still needs one of
+    /// its payloads, and whether a descriptor on its way may name it.
+    pub fn get_handover_progress(&self, sequencer: &Sequencer) -> Option<u64> {
+        let progress = sequencer.get_handover_progress(self.slot?);
+        match self.expects_descriptors() {
+            true => progress.or(Some(0)),
+            false => progress.filter(|_| self.store.has_duties()),
+        }
     }
 
-    /// Most items are acknowledged within this delay, and then need no new holder.
-    fn schedule_scan(&mut self, context: &Context) {
-        self.scan_at = self.scan_at.min(context.now + context.get_duration(Timeouts::HOLDER_SCAN_DELAY));
+    fn expects_descriptors(&self) -> bool {
+        self.stop_position.is_some_and(|position| self.store.has_unordered_payloads(position))
     }
 
     pub fn handle_datagram(
@@ -136,6 +135,9 @@ impl PayloadExchange {
             LinkMessage::Payload { id, position, recipients, bytes } => {
                 if !recipients.is_empty() {
                     forwarded.push((id, position, recipients));
+                }
+                if position == 0 {
+                    link.answered_at = context.now;
                 }
                 if let Some(is_duty) = fetcher.finish_fetch(id) {
                     store.insert_ordered(id, bytes, is_duty);
@@ -177,10 +179,8 @@ impl PayloadExchange {
         let (payloads, mut previous_holders) = (items.iter().filter_map(Item::get_payload_ref), None);
         self.store.prefetch_entries(payloads.clone().map(|payload| payload.id));
         for PayloadRef { holders, .. } in payloads {
-            if previous_holders.replace(holders) != Some(holders)
-                && !holders.slots.iter().all(|&slot| sequencer.is_holder_since(slot, holders.position))
-            {
-                self.schedule_scan(context);
+            if previous_holders.replace(holders) != Some(holders) && sequencer.are_holders_outdated(holders) {
+                self.replacement.schedule_scan(context);
             }
         }
     }
@@ -244,36 +244,24 @@ impl PayloadExchange {
         self.duplicate_splitter.retain_served_origins(sequencer, &streams.served);
     }
 
-    /// Fetches missing payloads, and frees those that the log will never order.
-    pub fn poll_timers(&mut self, context: &mut Context, sequencer: &Sequencer, items: &ItemStore) {
-        let Some(slot) = self.slot else { return };
-        self.scan_items(context, sequencer, items, slot);
+    /// Fetches missing payloads, and frees those that the log will never order. Returns a report for the log.
+    pub fn poll_timers(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        items: &ItemStore,
+    ) -> Option<HandoverReport> {
+        let slot = self.slot?;
+        self.replacement.scan_items(context, (sequencer, slot), items, &mut self.store, &mut self.fetcher);
         self.fetcher.poll_fetches(context, sequencer, slot, &mut self.links);
         if self.store.needs_sweep()
             && context.check_interval(&mut self.sweep_at, context.get_duration(Timeouts::PAYLOAD_SWEEP_INTERVAL))
         {
-            self.store.sweep_payloads(context.now, sequencer);
+            self.store.sweep_payloads(context.now, sequencer, sequencer.get_handover_progress(slot).is_some());
         }
-    }
-
-    /// Copies the payloads for which this replica replaces a holder.
-    fn scan_items(&mut self, context: &mut Context, sequencer: &Sequencer, items: &ItemStore, slot: Slot) {
-        if self.scan_position.is_none() && context.check_deadline(self.scan_at) {
-            (self.scan_position, self.scan_at) = (Some(0), Time::NEVER);
-        }
-        let Some(position) = self.scan_position.take() else { return };
-        for (index, item) in items.iterate_after(position).take(SCAN_STEP_ITEM_COUNT).enumerate() {
-            if let Some(payload) = item.get_payload_ref()
-                && sequencer.iterate_replacements(&payload.holders).any(|replacement| replacement == slot)
-                && self.store.mark_ordered(payload.id, true).is_none()
-            {
-                self.fetcher.request_payload(payload, true);
-            }
-            if index + 1 == SCAN_STEP_ITEM_COUNT {
-                self.scan_position = Some(item.position);
-                context.wake_now();
-            }
-        }
+        let round = self.replacement.poll_round(context, sequencer, slot)?;
+        let expects_descriptors = self.expects_descriptors();
+        self.replacement.build_report(sequencer.get_daemon(slot), round, &self.fetcher, expects_descriptors)
     }
 
     pub fn send_messages(&mut self, context: &mut Context) {

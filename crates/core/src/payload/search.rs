@@ -24,7 +24,7 @@ impl Search {
         // A new upstream of the origin recovers the payload from the origin's resubmission.
         let origin = sequencer.find_slot(payload.id.incarnation);
         candidates.extend(origin.map(|slot| sequencer.get_daemon(slot).upstream_slot));
-        candidates.extend(sequencer.iterate_replacements(holders));
+        candidates.extend(sequencer.list_replacements(holders));
         candidates.extend(sequencer.iterate_daemons().map(|(slot, _)| slot));
         let mut listed = DaemonSet::from_slot(own_slot);
         candidates.retain(|&slot| {

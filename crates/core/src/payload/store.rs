@@ -37,7 +37,7 @@ pub(crate) struct PayloadStore {
     unordered: Vec<(PayloadId, u64)>,
     pub unordered_bytes: usize,
     /// The entries with `is_duty`.
-    pub duty_count: usize,
+    duty_count: usize,
     /// The entries of this daemon's earlier terms as a replica, each table with the time at which it is freed.
     inherited: Vec<(HashMap<PayloadId, Entry>, Time)>,
     /// Payloads from resubmissions, each with the time at which it is freed. This replica cannot tell whether an item
@@ -120,6 +120,21 @@ impl PayloadStore {
         Some((&entry.bytes, recipients))
     }
 
+    /// Makes this replica a holder of `id`, and returns whether it has the payload.
+    pub(super) fn adopt_payload(&mut self, id: PayloadId) -> bool {
+        if self.mark_ordered(id, true).is_some() {
+            return true;
+        }
+        let Some(bytes) = self.get_payload(id).map(<[u8]>::to_vec) else { return false };
+        self.insert_ordered(id, &bytes, true);
+        true
+    }
+
+    /// Whether the log counts on this replica for a payload, or may have in an earlier term.
+    pub(super) fn has_duties(&self) -> bool {
+        self.duty_count > 0 || !self.inherited.is_empty()
+    }
+
     #[inline]
     pub(super) fn remove_payload(&mut self, id: PayloadId) {
         match self.entries.remove(&id) {
@@ -141,8 +156,8 @@ impl PayloadStore {
             || self.entries.capacity() > 4 * RETAINED_ENTRY_COUNT
     }
 
-    /// Frees the unordered payloads that no item can refer to.
-    pub(super) fn sweep_payloads(&mut self, now: Time, sequencer: &Sequencer) {
+    /// Frees the unordered payloads that no item can refer to. Those of earlier terms stay while `is_handing_over`.
+    pub(super) fn sweep_payloads(&mut self, now: Time, sequencer: &Sequencer, is_handing_over: bool) {
         let mut unordered = std::mem::take(&mut self.unordered);
         unordered.retain(|&(id, known_position)| {
             let is_unordered = matches!(self.entries.get(&id), Some(Entry { state: State::Unordered { .. }, .. }));
@@ -153,7 +168,7 @@ impl PayloadStore {
             is_kept
         });
         self.unordered = unordered;
-        self.inherited.retain(|&(_, expires_at)| now < expires_at);
+        self.inherited.retain(|&(_, expires_at)| is_handing_over || now < expires_at);
         let expired = self.recovered.extract_if(|_, (_, expires_at)| *expires_at <= now);
         self.recovered_bytes -= expired.map(|(_, (bytes, _))| bytes.len()).sum::<usize>();
         self.recovered.shrink_to(2 * self.recovered.len());

@@ -127,7 +127,7 @@ impl Member {
                 let conditions = self.circulation.get_conditions(context);
                 let other_slot = context
                     .random
-                    .choice(&sequencer.replicas.holder_order)
+                    .choice(&sequencer.replicas.holders.order)
                     .filter(|_| !sequencer.are_members_upstreams());
                 let upstream = other_slot
                     .map_or(self.upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);

@@ -190,6 +190,13 @@ impl Replica {
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
     }
 
+    /// Postpones the expiry of the payloads of this daemon's last term, because their handover continues.
+    pub fn keep_former_payloads(&mut self, context: &Context) {
+        if let Some((_, expires_at)) = &mut self.former_exchange {
+            *expires_at = (*expires_at).max(context.now + context.config.settings.removal_timeout);
+        }
+    }
+
     pub fn has_payload(&self, id: PayloadId) -> bool {
         let exchange = self.get_upstream().map(|upstream| &upstream.exchange);
         let exchange = exchange.or(self.former_exchange.as_ref().map(|(exchange, _)| exchange));

@@ -104,9 +104,9 @@ impl Upstream {
         channel.handle_datagram(context, header, body)
     }
 
-    /// Whether the log counts on this replica for a payload that some daemon still needs.
-    pub fn is_holding_payloads(&self) -> bool {
-        self.exchange.is_holding_payloads()
+    /// See [`PayloadExchange::get_handover_progress`].
+    pub fn get_handover_progress(&self) -> Option<u64> {
+        self.exchange.get_handover_progress(&self.replicated.sequencer)
     }
 
     /// See [`DaemonStream::abandoned_payload`].
@@ -176,7 +176,9 @@ impl Upstream {
         }
         self.exchange.free_payloads(&mut store.archive.freed_payloads);
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
-        self.exchange.poll_timers(context, sequencer, store);
+        if let Some(report) = self.exchange.poll_timers(context, sequencer, store) {
+            self.leaf_detector.queue_request(ControlRecord::ReportHandover(report));
+        }
         changes
     }
 

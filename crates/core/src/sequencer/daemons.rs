@@ -314,7 +314,6 @@ impl Sequencer {
         self.safe.discard_origin(slot, incarnation);
         self.stops.remove_slot(slot);
         self.replicas.all.remove(slot);
-        self.replicas.holder_order.retain(|&holder| holder != slot);
         // A former replica has links too.
         if daemon.replica_position > 0 {
             self.effects.changes.push(Change::ReplicasChanged);

@@ -52,6 +52,7 @@ impl Sequencer {
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         if !destinations.is_empty() {
+            self.record_holders(&payload.holders);
             self.position += 1;
             self.effects.items.push(Item::from_payload(self.position, payload, destinations));
         }
@@ -62,7 +63,7 @@ impl Sequencer {
 
     /// Returns the incarnation of the replica to try after the upstream of `slot`, which cannot get a payload.
     pub fn select_next_upstream(&self, slot: Slot) -> u64 {
-        let (order, upstream_slot) = (&self.replicas.holder_order, self.get_daemon(slot).upstream_slot);
+        let (order, upstream_slot) = (&self.replicas.holders.order, self.get_daemon(slot).upstream_slot);
         let next_slot = order.iter().skip_while(|&&holder| holder != upstream_slot).nth(1).or(order.first());
         self.get_daemon(next_slot.copied().unwrap_or(upstream_slot)).identity.incarnation
     }

@@ -24,7 +24,7 @@ impl Sequencer {
         digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
         digest.add_words(self.suspended_daemons.iterate_words().chain(self.replicas.all.iterate_words()));
         digest.add_words(self.waiting_daemons.iterate_words());
-        digest.add_words(self.replicas.holder_order.iter().map(|&slot| slot.into()));
+        digest.add_words(self.replicas.holders.iterate_slots().map(u64::from));
         digest.add_words(self.acked_positions.iter().chain(&self.ring_members).copied());
         for (_, daemon) in self.iterate_daemons() {
             digest.add_words([daemon.identity.incarnation, daemon.upstream, daemon.attachment_number]);

@@ -16,7 +16,7 @@ impl Sequencer {
         assert_eq!(self.voter_count, self.all_daemons.iterate_slots().filter(|&slot| self.is_voter(slot)).count());
         assert!(!self.has_quorum || self.hosts.is_majority(self.voter_count));
         assert!(self.waiting_daemons.iterate_slots().all(|slot| self.suspended_daemons.contains(slot)));
-        assert!(self.replicas.holder_order.iter().all(|&slot| self.replicas.all.contains(slot)));
+        assert!(self.replicas.holders.iterate_slots().all(|slot| self.replicas.all.contains(slot)));
         for (slot, daemon) in (0..).zip(&self.daemons) {
             match daemon {
                 Some(_) => self.assert_occupied_slot(slot),

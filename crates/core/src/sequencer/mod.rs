@@ -13,6 +13,8 @@ mod eligibility;
 mod export;
 mod fan_out;
 mod groups;
+mod handover;
+mod holders;
 mod invariants;
 mod large_groups;
 mod payload_waits;
@@ -266,6 +268,7 @@ impl Sequencer {
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
             ControlRecord::ContinueDepartures => self.continue_departures(),
+            ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
             _ => {}
         }

@@ -154,6 +154,7 @@ impl Sequencer {
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             self.adopt_hosts(hosts);
         }
+        self.refresh_holders();
         self.adopt_agreed_settings(false);
         self.host_list_users = self.list_host_list_users();
         self.non_voting_members = self.count_non_voting_members();

@@ -1,11 +1,11 @@
-//! The replicas: which daemons follow the log outside the ring, who feeds it to each, and which ones hold payloads.
+//! The replicas: which daemons follow the log outside the ring, and who feeds it to each.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Daemon, Sequencer};
+use super::handover::Handover;
+use super::holders::HolderTable;
+use super::{Daemon, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
-use crate::descriptor::Holders;
-use crate::failure_domains::interleave_domains;
 use crate::item::ClusterItem;
 use crate::record::Attachment;
 use crate::status::{DemotionReason, Event};
@@ -31,8 +31,8 @@ pub(crate) struct Replicas {
     pub followers: DaemonSet,
     /// Those and the ring members.
     pub all: DaemonSet,
-    /// The replicas that take new payloads. Consecutive ones are in different failure domains where possible.
-    pub holder_order: Vec<Slot>,
+    pub holders: HolderTable,
+    pub(super) handover: Handover,
 }
 
 impl Sequencer {
@@ -42,36 +42,12 @@ impl Sequencer {
         self.find_daemon(slot).filter(|daemon| daemon.admitted_position <= position)
     }
 
-    /// Whether `slot` has been a replica since `position`, and is not about to stop.
-    #[inline]
-    pub fn is_holder_since(&self, slot: Slot, position: u64) -> bool {
-        self.replicas.all.contains(slot)
-            && self.get_daemon(slot).replica_position <= position
-            && !self.stops.is_stopping(slot)
-    }
-
-    /// Iterates over the replicas that must copy a payload, one for each of its `holders` that has left.
-    pub fn iterate_replacements<'a>(&'a self, holders: &'a Holders) -> impl Iterator<Item = Slot> + 'a {
-        let is_holder = |slot: &Slot| holders.slots.contains(slot) && self.is_holder_since(*slot, holders.position);
-        let missing_count = holders.slots.iter().filter(|slot| !is_holder(slot)).count();
-        let order = &self.replicas.holder_order;
-        let (before, after) =
-            order.split_at(holders.slots.first().map_or(0, |&slot| usize::from(slot)) % order.len().max(1));
-        after.iter().chain(before).copied().filter(move |slot| !is_holder(slot)).take(missing_count)
-    }
-
-    /// Whether the ring members serve leaves and back up payloads, because there are few other replicas.
-    pub fn are_members_upstreams(&self) -> bool {
-        (self.replicas.followers.count_slots() as usize) < 2 * self.ring_members.len().max(1)
-    }
-
     /// Whether the daemon in `slot` is a leaf that may become a replica.
     pub fn is_promotable_leaf(&self, slot: Slot) -> bool {
         self.is_voter(slot)
             && !self.suspended_daemons.contains(slot)
             && !self.replicas.all.contains(slot)
-            && !self.stops.is_stopping(slot)
-            && !self.get_daemon(slot).identity.is_leaf_only
+            && self.is_eligible(slot)
     }
 
     pub(super) fn add_followers(&mut self, attachments: &[Attachment]) {
@@ -184,13 +160,5 @@ impl Sequencer {
     pub(super) fn describe_followers(&self) -> ClusterItem {
         let identities = self.replicas.followers.iterate_slots().map(|slot| &self.get_daemon(slot).identity);
         ClusterItem::Followers(identities.map(|identity| (identity.name.clone(), identity.address)).collect())
-    }
-
-    pub(super) fn update_holder_order(&mut self) {
-        let candidates = if self.are_members_upstreams() { &self.replicas.all } else { &self.replicas.followers };
-        let mut slots = Vec::from_iter(candidates.iterate_slots().filter(|&slot| self.is_holder_since(slot, u64::MAX)));
-        interleave_domains(&mut slots, |slot| &self.get_daemon(slot).identity.failure_domain);
-        self.replicas.holder_order = slots;
-        self.effects.changes.push(Change::ReplicasChanged);
     }
 }

@@ -3,6 +3,7 @@
 mod backups;
 mod fetches;
 mod followers;
+mod handover;
 mod holders;
 mod intake_window;
 mod payload_loss;

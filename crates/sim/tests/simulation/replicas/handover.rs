@@ -1,0 +1,151 @@
+//! Stops, retirements and replacements of holders. The sender's daemon crashes first, so that only replicas have copies.
+
+use ordercast_core::status::Role;
+use ordercast_sim::{Cluster, Fault, FaultId, HostIndex, LinkCapacity, LinkRule, Simulation};
+
+use super::setup::{
+    Client, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_replica_parameters,
+};
+use crate::support::{BLOCKED, MILLISECOND, SECOND};
+
+/// The hosts of the failure domain `a`, which are a minority.
+const DOMAIN_HOSTS: std::ops::Range<HostIndex> = 0..10;
+
+/// Ordered messages for a paused leaf.
+struct Backlog {
+    cluster: ReplicaCluster,
+    recipient: Client,
+    pause: FaultId,
+    message_count: usize,
+    /// The replicas that have their payloads.
+    payload_hosts: Vec<HostIndex>,
+}
+
+impl Backlog {
+    fn order_messages(mut cluster: ReplicaCluster, message_count: usize) -> Self {
+        let recipient = cluster.add_recipient(*cluster.leaves.last().unwrap());
+        let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+        cluster.run_for(SUSPENSION_TIME);
+        for _ in 0..message_count {
+            cluster.send_agreed_messages(1, 16_000);
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.wait_until_ordered(cluster.sender);
+        cluster.run_for(100 * MILLISECOND);
+        cluster.inject_fault(Fault::PowerLoss(vec![cluster.sender.host]));
+        let payload_hosts = cluster.simulation.cluster.list_payload_hosts();
+        assert!(!payload_hosts.is_empty(), "the payloads are in the log");
+        Self { cluster, recipient, pause, message_count, payload_hosts }
+    }
+
+    fn wait_until_exited(&mut self, hosts: &[HostIndex]) -> std::time::Duration {
+        let has_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
+        self.cluster.simulation.wait_until("the hosts have exited", 30 * SECOND, has_exited)
+    }
+
+    #[track_caller]
+    fn assert_delivery(mut self) {
+        let sender = self.cluster.sender;
+        self.cluster.heal_fault(self.pause);
+        let outcome = self.cluster.finish_without_healing();
+        assert_delivery_count(&outcome, sender, self.recipient, self.message_count);
+    }
+}
+
+/// The holders need over 10 s to send 20 MB to each of the new ones.
+#[test]
+fn stop_lasts_while_the_copying_advances() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 1250);
+    let hosts = backlog.payload_hosts.clone();
+    let capacity = LinkCapacity { bytes_per_microsecond: 5, transmit_queue_bytes: 256 << 10 };
+    backlog.cluster.inject_fault(Fault::SlowLink(hosts.clone(), capacity));
+    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.cluster.run_for(3 * SECOND);
+    backlog.cluster.heal_fault(backlog.pause);
+    backlog.wait_until_exited(&hosts);
+    backlog.assert_delivery();
+}
+
+#[test]
+fn stop_ends_once_the_new_holders_have_confirmed() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let hosts = backlog.payload_hosts.clone();
+    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    let wait = backlog.wait_until_exited(&hosts);
+    assert!(wait < 1500 * MILLISECOND, "wait = {wait:?}");
+    backlog.assert_delivery();
+}
+
+/// The recipient's own wait for the payloads keeps it admitted for longer than `removal_timeout`.
+#[test]
+fn stop_ends_after_removal_timeout_without_progress() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let hosts = backlog.payload_hosts.clone();
+    let others = Vec::from_iter((0..24).filter(|host| !hosts.contains(host)));
+    backlog.cluster.impair_links(LinkRule::impair_inbound(&others, LINK, BLOCKED));
+    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.cluster.run_for(SECOND);
+    backlog.cluster.heal_fault(backlog.pause);
+    let wait = SECOND + backlog.wait_until_exited(&hosts);
+    assert!((10 * SECOND..13 * SECOND).contains(&wait), "wait = {wait:?}");
+}
+
+#[test]
+fn stop_of_all_followers_hands_the_payloads_over() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let followers = backlog.cluster.followers.clone();
+    backlog.cluster.inject_fault(Fault::Stop(followers.clone()));
+    backlog.wait_until_exited(&followers);
+    backlog.assert_delivery();
+}
+
+#[test]
+fn retired_holders_hand_their_payloads_over() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let hosts = backlog.payload_hosts.clone();
+    let listed_hosts = Vec::from_iter((0..24).filter(|host| !hosts.contains(host)));
+    for host in 0..24 {
+        backlog.cluster.simulation.cluster.change_hosts(host, &listed_hosts, &Vec::from_iter(0..24)).unwrap();
+    }
+    backlog.cluster.run_for(2 * SECOND);
+    backlog.cluster.inject_fault(Fault::PowerLoss(hosts));
+    backlog.assert_delivery();
+}
+
+/// Only 14 hosts can be replicas, and those include [`DOMAIN_HOSTS`]. `first_host_count` hosts start before the others.
+fn start_with_minority_domain(first_host_count: usize) -> ReplicaCluster {
+    let mut simulation = Simulation::new(build_replica_parameters());
+    for host in 0..24 {
+        let config = simulation.cluster.get_config_mut(host);
+        config.failure_domain = if DOMAIN_HOSTS.contains(&host) { "a".into() } else { format!("b{host}") };
+        config.tuning.is_leaf_only = host >= 14;
+    }
+    simulation.start_cluster(first_host_count);
+    simulation.wait_until_replicated(REPLICA_COUNT);
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    let members = cluster.ring.iter().filter(|host| DOMAIN_HOSTS.contains(host));
+    assert!(members.count() <= 1, "ring = {:?}", cluster.ring);
+    cluster.sender = cluster.connect_client(14, "sender");
+    cluster
+}
+
+#[test]
+fn minority_domain_that_started_first_lacks_a_copy() {
+    let mut backlog = Backlog::order_messages(start_with_minority_domain(13), 20);
+    backlog.cluster.inject_fault(Fault::PowerLoss(DOMAIN_HOSTS.collect()));
+    backlog.assert_delivery();
+}
+
+#[test]
+fn replacement_leaves_a_copy_outside_a_minority_domain() {
+    let mut backlog = Backlog::order_messages(start_with_minority_domain(24), 20);
+    let hosts = Vec::from_iter(backlog.payload_hosts.iter().copied().filter(|host| !DOMAIN_HOSTS.contains(host)));
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.wait_until_exited(&hosts);
+    backlog.cluster.heal_fault(stop);
+    backlog.cluster.run_for(3 * SECOND);
+    let members = backlog.cluster.simulation.cluster.list_hosts_with_role(Role::RingMember);
+    assert!(members.iter().filter(|host| DOMAIN_HOSTS.contains(host)).count() <= 1, "members = {members:?}");
+    backlog.cluster.inject_fault(Fault::PowerLoss(DOMAIN_HOSTS.collect()));
+    backlog.assert_delivery();
+}
