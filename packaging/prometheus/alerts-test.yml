@@ -15,3 +15,15 @@ tests:
             exp_annotations: { summary: "No daemon is active, so nothing is ordered." }
       - { eval_time: 6m, alertname: OrdercastNoQuorum, exp_alerts: [] }
       - { eval_time: 9m, alertname: OrdercastNoQuorum, exp_alerts: *firing }
+  - name: Non-voters do not hide missing hosts.
+    interval: 1m
+    input_series:
+      - { series: 'ordercast_active_daemons{job="ordercast", instance="a"}', values: "5x10" }
+      - { series: 'ordercast_active_hosts{job="ordercast", instance="a"}', values: "3x10" }
+      - { series: 'ordercast_configured_daemons{job="ordercast", instance="a"}', values: "5x10" }
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: OrdercastQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { severity: critical, job: ordercast }
+            exp_annotations: { summary: "Only 3 hosts are active, which is at most 70% of the configured hosts." }

@@ -13,12 +13,12 @@ groups:
 
       - alert: OrdercastQuorumAtRisk
         expr: >-
-          max by (job) (ordercast_active_daemons) < max by (job) (ordercast_configured_daemons)
-          and max by (job) (ordercast_active_daemons) <= 0.7 * max by (job) (ordercast_configured_daemons)
+          max by (job) (ordercast_active_hosts) < max by (job) (ordercast_configured_daemons)
+          and max by (job) (ordercast_active_hosts) <= 0.7 * max by (job) (ordercast_configured_daemons)
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: Only {{ $value }} daemons are active, which is at most 70% of the configured hosts.
+          summary: Only {{ $value }} hosts are active, which is at most 70% of the configured hosts.
 
       - alert: OrdercastDaemonDown
         expr: up{job="ordercast"} == 0

@@ -42,6 +42,10 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     let name = escape_text(&status.name);
     let uptime = format_age(report.uptime_ms);
     let upstream = status.upstream.as_ref().map_or(String::new(), |name| format!(" of {}", escape_text(name)));
+    let suffix = match status.active_daemon_count.saturating_sub(status.active_host_count) {
+        0 => String::new(),
+        count => format!("; active non-voters: {count}"),
+    };
     let mut fields = vec![
         ("daemon", format!("{name} at {}, pid {}, up {uptime}", report.address, report.process_id)),
         ("version", escape_message(&report.build_info.to_string())),
@@ -49,8 +53,17 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         ("role", format!("{}{upstream}", VariantName(status.role))),
         ("state", VariantName(status.state).to_string()),
         ("clients", report.client_count.to_string()),
-        ("daemons", format!("{} active, {} configured", status.active_daemon_count, status.configured_daemon_count)),
+        (
+            "daemons",
+            format!("{} active, {} configured{suffix}", status.active_host_count, status.configured_daemon_count),
+        ),
     ];
+    if !status.failure_domain.is_empty() {
+        fields.push(("failure domain", escape_text(&status.failure_domain).to_string()));
+    }
+    if !status.retired_replicas.is_empty() {
+        fields.push(("retired replicas", join_names(&status.retired_replicas)));
+    }
     if let Some(generation) = status.generation {
         let (ring_epoch, position) = (status.ring_epoch, status.position);
         fields.push(("order", format!("generation {generation:016x}, ring epoch {ring_epoch}, position {position}")));

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use ordercast_daemon::admin::State;
 
+use crate::escape::join_names;
 use crate::output::VariantName;
 use crate::socket::SocketArgs;
 use crate::status::{describe_host_change, describe_settings_change};
@@ -16,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct WaitArgs {
     #[command(flatten)]
     daemon: SocketArgs,
-    /// Also wait for at least this many active daemons
+    /// Also wait for at least this many active daemons. Non-voters count only once every listed host is active
     #[arg(long, value_name = "N", default_value_t = 1)]
     daemons: usize,
     /// The time after which the command fails
@@ -56,6 +57,10 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     ensure!(status.state == State::Active, "the daemon's state is {}, expected active", VariantName(status.state));
     ensure!(report.faults.is_empty(), "the daemon cannot serve clients: {}", report.faults.join("; "));
     ensure!(active_count >= expected_count, "{active_count} daemons are active, expected {expected_count}");
+    let (host_count, expected_count) = (status.active_host_count, expected_count.min(status.configured_daemon_count));
+    ensure!(host_count >= expected_count, "{host_count} listed hosts are active, expected {expected_count}");
+    let retired_names = join_names(&status.retired_replicas);
+    ensure!(retired_names.is_empty(), "these retired hosts are still replicas: {retired_names}");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
     if let Some(description) = describe_host_change(&status).or_else(|| describe_settings_change(&status)) {
         bail!(description);

@@ -74,6 +74,8 @@ pub(crate) struct ProposalRecord {
     pub proposal: SettingsProposal,
     /// During a decrease: a `suspicion_timeout` that has been in use for its own duration, so that the next step is due.
     pub elapsed_timeout: Option<Duration>,
+    /// Takes effect at once, because it describes only this daemon.
+    pub failure_domain: String,
 }
 
 /// The settings of a generation, as its daemons learn them.

@@ -252,9 +252,10 @@ impl Node {
     }
 
     /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
-    /// The cluster adopts them once every daemon proposes them.
+    /// The cluster adopts them once every daemon proposes them, and the `failure_domain` of `config` at once.
     pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
         self.check_settings(config)?;
+        self.config.failure_domain.clone_from(&config.failure_domain);
         self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         Ok(())
@@ -329,8 +330,11 @@ impl Node {
             let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
             participant.started_at + self.paused + duration - self.lifecycle.clients.caller_time
         });
+        let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
+        let replica_names = members.iter().chain(followers).map(|(name, _)| name);
         Status {
             name: self.config.name.clone(),
+            failure_domain: self.config.failure_domain.clone(),
             role: self.get_role(),
             state: self.get_state(),
             generation: participant.map(|participant| participant.generation),
@@ -342,10 +346,12 @@ impl Node {
                 .find(|(_, address)| Some(*address) == upstream_address)
                 .map(|(name, _)| name.clone()),
             ring: members.iter().map(|(name, _)| name.clone()).collect(),
-            is_ring_complete: members.len() >= self.config.settings.ring_size.min(active_host_count).max(1),
+            retired_replicas: replica_names.filter(|name| !is_listed(name)).cloned().collect(),
+            is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(active_host_count).max(1),
             replica_count: roles.len(),
             target_replica_count: compute_replica_count(&self.config).min(active_host_count),
             active_daemon_count,
+            active_host_count,
             configured_daemon_count: host_count,
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),

@@ -112,11 +112,14 @@ impl Lifecycle {
             return;
         }
         let is_step_due = exchange.step_at.take_if(|step_at| context.check_deadline(*step_at)).is_some();
-        if exchange.sent_proposal != proposal || exchange.needs_record || is_step_due {
+        let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain;
+        if exchange.sent_proposal != proposal || exchange.needs_record || is_step_due || is_domain_changed {
+            let failure_domain = context.config.failure_domain.clone();
+            participant.identity.failure_domain.clone_from(&failure_domain);
             let elapsed_timeout = is_step_due.then_some(exchange.state.current.suspicion_timeout);
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();
-            append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout });
+            append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout, failure_domain });
             self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
             context.wake_now();
         }

@@ -43,6 +43,8 @@ pub struct DaemonStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
+    #[serde(default)]
+    pub failure_domain: String,
     pub role: Role,
     pub state: State,
     pub generation: Option<u64>,
@@ -53,13 +55,19 @@ pub struct Status {
     pub upstream: Option<String>,
     /// Names of the ring members, in token order.
     pub ring: Vec<String>,
-    /// Whether the ring has `ring_size` members, or else every active daemon in `hosts`.
+    /// The ring members and followers that the cluster's host list lacks. Each keeps its role until it is replaced.
+    #[serde(default)]
+    pub retired_replicas: Vec<String>,
+    /// Whether the ring has `ring_size` members in `hosts`, or else every active daemon in `hosts`.
     pub is_ring_complete: bool,
     /// The ring members and the other replicas.
     pub replica_count: usize,
     /// What that is once the cluster has recovered from every failure, by this daemon's configuration.
     pub target_replica_count: usize,
     pub active_daemon_count: usize,
+    /// Those of the active daemons that the cluster's host list names.
+    #[serde(default)]
+    pub active_host_count: usize,
     /// Length of the host list that the cluster uses for quorum.
     pub configured_daemon_count: usize,
     /// Whether that list equals this daemon's `hosts`.

@@ -44,7 +44,7 @@ fn errors_name_the_file_the_key_and_the_value() {
     directory.expect_refusal("ring_size = 3\ncommit_copies = 4", &["commit_copies = 4"]);
     directory.expect_refusal("hosts = [\"127.0.0.1:99999\"]", &["hosts[0]", "99999"]);
     directory.expect_refusal("hosts = [\"127.0.0.1\", \"127.0.0.1\"]", &["hosts[1]", "same"]);
-    directory.expect_refusal("key_file = \"absent.key\"", &["key_file", "absent.key"]);
+    directory.expect_refusal("hosts = []\nkey_file = \"absent.key\"", &["key_file", "absent.key"]);
     directory.expect_refusal("hosts = [", &["line 1"]);
     directory.expect_refusal(b"\xff\xfem\0t\0u\0", &["UTF-8"]);
 }
@@ -79,7 +79,7 @@ fn address_beyond_loopback_requires_a_key() {
 fn key_file_that_others_can_read_is_refused() {
     let directory = ConfigDirectory::new();
     fs::set_permissions(directory.0.path().join("cluster.key"), Permissions::from_mode(0o644)).unwrap();
-    directory.expect_refusal("key_file = \"cluster.key\"", &["cluster.key", "0644"]);
+    directory.expect_refusal("hosts = []\nkey_file = \"cluster.key\"", &["cluster.key", "0644"]);
 }
 
 #[test]

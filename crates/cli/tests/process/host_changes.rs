@@ -4,9 +4,10 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
+use ordercast_daemon::admin::State;
 use ordercast_daemon::config::LogLevel;
 
-use crate::support::{Outcome, TestCluster, build_command, run_command};
+use crate::support::{Outcome, TestCluster, build_command, run_command, wait_until};
 
 fn run_short_wait(cluster: &TestCluster, index: usize) -> Outcome {
     run_command(&mut cluster.build_command(index, &["wait", "--timeout", "300ms"]), b"")
@@ -136,4 +137,20 @@ fn log_level_changes_by_reload() {
     let log = cluster.read_log(0);
     assert_eq!(log.matches("configuration reloaded").count(), 2, "{log}");
     assert!(!log.contains("daemon started") && !log.contains("at a restart"), "{log}");
+}
+
+#[test]
+fn non_voters_do_not_count_as_missing_hosts() {
+    let mut cluster = TestCluster::start(4, &["ring_size=3"]);
+    for index in 0..4 {
+        cluster.edit_config(index, |config| config.hosts.truncate(3));
+        cluster.run_command(index, &["reload"], b"");
+    }
+    cluster.run_command(0, &["wait", "--daemons", "4"], b"");
+    cluster.stop_daemon(2);
+    cluster.wait_for_status(0, "the removal", |report| {
+        (report.status.state, report.status.active_daemon_count) == (State::Active, 3)
+    });
+    run_command(&mut cluster.build_command(0, &["wait", "--daemons", "3", "--timeout", "1s"]), b"").expect_failure(&[]);
+    wait_until("the count of hosts", || cluster.query_metrics(0).active_host_count == 2);
 }

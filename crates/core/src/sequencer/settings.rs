@@ -39,7 +39,12 @@ impl Sequencer {
     }
 
     pub(super) fn propose_settings(&mut self, slot: Slot, record: ProposalRecord) {
-        self.get_daemon_mut(slot).identity.proposal = record.proposal;
+        let identity = &mut self.get_daemon_mut(slot).identity;
+        identity.proposal = record.proposal;
+        if identity.failure_domain != record.failure_domain {
+            identity.failure_domain = record.failure_domain;
+            self.update_holder_order();
+        }
         // The daemon must learn of an adoption before it considers its proposal confirmed.
         self.adopt_agreed_settings(record.elapsed_timeout == Some(self.get_settings().suspicion_timeout));
         self.emit_cluster_item(ClusterItem::ProposalOrdered, Some(slot));

@@ -147,6 +147,8 @@ pub struct Metrics {
     pub fault_count: usize,
     pub uptime_ms: u64,
     pub active_daemon_count: usize,
+    #[serde(default)]
+    pub active_host_count: usize,
     pub configured_daemon_count: usize,
     pub position: u64,
     pub protocol_version: u8,

@@ -72,7 +72,7 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
         |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
     let non_voter_endpoint = file.address.as_deref().map(parse_non_voter_address).transpose()?;
     let identity = match running_address.zip(own_name) {
-        Some((address, name)) => build_identity(file, name, address, None)?,
+        Some((address, name)) => build_identity(file, name, address, find_failure_domain(file, name))?,
         None => find_identity(file, &entries, &previous_entries, non_voter_endpoint.as_ref())?,
     };
     let mut warnings = Vec::new();
@@ -145,6 +145,11 @@ fn select_hosts(entries: &[Entry], own_address: SocketAddr, warnings: &mut Vec<S
     Ok(hosts)
 }
 
+/// Returns the label of the entry with `name`.
+fn find_failure_domain<'a>(file: &'a ConfigFile, name: &str) -> Option<&'a String> {
+    file.hosts.iter().chain(&file.previous_hosts).find(|entry| entry.get_name() == name)?.failure_domain.as_ref()
+}
+
 fn build_identity(
     file: &ConfigFile,
     name: &str,
@@ -189,7 +194,7 @@ fn find_identity(
                 Some((entry, address)) => {
                     bail!("the name {name:?} conflicts with the host {:?} at {address}", entry.name)
                 }
-                None => build_identity(file, name, address, None),
+                None => build_identity(file, name, address, find_failure_domain(file, name)),
             }
         };
         resolve_non_voter().with_context(|| format!("address = {text:?}"))?

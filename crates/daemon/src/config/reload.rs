@@ -9,6 +9,7 @@ use super::{Config, ConfigFile, ConfigSource, check_ranges};
 const RELOADED_KEYS: &[&str] = &[
     "access",
     "address",
+    "failure_domain",
     "hosts",
     "key_file",
     "log_level",

@@ -229,3 +229,11 @@ fn protocol_version_of_an_earlier_release_means_the_lowest_supported_one() {
     let config = Fixture::new().load_text(&format!("protocol_version = 6\n{CLUSTER_TEXT}")).unwrap();
     assert_eq!(config.node.settings.protocol_version, get_supported_versions().min);
 }
+
+#[test]
+fn reload_takes_the_failure_domain_of_the_own_entry() {
+    let fixture = Fixture::new();
+    let initial = fixture.load_text(CLUSTER_TEXT).unwrap();
+    fixture.write_file("ordercast.toml", &CLUSTER_TEXT.replace("rack-2", "rack-3"));
+    assert_eq!(fixture.source.reload_config(&initial).unwrap().0.node.failure_domain, "rack-3");
+}

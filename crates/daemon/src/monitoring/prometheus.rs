@@ -35,6 +35,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("replica", (metrics.role != Role::Leaf).into(), "1 if this daemon is a replica, on the ring or not."),
 ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
+        ("active_hosts", metrics.active_host_count as u64, "Active daemons that count for quorum."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
         ("protocol_version", metrics.protocol_version.into(), "The protocol version that the cluster uses."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),

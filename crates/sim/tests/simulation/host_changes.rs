@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use ordercast_core::HostChangeError;
 use ordercast_core::status::State;
+use ordercast_core::{Config, HostChangeError};
 use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
@@ -246,4 +246,34 @@ fn random_changes_under_partitions_and_restarts_let_one_generation_order() {
         println!("seed = {seed}");
         change_hosts_under_faults(seed);
     }
+}
+
+#[test]
+fn ring_spreads_over_reloaded_failure_domains_and_survives_the_loss_of_one() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(15));
+    let hosts = Vec::from_iter((0..15).map(|index| loaded.get_host(index)));
+    for (index, &host) in hosts.iter().enumerate() {
+        let set_label = |config: &mut Config| config.failure_domain = format!("rack-{}", index / 5);
+        loaded.simulation.cluster.reload_settings(host, set_label).unwrap();
+    }
+    loaded.simulation.wait_until("the ring has three members in the first rack", 10 * SECOND, |cluster| {
+        cluster.list_ring_members().iter().filter(|host| hosts[..5].contains(host)).count() == 3
+    });
+    loaded.simulation.cluster.inject_fault(Fault::Crash(hosts[..5].to_vec()));
+    loaded.simulation.run_for(12 * SECOND);
+    assert!(loaded.finish_run().list_disconnected_hosts().iter().all(|host| hosts[..5].contains(host)));
+}
+
+#[test]
+fn ring_is_not_complete_while_retired_hosts_fill_it() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(6, 3));
+    let (all_hosts, retired_hosts) = (list_hosts(0..6), simulation.cluster.list_ring_members());
+    let listed_hosts = Vec::from_iter(all_hosts.iter().copied().filter(|host| !retired_hosts.contains(host)));
+    all_hosts.iter().for_each(|&host| simulation.cluster.change_hosts(host, &listed_hosts, &all_hosts).unwrap());
+    simulation.wait_until("the status allows the next step", 10 * SECOND, |cluster| {
+        let status = cluster.get_status(listed_hosts[0]);
+        status.is_host_list_current && status.is_ring_complete
+    });
+    assert_eq!(simulation.cluster.get_status(listed_hosts[0]).retired_replicas, [""; 0]);
+    assert!(simulation.cluster.list_ring_members().iter().all(|host| listed_hosts.contains(host)));
 }
