@@ -31,13 +31,13 @@ The daemon touches a queue's pages first, so its cgroup pays for them until the 
 | Free the pages at the eviction | Not built. A client can be reading a borrowed frame, and would see zeros in a payload |
 | Overwrite the rest of the queue with an incomplete fragment | Not built. The write is not atomic, and races with that reader too |
 | Only keep counting the queue | Not built. 64 stuck readers then fill the budget, and every healthy one is evicted |
-| Count it, and let queues grow only up to three quarters of the budget | Chosen. Beyond that, events wait in the daemon, where an eviction frees them. A reader with a backlog then gets 64 KiB every 2 ms |
+| Count it, and let queues grow only up to three quarters of the budget | Chosen. Beyond that, events wait in the daemon, where an eviction frees them. [Bug 207](bug-207-ended-readers-evict-healthy-ones.md) has the rate of a reader with a backlog |
 
 **Wrong guess:** that the socket's hang-up ends the charge. The Rust library shuts its socket down when it sees the notice, and keeps the unread events.
 An inotify watch would report the file's end, but a user has 128 instances, and one machine runs 400 daemons. A `flock` on the client's file description
 lasts exactly as long as its mappings. That costs a fourth descriptor per client. Without `/proc` the daemon cannot open its own description, and stops counting at the end of the connection.
 
-A socket's unread bytes, up to 512 KiB, outlast the daemon's close too. They count as a connection, not in bytes: that would take a system call per write.
+A socket's unread bytes, up to 512 KiB, outlast the daemon's close too. [Bug 209](bug-209-uncounted-client-memory.md) has how they are counted.
 
 **Not counted in bytes:** a client that publishes request frames without writing their pages makes the daemon allocate them, up to the size of its queue.
 

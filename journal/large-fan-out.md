@@ -92,7 +92,7 @@ Copying a run of one group's frames to each member at once would be cheaper stil
 
 The backlog was `Full` at half of a socket client's limit, which is 4 messages of 1 MiB. More than that were ordered before the report of `High` took effect. With 1,000
 socket readers on a busy machine, the daemon then consumed nothing for over a second, and was suspended twice as lagging. It now stops only when a further
-message might not fit. The repetition had no suspension.
+message might not fit. The repetition had no suspension. The fix of [bug 202](bug-202-slow-reader-holds-back-stream.md) has removed that stop.
 
 ## Limits
 

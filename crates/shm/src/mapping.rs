@@ -40,6 +40,12 @@ pub fn add_seals(file: impl AsFd, seals: SealFlag) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the bytes that stay allocated for a data range if the rest is released, without the retained ones.
+pub fn count_occupied_bytes(range: Range<usize>) -> usize {
+    let start = (HEADER_BYTES + range.start) / RETAINED_FILE_BYTES * RETAINED_FILE_BYTES;
+    (HEADER_BYTES + range.end).next_multiple_of(RETAINED_FILE_BYTES) - start.max(RETAINED_FILE_BYTES)
+}
+
 /// Every data method checks its range against the mapped size, and panics outside it.
 #[derive(Debug)]
 pub struct Mapping {

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use nix::fcntl::SealFlag;
 use ordercast_wire::frame::{HEADER_BYTES, LENGTH_BYTES};
 
-use crate::mapping::{self, Mapping, RETAINED_DATA_BYTES};
+use crate::mapping::{self, Mapping, RETAINED_DATA_BYTES, count_occupied_bytes};
 
 /// Total bytes that the writer has published, and `CLOSED_BIT`.
 const WRITTEN_BYTES: usize = 0;
@@ -173,17 +173,21 @@ impl QueueWriter {
         let queued_bytes = self.get_queued_bytes();
         let (read_offset, write_offset) = (self.get_read_offset(), self.get_write_offset());
         let capacity = self.mapping.get_capacity();
-        if queued_bytes == 0 {
+        let remaining_bytes = if queued_bytes == 0 {
             self.mapping.release(0..capacity);
             self.highest_offset = 0;
+            0
         } else if self.is_wrapped() {
             self.mapping.release(write_offset..read_offset);
             self.mapping.release(self.previous_end_offset..capacity);
+            count_occupied_bytes(0..write_offset) + count_occupied_bytes(read_offset..self.previous_end_offset)
         } else {
             self.mapping.release(0..read_offset);
             self.mapping.release(write_offset..capacity);
-        }
-        self.resident_bytes = queued_bytes;
+            count_occupied_bytes(read_offset..write_offset)
+        };
+        // The daemon has checked the previous estimate against its budget, so a release must not raise it.
+        self.resident_bytes = self.resident_bytes.min(remaining_bytes);
     }
 
     /// Frees unused pages if none was written since the previous call. A busy queue thus avoids page faults.

@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use ordercast_core::Time;
@@ -12,12 +13,16 @@ use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::session::Credit;
 use rustix::io::ioctl_fionread;
 
+use super::catch_up::BacklogAllowance;
 use super::credit::RequestCredit;
-use super::deferred::DeferredFrames;
+use super::deferred::MIN_RETRY_INTERVAL;
 use super::denials::AccessState;
 use super::input::{Input, InputError};
 use super::output::Output;
+use super::receive_budget::ReceiveCharge;
 use super::request_budget::RequestCharge;
+use super::shared_frames::DeferredFrames;
+use super::socket_buffer::{has_unread_bytes, resize_buffer};
 
 /// No library can refuse requests faster than one per this many nanoseconds.
 const MIN_REFUSAL_INTERVAL_NS: u128 = 10;
@@ -39,8 +44,9 @@ pub enum Phase {
 pub struct Connection {
     pub output: Output,
     pub receive_limit_bytes: usize,
-    /// What `output` counts against the daemon's receive budget.
-    pub charged_bytes: usize,
+    pub receive_charge: ReceiveCharge,
+    /// The bytes by which the socket's buffer is enlarged.
+    pub extra_socket_bytes: usize,
     pub delivered_count: u64,
     pub delivered_bytes: u64,
     pub is_flush_queued: bool,
@@ -52,8 +58,13 @@ pub struct Connection {
 
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
-    /// After the notice: [`Self::get_unsent_bytes`] when `deadline` was set.
-    pub last_unsent_bytes: usize,
+    pub allowance: BacklogAllowance,
+    /// When the client last made space in its blocked output.
+    pub read_at: Option<Time>,
+    /// When the session ended.
+    pub ended_at: Time,
+    /// The delay of the next copy to a blocked queue.
+    pub retry_interval: Duration,
     pub is_copy_queued: bool,
     pub is_removal_queued: bool,
     pub is_in_run_queue: bool,
@@ -92,7 +103,8 @@ impl Connection {
         Self {
             output: Output::Socket(Box::default()),
             receive_limit_bytes: 0,
-            charged_bytes: 0,
+            receive_charge: ReceiveCharge::default(),
+            extra_socket_bytes: 0,
             delivered_count: 0,
             delivered_bytes: 0,
             is_flush_queued: false,
@@ -100,7 +112,10 @@ impl Connection {
             is_wakeup_due: false,
             deferred: DeferredFrames::default(),
             deferred_notice: None,
-            last_unsent_bytes: 0,
+            allowance: BacklogAllowance::default(),
+            read_at: None,
+            ended_at: Time::NEVER,
+            retry_interval: MIN_RETRY_INTERVAL,
             is_copy_queued: false,
             is_removal_queued: false,
             is_in_run_queue: false,
@@ -135,12 +150,7 @@ impl Connection {
 
     /// Returns the bytes of unread events, without those in the kernel's socket buffer.
     pub fn get_queued_bytes(&mut self) -> usize {
-        self.output.get_queued_bytes() + self.deferred.byte_count
-    }
-
-    /// Returns the bytes of the events that the client could not read after the daemon's exit.
-    pub fn get_unsent_bytes(&mut self) -> usize {
-        if matches!(self.output, Output::Socket(_)) { self.get_queued_bytes() } else { self.deferred.byte_count }
+        self.output.get_queued_bytes() + self.deferred.get_byte_count()
     }
 
     pub fn has_unsent_notice(&self) -> bool {
@@ -221,14 +231,14 @@ impl Connection {
     }
 
     pub fn push_notice_if_due(&mut self) {
-        if let Some(reason) = self.deferred_notice.take_if(|_| self.deferred.byte_count == 0) {
+        if let Some(reason) = self.deferred_notice.take_if(|_| self.deferred.get_byte_count() == 0) {
             self.output.push_notice(self.get_credit(), reason);
         }
     }
 
     /// Discards the events that are still in the daemon, but not the notice.
     pub fn close_output(&mut self) {
-        self.deferred = DeferredFrames::default();
+        self.deferred.discard_frames();
         self.push_notice_if_due();
         if let Some(output) = self.output.close() {
             output.write_notice_now(&self.stream);
@@ -243,13 +253,29 @@ impl Connection {
         }
         self.deferred.release_idle_memory();
         self.output.release_idle_memory();
+        self.release_socket_buffer();
     }
 
-    /// Updates `charged_bytes`, and `total_charged_bytes` by the same amount.
+    /// Returns an enlarged socket buffer to its base size if the client has read it.
+    pub fn release_socket_buffer(&mut self) {
+        if self.extra_socket_bytes > 0 && !self.deferred.is_blocked() && resize_buffer(&self.stream, 0).is_ok() {
+            if has_unread_bytes(&self.stream) {
+                // It has just succeeded with another size.
+                let _ = resize_buffer(&self.stream, self.extra_socket_bytes);
+            } else {
+                self.extra_socket_bytes = 0;
+            }
+        }
+    }
+
+    /// Updates `receive_charge`, and `total` by the same amounts.
     #[inline]
-    pub fn update_charge(&mut self, total_charged_bytes: &mut usize) {
-        let charged_bytes = self.output.get_resident_bytes();
-        *total_charged_bytes = *total_charged_bytes + charged_bytes - self.charged_bytes;
-        self.charged_bytes = charged_bytes;
+    pub fn update_charge(&mut self, total: &mut ReceiveCharge) {
+        let mut charge = self.output.get_charge();
+        charge.kernel_bytes += self.extra_socket_bytes;
+        charge.heap_bytes += self.deferred.get_memory_bytes();
+        let previous = std::mem::replace(&mut self.receive_charge, charge);
+        total.kernel_bytes = total.kernel_bytes + charge.kernel_bytes - previous.kernel_bytes;
+        total.heap_bytes = total.heap_bytes + charge.heap_bytes - previous.heap_bytes;
     }
 }

@@ -1,285 +1,241 @@
-//! Event frames that wait in the daemon for their copy to a client.
+//! Decides which event frames wait in the daemon, and copies them to their clients later.
 //!
-//! Copying a 1 MiB message to 150 clients takes longer than `suspicion_timeout`. The recipients therefore share one
-//! copy, and get theirs over several iterations of the event loop.
+//! A frame waits for one of two causes:
+//!
+//! - The daemon. Copying a 1 MiB message to 150 clients takes longer than `suspicion_timeout`, so the recipients get
+//!   their copies over several iterations. Such a frame is *pending*: it can hold back the stream, and never counts
+//!   against its client.
+//! - The reader, whose output is *blocked*. Such a frame counts against its client, and never holds back the stream.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
-use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
-use ordercast_wire::session::{FRAGMENT_BYTES, MAX_REQUEST_FRAME_BYTES};
+use ordercast_wire::session::FRAGMENT_BYTES;
 
 use super::Clients;
-use super::connection::{Connection, Phase};
-use super::output::Output;
+use super::connection::Phase;
+use super::output::{MAX_BACKLOG_BYTES, Output};
 
-/// A frame up to this size is copied at once, unless it follows a deferred one.
+/// A frame up to this size does not count against `COPY_BUDGET_BYTES`, unless it follows a deferred one.
 const SMALL_FRAME_BYTES: usize = 4 << 10;
-/// A request, with room for a position, a sender and the headers of its fragments.
-const MAX_MESSAGE_FRAME_BYTES: usize = MAX_REQUEST_FRAME_BYTES + (4 << 10);
 /// Bytes of larger frames that one iteration copies at once, and bytes of deferred frames that it copies.
 const COPY_BUDGET_BYTES: usize = 1 << 20;
 /// The bytes after which one connection's copy ends.
 const COPY_SLICE_BYTES: usize = 128 << 10;
-/// Above this total of shared frames, the backlog is [`CopyBacklog::High`]. One message never reaches it.
-const HIGH_SHARED_BYTES: usize = 2 << 20;
+/// Above this total of pending frames, the backlog is [`CopyBacklog::High`]. One message never reaches it.
+const HIGH_PENDING_BYTES: usize = 2 << 20;
 /// Above this total, it is [`CopyBacklog::Full`].
-const MAX_SHARED_BYTES: usize = 32 << 20;
-/// While half of the receive budget is in use, a queue with this many unread bytes gets its next copy later.
-const POSTPONING_UNREAD_BYTES: usize = 64 << 10;
-/// A shared-memory client does not report that it has read, so a postponed copy is tried again after this time.
-const POSTPONEMENT: Duration = Duration::from_millis(2);
-/// A [`SharedFrame`] with its reference counts.
-const FRAME_OVERHEAD_BYTES: usize = size_of::<SharedFrame>() + 2 * size_of::<usize>();
-
-struct SharedFrame {
-    bytes: Box<[u8]>,
-    /// The frame's part of `total_bytes`: its length, and the references to it.
-    charged_bytes: Cell<usize>,
-    total_bytes: Rc<Cell<usize>>,
-    /// The size of all recipients' copies.
-    copy_bytes: Cell<usize>,
-}
-
-impl SharedFrame {
-    fn add_charge(&self, byte_count: usize) {
-        self.charged_bytes.set(self.charged_bytes.get() + byte_count);
-        self.total_bytes.set(self.total_bytes.get() + byte_count);
-    }
-}
-
-impl Drop for SharedFrame {
-    fn drop(&mut self) {
-        self.total_bytes.set(self.total_bytes.get() - self.charged_bytes.get());
-    }
-}
-
-/// The state of all connections' deferred frames.
-#[derive(Default)]
-pub struct SharedFrames {
-    last_frame: Weak<SharedFrame>,
-    total_bytes: Rc<Cell<usize>>,
-    /// Bytes of large frames that were copied at once in this iteration.
-    copied_bytes: usize,
-    /// If set, the backlog is full until `total_bytes` is back at this value, or no copy is possible.
-    resume_bytes: Option<usize>,
-}
-
-impl SharedFrames {
-    #[inline]
-    pub fn get_total_bytes(&self) -> usize {
-        self.total_bytes.get()
-    }
-
-    /// Decides whether `frame` must wait. If not, counts it against the iteration's budget.
-    #[inline]
-    pub fn must_defer(&mut self, connection: &Connection, frame: &[u8]) -> bool {
-        if connection.deferred.byte_count > 0 || frame.len() <= SMALL_FRAME_BYTES {
-            return connection.deferred.byte_count > 0;
-        }
-        let needs_fragments = frame.len() > FRAGMENT_BYTES && matches!(connection.output, Output::Socket(_));
-        if needs_fragments || self.copied_bytes >= COPY_BUDGET_BYTES {
-            return true;
-        }
-        self.copied_bytes += frame.len();
-        false
-    }
-
-    fn share_frame(&mut self, frame: &[u8]) -> Rc<SharedFrame> {
-        // A frame starts with its length and its position, which together identify a large one.
-        let prefix = &frame[..frame.len().min(SMALL_FRAME_BYTES)];
-        let shared_frame =
-            self.last_frame.upgrade().filter(|last_frame| last_frame.bytes.starts_with(prefix)).unwrap_or_else(|| {
-                let total_bytes = self.total_bytes.clone();
-                let shared_frame = Rc::new(SharedFrame {
-                    bytes: frame.into(),
-                    charged_bytes: Cell::new(0),
-                    total_bytes,
-                    copy_bytes: Cell::new(0),
-                });
-                shared_frame.add_charge(FRAME_OVERHEAD_BYTES + frame.len());
-                self.last_frame = Rc::downgrade(&shared_frame);
-                shared_frame
-            });
-        // A queue of references can have twice the capacity that it needs.
-        shared_frame.add_charge(2 * size_of::<Rc<SharedFrame>>());
-        shared_frame.copy_bytes.set(shared_frame.copy_bytes.get() + frame.len());
-        shared_frame
-    }
-}
-
-/// One connection's deferred frames. They follow everything in its output.
-#[derive(Default)]
-#[repr(C)]
-pub struct DeferredFrames {
-    /// Bytes that are not yet copied.
-    pub byte_count: usize,
-    /// The bytes of the first frame that the output has taken as fragments.
-    first_frame_offset: usize,
-    frames: VecDeque<Rc<SharedFrame>>,
-}
-
-impl DeferredFrames {
-    pub fn release_idle_memory(&mut self) {
-        self.frames.shrink_to(2 * self.frames.len());
-    }
-
-    /// Returns the bytes of the first frame that are not yet copied.
-    fn get_first_frame_bytes(&self) -> usize {
-        self.frames.front().map_or(0, |frame| frame.bytes.len() - self.first_frame_offset)
-    }
-
-    /// Whether the next copy to shared memory is a fragment, because whole copies would exceed `max_copy_bytes`.
-    ///
-    /// Their pages would be freed and faulted in again for each frame. A reader that takes each fragment before the
-    /// next one needs only the pages that its queue retains.
-    fn needs_queue_fragment(&self, output: &Output, max_copy_bytes: usize) -> bool {
-        let (Output::Queue(events), Some(frame)) = (output, self.frames.front()) else { return false };
-        self.first_frame_offset > 0
-            || (frame.copy_bytes.get() > max_copy_bytes && events.can_fragment(frame.bytes.len()))
-    }
-
-    /// Copies the next frame or fragment, and returns its size.
-    fn copy_next(&mut self, output: &mut Output, limit_bytes: usize, is_fragment: bool) -> Result<usize, QueueError> {
-        let frame = &self.frames[0].bytes;
-        let byte_count = match output {
-            Output::Socket(output) => output.push_event_part(frame, self.first_frame_offset),
-            Output::Queue(events) if is_fragment => {
-                events.push_fragment(frame, self.first_frame_offset, limit_bytes)?
-            }
-            Output::Queue(events) => events.queue.push(frame, &[], limit_bytes).map(|()| frame.len())?,
-            Output::Closed(_) => frame.len() - self.first_frame_offset,
-        };
-        self.byte_count -= byte_count;
-        self.first_frame_offset += byte_count;
-        if self.first_frame_offset == frame.len() {
-            self.frames.pop_front();
-            self.first_frame_offset = 0;
-        }
-        Ok(byte_count)
-    }
-}
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// While [`Clients::prefers_shared_frames`], a queue with this many unread bytes is blocked.
+const SHARING_UNREAD_BYTES: usize = 256 << 10;
+/// A shared-memory client does not report that it has read, so the copy to a blocked queue is tried again. The interval
+/// doubles from the first value to the second, and starts again when the reader has emptied its queue.
+pub const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 impl Clients {
-    /// Appends `frame` to a connection's deferred frames.
-    ///
-    /// A client is not responsible for the daemon's delay. Its limit therefore applies to these frames only while its
-    /// socket is full, or with shared memory, when they are copied.
+    /// Whether copies of a backlog could take the memory that the shared frames need.
+    #[inline]
+    fn prefers_shared_frames(&self) -> bool {
+        self.catch_up.is_active || self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
+    }
+
+    /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
+    #[inline]
+    pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
+        let (prefers_shared_frames, is_large) = (self.prefers_shared_frames(), frame.len() > SMALL_FRAME_BYTES);
+        let connection = &mut self.connections[key];
+        if connection.deferred.get_byte_count() > 0
+            || connection.deferred.is_blocked()
+            || (is_large && self.copied_bytes >= COPY_BUDGET_BYTES)
+        {
+            return Ok(false);
+        }
+        self.schedule.add_flush(key, connection);
+        let limit_bytes = connection.receive_limit_bytes;
+        match &mut connection.output {
+            Output::Socket(_) if frame.len() > FRAGMENT_BYTES => return Ok(false),
+            Output::Socket(output) => {
+                if output.has_backlog() && output.get_backlog_bytes() + frame.len() > limit_bytes.min(MAX_BACKLOG_BYTES)
+                {
+                    self.write_socket(key).map_err(|_| QueueError::Closed)?;
+                    return self.copy_frame_now(key, frame);
+                }
+                output.push_event_part(frame, 0);
+            }
+            Output::Queue(events) => {
+                let is_at_limit =
+                    self.receive_charge.kernel_bytes + frame.len() > self.options.limits.get_max_queue_bytes();
+                if is_at_limit && !events.has_retained_space(frame.len(), false) {
+                    return Ok(false);
+                }
+                let limit_bytes =
+                    if prefers_shared_frames { limit_bytes.min(SHARING_UNREAD_BYTES) } else { limit_bytes };
+                match events.queue.push(frame, &[], limit_bytes) {
+                    Err(QueueError::Full) => {
+                        connection.deferred.set_blocked(true);
+                        return Ok(false);
+                    }
+                    result => result?,
+                }
+            }
+            Output::Closed(_) => {}
+        }
+        self.copied_bytes += if is_large { frame.len() } else { 0 };
+        Ok(true)
+    }
+
+    /// Appends `frame` to a connection's deferred frames, unless its client has too many unread bytes.
     pub(super) fn defer_frame(&mut self, key: ClientKey, frame: &[u8]) -> Result<(), QueueError> {
         let connection = &mut self.connections[key];
-        let max_shared_bytes = MAX_SHARED_BYTES.min(self.options.limits.receive_budget_bytes / 4);
-        let mut is_full = self.shared_frames.get_total_bytes() + frame.len() > max_shared_bytes;
-        if let Output::Socket(output) = &connection.output {
-            let is_socket_full = output.awaits_socket_space;
-            let total_bytes = connection.get_queued_bytes() + frame.len();
-            if is_socket_full && total_bytes > connection.receive_limit_bytes {
-                return Err(QueueError::Full);
-            }
-            // A daemon that stops delivering starts to lag, so it does that only if a further message might not fit.
-            let limit_bytes = connection.receive_limit_bytes;
-            is_full |= total_bytes > limit_bytes.saturating_sub(MAX_MESSAGE_FRAME_BYTES).max(limit_bytes / 2);
+        let (output_bytes, limit_bytes) = (connection.output.get_queued_bytes(), connection.receive_limit_bytes);
+        let queued_bytes = output_bytes + connection.deferred.get_byte_count();
+        let allowance_bytes = connection.update_allowance(queued_bytes);
+        let is_queue = matches!(connection.output, Output::Queue(_));
+        if is_queue && output_bytes > 0 && output_bytes + frame.len() > limit_bytes {
+            connection.deferred.set_blocked(true);
         }
-        let shared_frame = self.shared_frames.share_frame(frame);
-        if is_full {
-            self.shared_frames.resume_bytes =
-                Some(self.shared_frames.get_total_bytes() - shared_frame.charged_bytes.get());
+        if self.catch_up.is_active {
+            connection.allowance.add_catch_up_frame(frame.len());
+        } else if !connection.deferred.is_blocked() {
+            connection.allowance.copy_delay_bytes += frame.len();
+        } else if queued_bytes > 0 && queued_bytes + frame.len() > limit_bytes + allowance_bytes {
+            return Err(QueueError::Full);
         }
-        connection.deferred.frames.push_back(shared_frame);
-        connection.deferred.byte_count += frame.len();
-        self.schedule.add_copy(key, connection);
+        connection.deferred.push_frame(self.shared_frames.share_frame(frame));
+        // A blocked socket gets its next time slice from the write that empties its backlog.
+        if is_queue || !connection.deferred.is_blocked() {
+            self.schedule.add_copy(key, connection);
+        }
         Ok(())
     }
 
-    /// Implements `Output::get_copy_backlog`. A connection leaves the schedule's copies while its reader is the cause.
+    /// Implements `Output::get_copy_backlog`.
     #[inline]
     pub fn get_copy_backlog(&self) -> CopyBacklog {
-        match () {
-            _ if !self.schedule.has_copies() => CopyBacklog::Low,
-            _ if self.shared_frames.resume_bytes.is_some() => CopyBacklog::Full,
-            _ if self.shared_frames.get_total_bytes() > HIGH_SHARED_BYTES => CopyBacklog::High,
+        match self.shared_frames.get_pending_bytes() {
+            bytes if bytes > MAX_PENDING_BYTES.min(self.options.limits.receive_budget_bytes / 8) => CopyBacklog::Full,
+            bytes if bytes > HIGH_PENDING_BYTES => CopyBacklog::High,
             _ => CopyBacklog::Low,
         }
     }
 
     /// Copies deferred frames to their recipients in turn, and starts the next iteration's budget.
     pub(super) fn copy_deferred_frames(&mut self) {
-        self.shared_frames.copied_bytes = 0;
+        self.copied_bytes = 0;
         let mut copied_bytes = 0;
         while copied_bytes < COPY_BUDGET_BYTES
             && let Some(key) = self.schedule.take_copy(&mut self.connections)
         {
-            let connection = &mut self.connections[key];
-            // A full socket gets its next time slice from the flush that empties its backlog.
-            if matches!(&connection.output, Output::Socket(output) if output.awaits_socket_space) {
-                continue;
-            }
-            if self.charged_bytes > self.options.limits.receive_budget_bytes / 2 && can_postpone_copy(connection) {
-                self.schedule.postpone_copy(key, connection, self.now + POSTPONEMENT);
-                continue;
-            }
-            match self.copy_frames(key) {
-                Ok(0) if self.connections[key].deferred.byte_count > 0 => {
-                    self.wait_for_queue_space(key);
-                    continue;
-                }
-                Ok(byte_count) => copied_bytes += byte_count,
-                Err(error) => self.handle_queue_error(key, error),
-            }
-            self.flush_connection(key);
-            self.check_receive_budget();
+            copied_bytes += self.copy_frames(key);
         }
-        let total_bytes = self.shared_frames.get_total_bytes();
-        self.shared_frames
-            .resume_bytes
-            .take_if(|&mut resume_bytes| total_bytes <= resume_bytes || !self.schedule.has_copies());
     }
 
-    /// Copies one time slice's frames to a connection, and returns their size. It is 0 if the queues must not grow.
-    fn copy_frames(&mut self, key: ClientKey) -> Result<usize, QueueError> {
-        let (connection, limits) = (&mut self.connections[key], &self.options.limits);
-        let (mut copied_bytes, mut is_fragment) = (0, false);
-        while !is_fragment && connection.deferred.byte_count > 0 && copied_bytes < COPY_SLICE_BYTES {
-            let Connection { deferred, output, receive_limit_bytes, .. } = connection;
-            let frame_bytes = deferred.get_first_frame_bytes();
-            let is_at_limit = self.charged_bytes + frame_bytes > limits.get_max_queue_bytes();
-            let max_copy_bytes = if is_at_limit { 0 } else { limits.receive_budget_bytes / 2 };
-            is_fragment = deferred.needs_queue_fragment(output, max_copy_bytes);
-            if is_at_limit && output.needs_queue_pages(frame_bytes, is_fragment) {
-                break;
-            }
-            copied_bytes += deferred.copy_next(output, *receive_limit_bytes, is_fragment)?;
-            connection.update_charge(&mut self.charged_bytes);
-        }
-        connection.push_notice_if_due();
-        Ok(copied_bytes)
-    }
-
-    /// Postpones the copy to a queue that must not grow, unless its client is over its limit or cannot make space.
-    fn wait_for_queue_space(&mut self, key: ClientKey) {
+    /// Copies one time slice's frames to a connection, schedules the rest, and returns the copied bytes.
+    pub(super) fn copy_frames(&mut self, key: ClientKey) -> usize {
+        let initial_bytes = self.connections[key].deferred.get_byte_count();
+        let result = match self.connections[key].output {
+            Output::Socket(_) => self.copy_to_socket(key).map_err(|_| QueueError::Closed),
+            Output::Queue(_) => self.copy_to_queue(key),
+            Output::Closed(_) => return 0,
+        };
         let connection = &mut self.connections[key];
-        let (frame_bytes, is_session) =
-            (connection.deferred.get_first_frame_bytes(), connection.phase == Phase::Session);
-        let needs_whole_frame =
-            matches!(&connection.output, Output::Queue(events) if events.needs_whole_frame(frame_bytes));
-        let max_charged_bytes = self.options.limits.get_max_queue_bytes().saturating_sub(frame_bytes);
-        // One event may exceed the limit.
-        if is_session && connection.get_queued_bytes() - frame_bytes > connection.receive_limit_bytes {
-            self.evict_slow_reader(key, "receive_limit_bytes");
-        } else if is_session && needs_whole_frame && !self.release_read_events(max_charged_bytes) {
-            self.evict_slow_reader(key, "receive_budget_bytes");
-        } else {
-            self.schedule.postpone_copy(key, &mut self.connections[key], self.now + POSTPONEMENT);
+        let copied_bytes = initial_bytes - connection.deferred.get_byte_count();
+        connection.push_notice_if_due();
+        connection.update_charge(&mut self.receive_charge);
+        if let Err(error) = result {
+            self.handle_queue_error(key, error);
+        }
+        self.flush_connection(key);
+        self.check_receive_budget();
+        copied_bytes
+    }
+
+    fn copy_to_socket(&mut self, key: ClientKey) -> nix::Result<()> {
+        let mut copied_bytes = 0;
+        while copied_bytes < COPY_SLICE_BYTES
+            && let connection = &mut self.connections[key]
+            && !connection.deferred.is_blocked()
+            && let Some((frame, offset)) = connection.deferred.get_first_frame()
+            && let Output::Socket(output) = &mut connection.output
+        {
+            if output.get_backlog_bytes() + FRAGMENT_BYTES.min(frame.bytes.len() - offset) > MAX_BACKLOG_BYTES {
+                self.write_socket(key)?;
+                continue;
+            }
+            let byte_count = output.push_event_part(&frame.bytes, offset);
+            connection.deferred.consume_bytes(byte_count);
+            copied_bytes += byte_count;
+        }
+        Ok(())
+    }
+
+    fn copy_to_queue(&mut self, key: ClientKey) -> Result<(), QueueError> {
+        let is_empty = self.connections[key].output.get_queued_bytes() == 0;
+        let (mut copied_bytes, mut is_fragment) = (0, false);
+        while !is_fragment && copied_bytes < COPY_SLICE_BYTES && self.connections[key].deferred.get_byte_count() > 0 {
+            let copy = self.copy_next_to_queue(key)?;
+            let connection = &mut self.connections[key];
+            let Some((byte_count, is_next_fragment)) = copy else {
+                connection.deferred.set_blocked(true);
+                self.schedule.postpone_copy(key, connection, self.now + connection.retry_interval);
+                connection.retry_interval = MAX_RETRY_INTERVAL.min(2 * connection.retry_interval);
+                break;
+            };
+            if connection.deferred.is_blocked() {
+                connection.deferred.set_blocked(false);
+                connection.read_at = Some(self.now);
+            }
+            if is_empty {
+                connection.retry_interval = MIN_RETRY_INTERVAL;
+            }
+            connection.deferred.consume_bytes(byte_count);
+            connection.update_charge(&mut self.receive_charge);
+            (copied_bytes, is_fragment) = (copied_bytes + byte_count, is_next_fragment);
+        }
+        Ok(())
+    }
+
+    /// Pushes the next frame or fragment. Returns its size and whether it is a fragment, or `None` if the queue is blocked.
+    fn copy_next_to_queue(&mut self, key: ClientKey) -> Result<Option<(usize, bool)>, QueueError> {
+        let frame_bytes = self.connections[key].deferred.get_first_frame_bytes();
+        let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes > self.options.limits.get_max_queue_bytes();
+        let uses_reserve = is_at_limit && self.can_use_reserve(key, frame_bytes);
+        let prefers_shared_frames = self.prefers_shared_frames();
+        let connection = &mut self.connections[key];
+        let (Output::Queue(events), Some((frame, offset))) =
+            (&mut connection.output, connection.deferred.get_first_frame())
+        else {
+            unreachable!("the connection has a queue and a deferred frame")
+        };
+        // The pages of whole copies would be freed and faulted in again for each frame. A reader that takes each
+        // fragment before the next one needs only the pages that its queue retains.
+        let has_many_copies = frame.get_copy_bytes() > self.options.limits.receive_budget_bytes / 2;
+        let is_fragment = offset > 0 || ((is_at_limit || has_many_copies) && events.can_fragment(frame_bytes));
+        let unread_bytes = events.queue.get_queued_bytes();
+        // The queue of an ended connection outlives the daemon, and its deferred frames do not.
+        if (prefers_shared_frames && connection.phase == Phase::Session && unread_bytes >= SHARING_UNREAD_BYTES)
+            || (is_at_limit && !uses_reserve && !events.has_retained_space(frame_bytes, is_fragment))
+        {
+            return Ok(None);
+        }
+        let result = match is_fragment {
+            true => events.push_fragment(&frame.bytes, offset, connection.receive_limit_bytes),
+            false => events.queue.push(&frame.bytes, &[], connection.receive_limit_bytes).map(|()| frame_bytes),
+        };
+        match result {
+            Err(QueueError::Full) if unread_bytes > 0 => Ok(None),
+            result => result.map(|byte_count| Some((byte_count, is_fragment))),
         }
     }
-}
 
-/// Whether a shared-memory client has enough to read, and is within its limit. Its frames then stay shared.
-fn can_postpone_copy(connection: &mut Connection) -> bool {
-    matches!(connection.output, Output::Queue(_))
-        && connection.phase == Phase::Session
-        && connection.output.get_queued_bytes() >= POSTPONING_UNREAD_BYTES
-        && connection.get_queued_bytes() <= connection.receive_limit_bytes
+    /// Returns whether a client that takes no fragments gets pages for one frame from the reserve for that case.
+    fn can_use_reserve(&mut self, key: ClientKey, frame_bytes: usize) -> bool {
+        let Output::Queue(events) = &mut self.connections[key].output else { return false };
+        if !events.needs_whole_frame(frame_bytes) || events.queue.get_queued_bytes() > 0 {
+            return false;
+        }
+        self.receive_charge.kernel_bytes + frame_bytes <= self.options.limits.get_max_kernel_bytes()
+    }
 }

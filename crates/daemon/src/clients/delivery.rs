@@ -12,12 +12,14 @@ use super::connection::Phase;
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
 use super::output::Output;
+use super::socket_buffer::{ENLARGED_BUFFER_BYTES, enlarge_buffer};
 
-/// The events before a notice that the client has not caused are discarded once none has left the daemon for this long.
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How far below the receive budget its enforcement goes. A smaller margin would scan the connections for every frame,
-/// and a larger one would free too many pages in one iteration.
-const MAX_BUDGET_MARGIN_BYTES: usize = 8 << 20;
+/// The events before a notice that the client has not caused stay in the daemon for at least this long.
+const MIN_NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// They also stay for this long after each read. A library reads 64 KiB at once, however slowly its caller receives.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// They are discarded after this long in any case, so that a stop ends.
+const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Clients {
     /// Implements `Output::prefetch_clients`. The accesses within each pass are independent, so their misses overlap.
@@ -40,17 +42,12 @@ impl Clients {
     /// Implements `Output::deliver_frame`.
     #[inline]
     pub fn deliver_frame(&mut self, key: ClientKey, frame: &[u8]) {
-        let connection = &mut self.connections[key];
-        if connection.output.is_closed() {
+        if self.connections[key].output.is_closed() {
             return;
         }
-        let exceeds_queue_budget = self.charged_bytes + frame.len() > self.options.limits.get_max_queue_bytes()
-            && connection.output.needs_queue_pages(frame.len(), false);
-        let result = if exceeds_queue_budget || self.shared_frames.must_defer(connection, frame) {
-            self.defer_frame(key, frame)
-        } else {
-            self.schedule.add_flush(key, connection);
-            connection.output.push_event(&connection.stream, frame, connection.receive_limit_bytes)
+        let result = match self.copy_frame_now(key, frame) {
+            Ok(false) => self.defer_frame(key, frame),
+            result => result.map(drop),
         };
         if let Err(error) = result {
             return self.handle_queue_error(key, error);
@@ -60,7 +57,7 @@ impl Clients {
         connection.delivered_bytes += frame.len() as u64;
         self.counters.delivered_count += 1;
         self.counters.delivered_bytes += frame.len() as u64;
-        connection.update_charge(&mut self.charged_bytes);
+        connection.update_charge(&mut self.receive_charge);
         self.check_receive_budget();
     }
 
@@ -97,21 +94,24 @@ impl Clients {
         self.sessions.remove(&connection.name);
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
-        connection.last_unsent_bytes = connection.get_unsent_bytes();
-        self.end_connection(key, NOTICE_TIMEOUT);
+        connection.ended_at = self.now;
+        self.end_connection(key, MIN_NOTICE_TIMEOUT);
     }
 
     /// Handles the deadline of a connection of which only the last output remains.
     pub(super) fn expire_output(&mut self, key: ClientKey) {
-        let connection = &mut self.connections[key];
-        let unsent_bytes = connection.get_unsent_bytes();
-        if (1..std::mem::replace(&mut connection.last_unsent_bytes, unsent_bytes)).contains(&unsent_bytes)
-            && connection.has_unsent_notice()
-        {
-            self.end_connection(key, NOTICE_TIMEOUT);
-        } else {
-            connection.close_output();
+        if self.connections[key].has_unsent_notice() {
+            // A socket reports space only once three quarters of its buffer are free, so only a write shows each read.
+            self.copy_frames(key);
+            let connection = &self.connections[key];
+            let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
+            let deadline = read_at.map_or(self.now, |time| time + READ_TIMEOUT);
+            let timeout = deadline.min(connection.ended_at + MAX_NOTICE_TIMEOUT) - self.now;
+            if !timeout.is_zero() {
+                return self.end_connection(key, timeout.min(MIN_NOTICE_TIMEOUT));
+            }
         }
+        self.connections[key].close_output();
     }
 
     /// Removes a connection once its output is written, or after `timeout`.
@@ -140,7 +140,7 @@ impl Clients {
                     events.wakeup.signal();
                     self.counters.wakeup_count += 1;
                 }
-                if connection.deferred.byte_count > 0 {
+                if connection.deferred.get_byte_count() > 0 {
                     self.schedule.add_copy(key, connection);
                 }
             }
@@ -150,28 +150,50 @@ impl Clients {
     }
 
     fn flush_socket(&mut self, key: ClientKey) {
-        let connection = &mut self.connections[key];
-        let credit = connection.get_credit();
-        let Output::Socket(output) = &mut connection.output else { return };
         let mut result = Ok(());
         // The first write can take the previous credit frame, which lets the second have a new one.
         for _ in 0..2 {
+            let connection = &mut self.connections[key];
+            let credit = connection.get_credit();
+            let Output::Socket(output) = &mut connection.output else { return };
             output.push_credit_if_due(credit, self.options.limits.send_window_bytes);
-            result = output.write_backlog(&connection.stream);
+            result = self.write_socket(key);
         }
+        let connection = &mut self.connections[key];
+        let Output::Socket(output) = &mut connection.output else { return };
         if result.is_ok() && output.awaits_socket_space != output.has_backlog() {
             output.awaits_socket_space = output.has_backlog();
             let flags = if output.has_backlog() { SOCKET_INTEREST | EpollFlags::EPOLLOUT } else { SOCKET_INTEREST };
             result = self.epoll.modify(&connection.stream, &mut EpollEvent::new(flags, key as u64));
         }
-        let is_written = result.is_ok() && !output.has_backlog();
-        if is_written && connection.deferred.byte_count > 0 {
-            self.schedule.add_copy(key, connection);
-        } else if result.is_err() || (is_written && connection.phase == Phase::Ended) {
+        if result.is_err() || (connection.phase == Phase::Ended && connection.get_queued_bytes() == 0) {
             connection.handle_hangup();
             self.schedule.mark_runnable(key, connection);
         }
-        connection.update_charge(&mut self.charged_bytes);
+        connection.update_charge(&mut self.receive_charge);
+    }
+
+    /// Writes a socket's backlog. If some remains, the output is blocked, and a flush must follow.
+    pub(super) fn write_socket(&mut self, key: ClientKey) -> nix::Result<()> {
+        let connection = &mut self.connections[key];
+        let Output::Socket(output) = &mut connection.output else { return Ok(()) };
+        let backlog_bytes = output.get_backlog_bytes();
+        output.write_backlog(&connection.stream)?;
+        if connection.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes {
+            connection.read_at = Some(self.now);
+        }
+        if output.has_backlog()
+            && connection.extra_socket_bytes == 0
+            && self.receive_charge.kernel_bytes + ENLARGED_BUFFER_BYTES <= self.options.limits.receive_budget_bytes / 2
+        {
+            connection.extra_socket_bytes = enlarge_buffer(&connection.stream)?;
+            output.write_backlog(&connection.stream)?;
+        }
+        connection.deferred.set_blocked(output.has_backlog());
+        if !output.has_backlog() && connection.deferred.get_byte_count() > 0 {
+            self.schedule.add_copy(key, connection);
+        }
+        Ok(())
     }
 
     #[cold]
@@ -194,7 +216,7 @@ impl Clients {
         connection.send_notice(reason);
         connection.close_output();
         connection.disconnect_cause.get_or_insert(cause);
-        connection.update_charge(&mut self.charged_bytes);
+        connection.update_charge(&mut self.receive_charge);
         self.schedule.mark_runnable(key, connection);
     }
 
@@ -204,59 +226,5 @@ impl Clients {
         tracing::warn!(client = ?connection.name, queued_bytes, exceeded_limit, "disconnected a slow reader");
         self.counters.slow_reader_count += 1;
         self.evict_client(key, NoticeReason::SlowReader, ViewCause::SlowReader);
-    }
-
-    #[inline]
-    pub(super) fn check_receive_budget(&mut self) {
-        if self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes {
-            self.enforce_receive_budget();
-        }
-    }
-
-    #[inline]
-    pub(super) fn get_receive_memory_bytes(&self) -> usize {
-        self.charged_bytes + self.shared_frames.get_total_bytes()
-    }
-
-    /// Frees the memory of events that were read, until `charged_bytes` is at most `target_bytes`. Returns whether it is.
-    pub(super) fn release_read_events(&mut self, target_bytes: usize) -> bool {
-        for (_, connection) in &mut self.connections {
-            if self.charged_bytes <= target_bytes {
-                break;
-            }
-            connection.output.release_unused_memory();
-            connection.update_charge(&mut self.charged_bytes);
-        }
-        self.charged_bytes <= target_bytes
-    }
-
-    /// Frees the memory of events that were read, then evicts the clients with the most unread events.
-    #[cold]
-    fn enforce_receive_budget(&mut self) {
-        let budget_bytes = self.options.limits.receive_budget_bytes;
-        let target_bytes = budget_bytes - (budget_bytes / 8).min(MAX_BUDGET_MARGIN_BYTES);
-        if self.release_read_events(target_bytes.saturating_sub(self.shared_frames.get_total_bytes())) {
-            return;
-        }
-        let mut charges = Vec::new();
-        for (key, connection) in &self.connections {
-            // The pages of a queue stay with its client.
-            let has_backlog = matches!(connection.output, Output::Socket(_)) && connection.charged_bytes > 0;
-            if has_backlog || connection.deferred.byte_count > 0 {
-                charges.push((connection.charged_bytes + connection.deferred.byte_count, key));
-            }
-        }
-        charges.sort_unstable();
-        while self.get_receive_memory_bytes() > target_bytes
-            && let Some((_, key)) = charges.pop()
-        {
-            if self.connections[key].phase == Phase::Session {
-                self.evict_slow_reader(key, "receive_budget_bytes");
-            } else {
-                self.connections[key].close_output();
-                self.connections[key].update_charge(&mut self.charged_bytes);
-                self.schedule.mark_runnable(key, &mut self.connections[key]);
-            }
-        }
     }
 }

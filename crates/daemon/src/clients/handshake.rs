@@ -19,8 +19,9 @@ use ordercast_wire::handshake::{
 
 use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
-use super::output::{Output, reserve_notice_space};
+use super::output::Output;
 use super::request_budget::SMALL_FRAME_BYTES;
+use super::socket_buffer::resize_buffer;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
@@ -102,7 +103,10 @@ impl Clients {
         let connection = &mut self.connections[key];
         self.schedule.set_timer(key, connection, deadline);
         self.schedule.mark_runnable(key, connection);
-        if let Err(error) = self.epoll.add(&connection.stream, EpollEvent::new(SOCKET_INTEREST, key as u64)) {
+        let event = EpollEvent::new(SOCKET_INTEREST, key as u64);
+        if let Err(error) =
+            resize_buffer(&connection.stream, 0).and_then(|()| self.epoll.add(&connection.stream, event))
+        {
             self.reject_connection(key, io::Error::from(error).into());
         } else if self.connections.len() + self.remnants.get_count() > max_count {
             let message = format!(
@@ -261,7 +265,6 @@ impl Clients {
         let Input::Socket(input) = &mut connection.input else { unreachable!("a handshake uses the socket") };
         input.take_frame();
         if transport == Transport::Socket {
-            reserve_notice_space(&connection.stream).map_err(io::Error::from)?;
             if let (true, Output::Socket(output)) = (is_daemon_full, &mut connection.output) {
                 output.append_initial_refusal(&mut welcome);
             }

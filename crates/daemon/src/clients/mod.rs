@@ -4,6 +4,7 @@
 //! does a bounded amount of work, and none blocks.
 
 mod access;
+mod catch_up;
 mod connection;
 mod credentials;
 mod credit;
@@ -15,10 +16,13 @@ mod input;
 mod listener;
 mod options;
 mod output;
+mod receive_budget;
 mod remnants;
 mod request_budget;
 mod requests;
 mod schedule;
+mod shared_frames;
+mod socket_buffer;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -29,22 +33,24 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use hashbrown::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
-use ordercast_core::{ClientKey, Node, Time};
+use ordercast_core::{ClientKey, CopyBacklog, Node, Time};
 use ordercast_shm::{StatusPage, prefetch_value};
 use slab::Slab;
 
 use access::AccessPolicy;
 pub use access::AccessRule;
+use catch_up::CatchUp;
 use connection::{Connection, Phase};
-use deferred::SharedFrames;
 pub use handshake::Query;
 use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};
 use output::Output;
+use receive_budget::ReceiveCharge;
 use remnants::Remnants;
 use request_budget::{RequestBudget, RequestCharge};
 use schedule::Schedule;
+use shared_frames::SharedFrames;
 pub use status::{ClientCounters, ClientStatus};
 
 /// The work of one `poll_input`, in request cost bytes: about 2,000 small requests, or 8 handshakes.
@@ -87,9 +93,12 @@ pub struct Clients {
     queries: VecDeque<Query>,
     /// Numbers generated client names and queries.
     serial_number: u64,
-    /// The sum of the connections' `charged_bytes`, and the memory of the queues in `remnants`.
-    charged_bytes: usize,
+    /// The sum of the connections' charges, and the memory of `remnants`.
+    receive_charge: ReceiveCharge,
     shared_frames: SharedFrames,
+    /// Bytes of large frames that were copied at once in this iteration.
+    copied_bytes: usize,
+    catch_up: CatchUp,
     /// A private copy of the shared-memory request that is being submitted.
     request_frame: Vec<u8>,
     counters: ClientCounters,
@@ -119,8 +128,10 @@ impl Clients {
             request_budget: RequestBudget::default(),
             queries: VecDeque::new(),
             serial_number: 0,
-            charged_bytes: 0,
+            receive_charge: ReceiveCharge::default(),
             shared_frames: SharedFrames::default(),
+            copied_bytes: 0,
+            catch_up: CatchUp::default(),
             request_frame: Vec::new(),
             counters: ClientCounters::default(),
             now,
@@ -155,6 +166,8 @@ impl Clients {
         self.now = now;
         let share_bytes = self.get_fair_share(node);
         self.status_page.set_fair_share(share_bytes);
+        // The node needs another poll once copies have ended that state.
+        let is_delivery_stopped = self.get_copy_backlog() == CopyBacklog::Full;
         self.send_heartbeats();
         for _ in 0..MAX_FLUSH_COUNT {
             let Some(key) = self.schedule.take_flush(&mut self.connections) else { break };
@@ -162,10 +175,17 @@ impl Clients {
         }
         self.schedule.resume_copies(now);
         self.copy_deferred_frames();
+        self.free_discarded_frames(self.get_receive_memory_bytes().saturating_sub(MAX_RELEASE_BYTES));
+        self.check_receive_budget();
         let timer_deadline = self.schedule.expire_timers(&mut self.connections, now);
         let listener_deadline = self.listener.resume_if_due(&self.epoll, now);
         let timer_deadline = timer_deadline.min(self.remnants.get_deadline().max(now));
-        if self.schedule.has_work(share_bytes.is_some()) || self.has_more_epoll_events || self.sweep_key > 0 {
+        if self.schedule.has_work(share_bytes.is_some())
+            || self.has_more_epoll_events
+            || self.sweep_key > 0
+            || is_delivery_stopped
+            || self.shared_frames.has_discarded_frames()
+        {
             return now;
         }
         self.next_heartbeat_at.min(timer_deadline).min(listener_deadline).min(self.schedule.get_copy_deadline())
@@ -213,24 +233,25 @@ impl Clients {
                 self.schedule.add_removal(key, connection);
             }
         }
-        self.move_closed_queue(key);
+        self.collect_closed_output(key);
         self.update_request_charge(key, cost_bytes > 0);
         cost_bytes
     }
 
-    fn move_closed_queue(&mut self, key: ClientKey) {
+    /// Takes the deferred frames and the queue of a closed output, which are freed later.
+    fn collect_closed_output(&mut self, key: ClientKey) {
         let connection = &mut self.connections[key];
-        if let Output::Closed(queue) = &mut connection.output
-            && let Some(queue) = queue.take()
-        {
-            connection.update_charge(&mut self.charged_bytes);
-            self.remnants.add_queue(self.now, *queue, &mut self.charged_bytes);
+        let Output::Closed(queue) = &mut connection.output else { return };
+        if let Some(queue) = queue.take() {
+            self.remnants.add_queue(self.now, *queue, &mut self.receive_charge.kernel_bytes);
         }
+        self.shared_frames.take_discarded_frames(&mut connection.deferred);
+        connection.update_charge(&mut self.receive_charge);
     }
 
     /// Unmapping a queue takes much longer than a time slice, so time slices do not wait for all those of a mass disconnect.
     fn free_closed_connections(&mut self) {
-        self.remnants.release_memory(self.now, &mut self.charged_bytes);
+        self.remnants.release_memory(self.now, &mut self.receive_charge.kernel_bytes);
         for _ in 0..MAX_REMOVAL_COUNT {
             let Some(key) = self.schedule.take_removal(&mut self.connections) else { return };
             self.remove_connection(key);
@@ -242,12 +263,18 @@ impl Clients {
         self.replace_request_charge(key, RequestCharge::default(), true);
         let mut connection = self.connections.remove(key);
         self.schedule.set_timer(key, &mut connection, Time::NEVER);
-        self.charged_bytes -= connection.charged_bytes;
+        let extra_socket_bytes = std::mem::take(&mut connection.extra_socket_bytes);
+        connection.update_charge(&mut self.receive_charge);
         // Closing would not end a registration while another process has the same open file.
         let _ = self.epoll.delete(&connection.stream);
         match &connection.input {
             Input::Queue(requests) => _ = self.epoll.delete(&requests.wakeup),
-            Input::Socket(_) => self.remnants.add_socket(self.now, connection.stream),
+            Input::Socket(_) => self.remnants.add_socket(
+                self.now,
+                connection.stream,
+                extra_socket_bytes,
+                &mut self.receive_charge.kernel_bytes,
+            ),
         }
     }
 
@@ -264,18 +291,23 @@ impl Clients {
             }
         }
         let end_key = self.sweep_key.saturating_sub(MAX_FLUSH_COUNT);
-        let initial_charged_bytes = self.charged_bytes;
-        while self.sweep_key > end_key && self.charged_bytes + MAX_RELEASE_BYTES > initial_charged_bytes {
+        let initial_bytes = self.get_receive_memory_bytes();
+        while self.sweep_key > end_key && self.get_receive_memory_bytes() + MAX_RELEASE_BYTES > initial_bytes {
             self.sweep_key -= 1;
             let key = self.sweep_key;
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.release_idle_memory();
-            connection.update_charge(&mut self.charged_bytes);
+            connection.update_charge(&mut self.receive_charge);
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
             }
+            let is_stalled = connection.phase == Phase::Session
+                && connection.check_backlog_timeout(self.options.get_heartbeat_interval());
             if connection.request_charge.buffer_bytes > 0 {
                 self.update_request_charge(key, false);
+            }
+            if is_stalled {
+                self.evict_slow_reader(key, "receive_limit_bytes");
             }
         }
     }

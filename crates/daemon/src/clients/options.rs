@@ -65,6 +65,11 @@ impl ClientLimits {
     pub(super) fn get_max_queue_bytes(&self) -> usize {
         self.receive_budget_bytes / 4 * 3
     }
+
+    /// That part, and a reserve for single frames to the shared-memory clients that take no fragments.
+    pub(super) fn get_max_kernel_bytes(&self) -> usize {
+        self.receive_budget_bytes / 8 * 7
+    }
 }
 
 impl Default for ClientLimits {

@@ -5,18 +5,18 @@ use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
-use nix::sys::socket::{self, MsgFlags, getsockopt, setsockopt, sockopt};
-use ordercast_shm::queue::QueueError;
+use nix::sys::socket::{self, MsgFlags};
 use ordercast_shm::{ClosedEventQueue, EventSender};
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::frame::peek_frame_size;
 use ordercast_wire::session::{ControlFrame, Credit, FRAGMENT_BYTES};
 
-/// The `SO_SNDBUF` request for events. The kernel doubles it.
-const SOCKET_BUFFER_BYTES: usize = 256 << 10;
-/// The kernel lowers this request to `net.core.wmem_max`.
-const MAX_SOCKET_BUFFER_BYTES: usize = 1 << 29;
+use super::receive_budget::ReceiveCharge;
+use super::socket_buffer::open_notice_space;
+
+/// The events in a socket's backlog. Further ones are deferred, so that no growth or release copies more than this.
+pub const MAX_BACKLOG_BYTES: usize = 2 * FRAGMENT_BYTES + (1 << 10);
 
 pub enum Output {
     Socket(Box<SocketOutput>),
@@ -26,22 +26,6 @@ pub enum Output {
 }
 
 impl Output {
-    /// Appends an event frame that needs no fragments, unless others are unread and the total exceeds `limit_bytes`.
-    #[inline]
-    pub fn push_event(&mut self, stream: &UnixStream, frame: &[u8], limit_bytes: usize) -> Result<(), QueueError> {
-        match self {
-            Self::Socket(output) => output.push_event(stream, frame, limit_bytes),
-            Self::Queue(events) => events.queue.push(frame, &[], limit_bytes),
-            Self::Closed(_) => Ok(()),
-        }
-    }
-
-    /// Whether the next frame, or its fragment, would make a shared-memory queue grow.
-    pub fn needs_queue_pages(&mut self, frame_bytes: usize, is_fragment: bool) -> bool {
-        let Self::Queue(events) = self else { return false };
-        !events.has_retained_space(frame_bytes, is_fragment)
-    }
-
     pub fn push_notice(&mut self, credit: Credit, reason: NoticeReason) {
         match self {
             Self::Socket(output) if output.notice_frames.is_empty() => {
@@ -84,22 +68,23 @@ impl Output {
 
     pub fn get_queued_bytes(&mut self) -> usize {
         match self {
-            Self::Socket(output) => output.backlog.get_bytes().len() + output.answer_bytes,
+            Self::Socket(output) => output.get_backlog_bytes(),
             Self::Queue(events) => events.queue.get_queued_bytes(),
             Self::Closed(_) => 0,
         }
     }
 
-    /// Returns the memory that the output occupies beyond a small fixed amount.
+    /// Returns the memory that the output occupies beyond a small fixed amount, without the socket's buffer.
     #[inline]
-    pub fn get_resident_bytes(&self) -> usize {
-        match self {
+    pub fn get_charge(&self) -> ReceiveCharge {
+        let (kernel_bytes, heap_bytes) = match self {
             Self::Socket(output) => {
-                output.backlog.get_capacity().saturating_sub(ByteQueue::RETAINED_BYTES) + output.answer_bytes
+                (0, output.backlog.get_capacity().saturating_sub(ByteQueue::RETAINED_BYTES) + output.answer_bytes)
             }
-            Self::Queue(events) => events.queue.get_resident_bytes(),
-            Self::Closed(queue) => queue.as_ref().map_or(0, |queue| queue.get_resident_bytes()),
-        }
+            Self::Queue(events) => (events.queue.get_resident_bytes(), 0),
+            Self::Closed(queue) => (queue.as_ref().map_or(0, |queue| queue.get_resident_bytes()), 0),
+        };
+        ReceiveCharge { kernel_bytes, heap_bytes }
     }
 
     /// Frees the memory of an earlier burst, unless the output is still busy.
@@ -146,13 +131,6 @@ pub struct SocketOutput {
     notice_frames: Vec<u8>,
 }
 
-/// Uses at most half of the largest socket buffer for events, so that the other half is free for the notice.
-pub fn reserve_notice_space(stream: &UnixStream) -> nix::Result<()> {
-    setsockopt(stream, sockopt::SndBuf, &MAX_SOCKET_BUFFER_BYTES)?;
-    let max_buffer_bytes = getsockopt(stream, sockopt::SndBuf)?;
-    setsockopt(stream, sockopt::SndBuf, &SOCKET_BUFFER_BYTES.min(max_buffer_bytes / 4))
-}
-
 impl SocketOutput {
     /// Sets the connection's first frame, without a limit, fragments or a copy.
     pub fn push_answer(&mut self, chunks: VecDeque<Vec<u8>>) {
@@ -191,8 +169,13 @@ impl SocketOutput {
         }
     }
 
+    #[inline]
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.backlog.get_size() + self.answer_bytes
+    }
+
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.get_bytes().is_empty() || self.answer_bytes > 0
+        self.get_backlog_bytes() > 0
     }
 
     /// Writes as much as the socket takes. Fails if the client no longer reads.
@@ -238,20 +221,7 @@ impl SocketOutput {
             self.backlog.get_tail().extend_from_slice(&self.notice_frames);
         }
         // These fail only if the client has left.
-        let _ = setsockopt(stream, sockopt::SndBuf, &MAX_SOCKET_BUFFER_BYTES);
+        let _ = open_notice_space(stream);
         let _ = self.write_backlog(stream);
-    }
-
-    fn push_event(&mut self, stream: &UnixStream, frame: &[u8], limit_bytes: usize) -> Result<(), QueueError> {
-        let is_over_limit =
-            |output: &Self| output.has_backlog() && output.backlog.get_bytes().len() + frame.len() > limit_bytes;
-        if is_over_limit(self) {
-            self.write_backlog(stream).map_err(|_| QueueError::Closed)?;
-            if is_over_limit(self) {
-                return Err(QueueError::Full);
-            }
-        }
-        self.backlog.get_tail().extend_from_slice(frame);
-        Ok(())
     }
 }

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
-use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use ordercast_core::Time;
 use ordercast_shm::ClosedEventQueue;
+
+use super::socket_buffer::has_unread_bytes;
 
 /// The time between two checks of a remnant doubles from the first value to the second.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
@@ -22,14 +22,15 @@ const MAX_CHECK_COUNT: usize = super::MAX_REMOVAL_COUNT;
 
 enum Remnant {
     Queue(ClosedEventQueue),
-    Socket(UnixStream),
+    /// With the bytes by which its buffer was enlarged.
+    Socket(UnixStream, usize),
 }
 
 impl Remnant {
     fn get_resident_bytes(&self) -> usize {
         match self {
             Self::Queue(queue) => queue.get_resident_bytes(),
-            Self::Socket(_) => 0,
+            Self::Socket(_, extra_bytes) => *extra_bytes,
         }
     }
 
@@ -37,16 +38,9 @@ impl Remnant {
     fn release_memory(&mut self) -> bool {
         match self {
             Self::Queue(queue) => queue.release_memory(),
-            Self::Socket(stream) => has_unread_bytes(stream),
+            Self::Socket(stream, _) => has_unread_bytes(stream),
         }
     }
-}
-
-/// With the smallest send buffer, a socket is writable only while its peer has under about 1 KiB to read.
-fn has_unread_bytes(stream: &UnixStream) -> bool {
-    let mut entries = [PollFd::new(stream.as_fd(), PollFlags::POLLOUT)];
-    poll(&mut entries, PollTimeout::ZERO).is_ok()
-        && entries[0].revents().is_some_and(|events| !events.contains(PollFlags::POLLOUT))
 }
 
 #[derive(Default)]
@@ -71,12 +65,15 @@ impl Remnants {
         self.insert_remnant(now, Remnant::Queue(queue), MIN_CHECK_INTERVAL);
     }
 
-    /// Closes `stream` if the client has read everything. Otherwise the client only sees it as closed.
-    pub fn add_socket(&mut self, now: Time, stream: UnixStream) {
+    /// Closes `stream` if the client has read everything. Otherwise the client only sees it as closed, and
+    /// `extra_bytes` is added to `charged_bytes`.
+    pub fn add_socket(&mut self, now: Time, stream: UnixStream, extra_bytes: usize, charged_bytes: &mut usize) {
+        // With the smallest send buffer, under about 1 KiB counts as read.
         if setsockopt(&stream, sockopt::SndBuf, &0).is_ok() && has_unread_bytes(&stream) {
             // It cannot fail on a connected Unix socket.
             let _ = stream.shutdown(Shutdown::Both);
-            self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::Socket(stream), MIN_CHECK_INTERVAL);
+            *charged_bytes += extra_bytes;
+            self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::Socket(stream, extra_bytes), MIN_CHECK_INTERVAL);
         }
     }
 

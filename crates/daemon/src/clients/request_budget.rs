@@ -1,6 +1,8 @@
 //! The limit on accepted requests that wait outside the send buffer. See `journal/client-memory.md`.
 
-use ordercast_core::{ClientKey, Time};
+use std::time::Duration;
+
+use ordercast_core::ClientKey;
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::session::MAX_REQUEST_FRAME_BYTES;
@@ -30,9 +32,9 @@ pub struct RequestCharge {
 #[derive(Default)]
 pub struct RequestBudget {
     pub total: RequestCharge,
-    /// The one connection that may complete a large frame beyond the budget, and since when. Otherwise incomplete
-    /// frames could fill the budget, and none would free it.
-    exemption: Option<(ClientKey, Time)>,
+    /// The one connection that may complete a large frame beyond the budget. Otherwise incomplete frames could fill the
+    /// budget, and none would free it. Its age is the sum of the heartbeats' intervals, so a pause of the daemon counts as one.
+    exemption: Option<(ClientKey, Duration)>,
 }
 
 impl Clients {
@@ -57,7 +59,9 @@ impl Clients {
             return READ_BYTES;
         }
         let frame_bytes = peek_frame_size(bytes).unwrap_or(0).max(SMALL_FRAME_BYTES);
-        if frame_bytes == SMALL_FRAME_BYTES || self.request_budget.exemption.get_or_insert((key, self.now)).0 == key {
+        if frame_bytes == SMALL_FRAME_BYTES
+            || self.request_budget.exemption.get_or_insert((key, Duration::ZERO)).0 == key
+        {
             return READ_BYTES.min(frame_bytes - bytes.len());
         }
         self.schedule.add_read_wait(key, connection);
@@ -98,17 +102,18 @@ impl Clients {
             while self.schedule.end_read_wait(&mut self.connections).is_some() {}
         } else if exempt_key == key && ends_exemption {
             let next_key = self.schedule.end_read_wait(&mut self.connections);
-            self.request_budget.exemption = next_key.map(|next_key| (next_key, self.now));
+            self.request_budget.exemption = next_key.map(|next_key| (next_key, Duration::ZERO));
         }
     }
 
     /// Disconnects a client that does not complete its frame while others wait for that. The frame was not accepted.
     pub(super) fn evict_stalled_writer(&mut self) {
         let timeout = self.options.removal_timeout / 2;
-        let Some((key, exempt_since)) = self.request_budget.exemption else { return };
+        let Some((key, age)) = self.request_budget.exemption else { return };
+        self.request_budget.exemption = Some((key, age + self.options.get_heartbeat_interval()));
         let connection = &self.connections[key];
         if let Input::Socket(input) = &connection.input
-            && self.now - exempt_since >= timeout
+            && age >= timeout
             && self.schedule.has_read_waits()
             && !(connection.is_socket_readable || connection.is_input_closed)
             && peek_frame(input.buffer.get_bytes()).is_none()

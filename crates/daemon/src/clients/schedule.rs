@@ -3,7 +3,8 @@
 //! A flag in the connection keeps it in each queue at most once. An entry that outlives its connection causes at
 //! most one unnecessary time slice or flush.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use ordercast_core::{ClientKey, Time};
 use slab::Slab;
@@ -19,8 +20,8 @@ pub struct Schedule {
     read_waits: VecDeque<ClientKey>,
     flushes: VecDeque<ClientKey>,
     copies: VecDeque<ClientKey>,
-    /// Ascending in time. These connections keep `is_copy_queued`.
-    postponed_copies: VecDeque<(Time, ClientKey)>,
+    /// These connections keep `is_copy_queued`.
+    postponed_copies: BinaryHeap<Reverse<(Time, ClientKey)>>,
     removals: VecDeque<ClientKey>,
     timers: BTreeSet<(Time, ClientKey)>,
 }
@@ -80,23 +81,23 @@ impl Schedule {
     }
 
     pub fn postpone_copy(&mut self, key: ClientKey, connection: &mut Connection, time: Time) {
-        connection.is_copy_queued = true;
-        self.postponed_copies.push_back((time, key));
+        if !std::mem::replace(&mut connection.is_copy_queued, true) {
+            self.postponed_copies.push(Reverse((time, key)));
+        }
     }
 
     /// Queues the postponed copies that are due.
     pub fn resume_copies(&mut self, now: Time) {
-        let due_count = self.postponed_copies.partition_point(|&(time, _)| time <= now);
-        self.copies.extend(self.postponed_copies.drain(..due_count).map(|(_, key)| key));
+        while let Some(&Reverse((time, key))) = self.postponed_copies.peek()
+            && time <= now
+        {
+            self.postponed_copies.pop();
+            self.copies.push_back(key);
+        }
     }
 
     pub fn get_copy_deadline(&self) -> Time {
-        self.postponed_copies.front().map_or(Time::NEVER, |&(time, _)| time)
-    }
-
-    #[inline]
-    pub fn has_copies(&self) -> bool {
-        !self.copies.is_empty()
+        self.postponed_copies.peek().map_or(Time::NEVER, |&Reverse((time, _))| time)
     }
 
     /// Replaces the time at which the connection gets a time slice without any other cause.

@@ -1,4 +1,8 @@
-//! An interleaving that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
+//! Interleavings that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
+
+mod fixture;
+mod receiving;
+mod writing;
 
 use std::io::Write;
 use std::os::unix::net::UnixStream;

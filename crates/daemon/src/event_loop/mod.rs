@@ -193,6 +193,7 @@ impl EventLoop {
         }
         let Self { node, network, clients, history, restore_guard, .. } = self;
         restore_guard.check_clocks(now, node);
+        clients.update_catch_up(now, self.node_deadline.min(self.clients_deadline), node.get_state());
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);

@@ -65,6 +65,7 @@ impl Output for NodeOutput<'_> {
     }
 
     fn report_event(&mut self, event: Event) {
+        self.clients.handle_cluster_event(&event);
         self.history.record_event(read_clock(), event);
     }
 

@@ -1,0 +1,138 @@
+//! Keeps the daemon's own delay from counting against a client's receive limit.
+//!
+//! After a pause or a partition, the missed events arrive at the speed of the link, which no reader has to match.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ordercast_core::Time;
+use ordercast_core::status::{Event, State};
+
+use super::Clients;
+use super::connection::Connection;
+
+/// The shortest time without a delivery that a catch-up can follow.
+const MIN_STALL: Duration = Duration::from_millis(250);
+/// An iteration that starts this long after its deadline shows a pause of the process.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// A fault explains a stall that starts up to this long after it.
+const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
+/// A fault explains a catch-up for at most this many times `removal_timeout`. A late leaf can stay suspended indefinitely.
+const MAX_CATCH_UP_FACTOR: u32 = 3;
+/// A reader above its limit is disconnected once its backlog has not shrunk for this long.
+const SHRINK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Decides whether the stream is delivering events that a fault has delayed.
+///
+/// That is so from the daemon's suspension to its resumption. A daemon is not suspended if the ring stalls too, or if it
+/// waits for a payload. A stall of the deliveries that coincides with a fault is therefore followed by a catch-up of the
+/// same length. Any other stall means that the senders were idle.
+#[derive(Default)]
+pub struct CatchUp {
+    pub is_active: bool,
+    suspended_until: Time,
+    /// The end of the catch-up after a stall.
+    active_until: Time,
+    /// The last sign of a fault, and until when it explains a stall.
+    fault: Range<Time>,
+    /// The start of the last stall, and the end of its catch-up. The sign of its fault can arrive within that catch-up.
+    stall: Range<Time>,
+    has_been_active: bool,
+    updated_at: Time,
+    delivered_at: Time,
+    /// The value of the clients' counter at `updated_at`.
+    delivered_count: u64,
+}
+
+impl CatchUp {
+    fn record_fault(&mut self, now: Time, removal_timeout: Duration) {
+        self.fault = now..now + MAX_CATCH_UP_FACTOR * removal_timeout;
+    }
+
+    fn update_activity(&mut self, now: Time) {
+        let has_fault = |stall_start| now < self.fault.end && stall_start <= self.fault.start + MAX_STALL_DELAY;
+        if has_fault(self.stall.start) {
+            self.active_until = self.active_until.max(self.stall.end);
+        }
+        self.is_active = now < self.suspended_until.max(self.active_until)
+            || (now - self.delivered_at >= MIN_STALL && has_fault(self.delivered_at));
+    }
+}
+
+impl Clients {
+    /// Precedes each `Node::poll_output`. `deadline` is when the event loop was due to run.
+    pub fn update_catch_up(&mut self, now: Time, deadline: Time, state: State) {
+        self.now = now;
+        let (catch_up, removal_timeout) = (&mut self.catch_up, self.options.removal_timeout);
+        let previous_time = std::mem::replace(&mut catch_up.updated_at, now);
+        if std::mem::replace(&mut catch_up.delivered_count, self.counters.delivered_count) != catch_up.delivered_count {
+            let stall_start = std::mem::replace(&mut catch_up.delivered_at, previous_time);
+            if previous_time - stall_start >= MIN_STALL {
+                catch_up.stall = stall_start..previous_time + removal_timeout.min(previous_time - stall_start);
+            }
+        }
+        if catch_up.has_been_active && (state == State::NoQuorum || now - deadline.max(previous_time) >= MIN_PAUSE) {
+            catch_up.record_fault(now, removal_timeout);
+        }
+        catch_up.has_been_active |= state == State::Active;
+        catch_up.update_activity(now);
+    }
+
+    /// Takes the cluster's events at their positions in the stream.
+    pub fn handle_cluster_event(&mut self, event: &Event) {
+        let (Event::Suspension { daemon, .. } | Event::Resumption { daemon }) = event else { return };
+        let catch_up = &mut self.catch_up;
+        catch_up.record_fault(self.now, self.options.removal_timeout);
+        if *daemon == self.options.daemon_name {
+            let is_suspended = matches!(event, Event::Suspension { .. });
+            catch_up.suspended_until = if is_suspended { catch_up.fault.end } else { self.now };
+        }
+        catch_up.update_activity(self.now);
+    }
+}
+
+/// The part of a connection's backlog that the daemon has caused, and that does not count against its receive limit.
+///
+/// It shrinks with the backlog. The reader is thus disconnected if its backlog grows by the limit from its lowest value.
+#[derive(Default)]
+pub struct BacklogAllowance {
+    /// Frames that were deferred during a catch-up.
+    catch_up_bytes: usize,
+    /// Frames that were deferred while the output had space, because the daemon was busy with other copies.
+    pub copy_delay_bytes: usize,
+    /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
+    lowest_backlog: Option<(usize, Duration)>,
+}
+
+impl BacklogAllowance {
+    /// No backlog is expected to shrink while the catch-up lasts.
+    pub fn add_catch_up_frame(&mut self, frame_bytes: usize) {
+        self.catch_up_bytes += frame_bytes;
+        self.lowest_backlog = None;
+    }
+}
+
+impl Connection {
+    /// Lowers the allowance to what remains of the backlog `queued_bytes`, and returns it.
+    pub fn update_allowance(&mut self, queued_bytes: usize) -> usize {
+        let BacklogAllowance { catch_up_bytes, copy_delay_bytes, .. } = &mut self.allowance;
+        *catch_up_bytes = queued_bytes.min(*catch_up_bytes);
+        *copy_delay_bytes = (queued_bytes - *catch_up_bytes).min(self.deferred.get_byte_count()).min(*copy_delay_bytes);
+        *catch_up_bytes + *copy_delay_bytes
+    }
+
+    /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking. It adds up the
+    /// heartbeats' `interval`, so that a pause of the daemon counts as one.
+    pub fn check_backlog_timeout(&mut self, interval: Duration) -> bool {
+        let queued_bytes = self.get_queued_bytes();
+        self.update_allowance(queued_bytes);
+        // One event may exceed the limit.
+        let is_over_limit = queued_bytes > self.receive_limit_bytes && self.deferred.get_frame_count() > 1;
+        self.allowance.lowest_backlog = match self.allowance.lowest_backlog {
+            _ if !is_over_limit || !self.deferred.is_blocked() => None,
+            Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes => Some((lowest_bytes, age + interval)),
+            _ => Some((queued_bytes, Duration::ZERO)),
+        };
+        self.allowance.lowest_backlog.is_some_and(|(_, age)| age >= SHRINK_TIMEOUT)
+    }
+}

@@ -1,0 +1,134 @@
+//! [`Clients`] with real connections, a simulated clock, and the test in the role of the stream.
+
+use std::thread;
+use std::time::Duration;
+
+use ordercast::{ConnectOptions, Connection, Error, Event, Service, Transport};
+use ordercast_core::status::State;
+use ordercast_core::{ClientKey, Node, Time};
+use ordercast_wire::event::{MESSAGE_FRAME, Member};
+use ordercast_wire::frame::write_frame;
+use ordercast_wire::request::Content;
+
+use crate::ConfigSource;
+use crate::clients::{ClientLimits, Clients};
+
+pub const TRANSPORTS: [Transport; 2] = [Transport::Socket, Transport::SharedMemory];
+/// On both sides of the size from which a socket gets fragments.
+pub const PAYLOAD_SIZES: [usize; 2] = [1000, 40_000];
+
+pub struct Fixture {
+    pub clients: Clients,
+    pub node: Node,
+    pub now: Time,
+    /// What the node reports.
+    pub state: State,
+    position: u64,
+    _directory: tempfile::TempDir,
+}
+
+pub struct Reader {
+    pub connection: Connection,
+    pub key: ClientKey,
+    pub delivered_count: u64,
+    pub received_count: u64,
+}
+
+impl Reader {
+    /// Receives up to `max_count` messages without waiting, and checks that they have no gap.
+    pub fn receive_messages(&mut self, max_count: u64) -> Result<(), Error> {
+        for _ in 0..max_count {
+            let Some(Event::Message(message)) = self.connection.try_receive()? else { break };
+            assert_eq!(message.payload[..8], self.received_count.to_le_bytes());
+            self.received_count += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Fixture {
+    pub fn new(limits: ClientLimits) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_path = Some(directory.path().join("daemon.sock"));
+        let config = ConfigSource { socket_path, ..Default::default() }.load_config().unwrap();
+        let (mut options, now) = (config.get_client_options(), Time(0));
+        options.limits = limits;
+        let (clients, node) = (Clients::bind(options, now).unwrap(), Node::new(config.node, 1, now));
+        Self { clients, node, now, state: State::Active, position: 0, _directory: directory }
+    }
+
+    pub fn connect_reader(&mut self, transport: Transport) -> Reader {
+        let socket_path = self.clients.options.socket_path.clone();
+        let options = ConnectOptions::new().transport(transport).timeout(Duration::from_secs(60));
+        let thread = thread::spawn(move || options.connect(socket_path).unwrap());
+        while !thread.is_finished() {
+            self.run_iterations(Duration::ZERO);
+            thread::yield_now();
+        }
+        let connection = thread.join().unwrap();
+        let is_own = |key: &&ClientKey| self.clients.connections[**key].connection_id == connection.get_connection_id();
+        let key = *self.clients.sessions.values().find(is_own).unwrap();
+        Reader { connection, key, delivered_count: 0, received_count: 0 }
+    }
+
+    pub fn connect_readers(&mut self, transport: Transport, reader_count: usize) -> Vec<Reader> {
+        (0..reader_count).map(|_| self.connect_reader(transport)).collect()
+    }
+
+    /// Advances the clock by `duration`, and runs the iterations that are then due.
+    pub fn run_iterations(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        loop {
+            self.clients.poll_input(self.now, &mut self.node);
+            self.clients.update_catch_up(self.now, self.now, self.state);
+            if self.clients.flush_output(self.now, &mut self.node) > self.now {
+                return;
+            }
+        }
+    }
+
+    pub fn is_connected(&self, reader: &Reader) -> bool {
+        self.clients.connections.get(reader.key).is_some_and(|connection| {
+            connection.connection_id == reader.connection.get_connection_id() && !connection.output.is_closed()
+        })
+    }
+
+    /// Delivers one message, without an iteration. The connected `readers` must have had the same number of messages.
+    pub fn deliver_message(&mut self, readers: &mut [Reader], payload_bytes: usize) {
+        let (mut frame, mut payload) = (Vec::new(), vec![0; payload_bytes]);
+        payload[..8].copy_from_slice(&readers[0].delivered_count.to_le_bytes());
+        self.position += 1;
+        write_frame(&mut frame, MESSAGE_FRAME, |output| {
+            output.extend_from_slice(&self.position.to_le_bytes());
+            Member { connection_id: 1, is_suspended: false, name: "sender@daemon" }.write(output);
+            Content::write(output, Service::Agreed, &["g"], &payload);
+        });
+        for reader in readers {
+            reader.delivered_count += 1;
+            if self.is_connected(reader) {
+                self.clients.deliver_frame(reader.key, &frame);
+            }
+        }
+    }
+
+    /// Delivers messages with `total_bytes` of payload, and runs the iterations after each 40,000 bytes.
+    pub fn deliver_messages(&mut self, readers: &mut [Reader], payload_bytes: usize, total_bytes: usize) {
+        for index in 1..=total_bytes / payload_bytes {
+            self.deliver_message(readers, payload_bytes);
+            if (index * payload_bytes) % 40_000 < payload_bytes {
+                self.run_iterations(Duration::from_micros(10));
+            }
+        }
+    }
+
+    /// Lets `reader` receive everything that was delivered to it, and returns the time that this took.
+    pub fn drain_reader(&mut self, reader: &mut Reader) -> Duration {
+        let start = self.now;
+        while reader.received_count < reader.delivered_count {
+            assert!(self.now - start < Duration::from_secs(1), "received_count stays at {}", reader.received_count);
+            self.run_iterations(Duration::from_micros(100));
+            reader.receive_messages(u64::MAX).unwrap();
+        }
+        self.now - start
+    }
+}

@@ -1,0 +1,216 @@
+//! The limits on unread events, with the interleavings and clocks that a test cannot produce from outside.
+
+use std::time::Duration;
+
+use ordercast::{Error, NoticeReason, Transport};
+use ordercast_core::CopyBacklog;
+use ordercast_core::status::{Event, State, SuspensionReason};
+
+use super::fixture::*;
+use crate::clients::ClientLimits;
+
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_fixture(receive_limit_bytes: usize, receive_budget_bytes: usize) -> Fixture {
+    Fixture::new(ClientLimits { receive_limit_bytes, receive_budget_bytes, ..ClientLimits::default() })
+}
+
+fn for_each_variant(test: impl Fn(Transport, usize)) {
+    for transport in TRANSPORTS {
+        for payload_bytes in PAYLOAD_SIZES {
+            println!("transport = {transport}, payload_bytes = {payload_bytes}");
+            test(transport, payload_bytes);
+        }
+    }
+}
+
+#[test]
+fn backlog_of_stalled_socket_readers_is_stored_once() {
+    for payload_bytes in PAYLOAD_SIZES {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 20);
+        fixture.deliver_messages(&mut readers, payload_bytes, 6 * MIB);
+        // Each reader also has a buffer in the kernel, and a short backlog.
+        let memory_bytes = fixture.clients.get_counters().receive_memory_bytes as usize;
+        assert!(memory_bytes < 7 * MIB + 20 * 3 * MIB / 4, "receive_memory_bytes = {memory_bytes}");
+        readers.iter_mut().for_each(|reader| _ = fixture.drain_reader(reader));
+    }
+}
+
+#[test]
+fn frames_for_a_stalled_reader_never_hold_back_the_stream() {
+    for_each_variant(|transport, payload_bytes| {
+        let mut fixture = create_fixture(8 * MIB, 8 * MIB + 6 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        fixture.deliver_messages(&mut readers, 40_000, MIB);
+        while fixture.is_connected(&readers[0]) {
+            fixture.deliver_message(&mut readers, payload_bytes);
+            assert_eq!(fixture.clients.get_copy_backlog(), CopyBacklog::Low);
+            fixture.run_iterations(Duration::ZERO);
+        }
+        assert!(readers[0].delivered_count as usize * payload_bytes < 9 * MIB);
+    });
+}
+
+#[test]
+fn frames_that_wait_for_the_daemon_hold_back_the_stream_and_evict_nobody() {
+    let mut fixture = create_fixture(2 * MIB, 64 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 2);
+    let backlogs = [(); 9].map(|()| {
+        fixture.deliver_message(&mut readers, MIB);
+        fixture.clients.get_copy_backlog()
+    });
+    assert_eq!([backlogs[0], backlogs[2], backlogs[8]], [CopyBacklog::Low, CopyBacklog::High, CopyBacklog::Full]);
+    readers.iter_mut().for_each(|reader| _ = fixture.drain_reader(reader));
+    assert_eq!(fixture.clients.get_copy_backlog(), CopyBacklog::Low);
+}
+
+#[test]
+fn readers_of_separate_groups_stay_within_the_budget() {
+    for_each_variant(|transport, payload_bytes| {
+        let mut fixture = create_fixture(8 * MIB, 8 * MIB);
+        let mut readers = fixture.connect_readers(transport, 8);
+        for _ in 0..2 * MIB / 40_000 {
+            for reader in readers.chunks_mut(1) {
+                fixture.deliver_messages(reader, payload_bytes, 40_000);
+                assert!(fixture.clients.get_counters().receive_memory_bytes as usize <= 8 * MIB);
+            }
+        }
+        let connected_count = readers.iter().filter(|reader| fixture.is_connected(reader)).count();
+        assert!((1..=4).contains(&connected_count), "connected_count = {connected_count}");
+    });
+}
+
+#[test]
+fn evicted_readers_that_stay_open_cost_others_neither_their_connection_nor_their_rate() {
+    for stalled_transport in TRANSPORTS {
+        let mut fixture = create_fixture(2 * MIB, 8 * MIB);
+        let mut stalled_readers = fixture.connect_readers(stalled_transport, 48);
+        fixture.deliver_messages(&mut stalled_readers, 1000, 3 * MIB);
+        (0..3).for_each(|_| fixture.run_iterations(SECOND));
+        let counters = fixture.clients.get_counters();
+        assert_eq!(counters.slow_reader_count, 48);
+        assert!(counters.receive_memory_bytes as usize <= 6 * MIB, "{counters:?}");
+        // What the kernel holds for them is either counted, or within the fixed amount of each connection.
+        let count_bytes = |reader: &mut Reader| {
+            assert!(matches!(reader.receive_messages(u64::MAX), Err(Error::Disconnected(NoticeReason::SlowReader))));
+            reader.received_count * 1000
+        };
+        for transport in TRANSPORTS {
+            let mut readers = fixture.connect_readers(transport, 1);
+            fixture.deliver_message(&mut readers, MIB);
+            let duration = fixture.drain_reader(&mut readers[0]);
+            assert!(duration < Duration::from_millis(5), "{transport}: 1 MiB took {duration:?} of simulated time");
+        }
+        let unread_bytes: u64 = stalled_readers.iter_mut().map(count_bytes).sum();
+        assert!(unread_bytes <= counters.receive_memory_bytes + 48 * (100 << 10), "{unread_bytes}, {counters:?}");
+    }
+}
+
+fn report_suspension(fixture: &mut Fixture, daemon: &str) {
+    fixture
+        .clients
+        .handle_cluster_event(&Event::Suspension { daemon: daemon.into(), reason: SuspensionReason::Silent });
+}
+
+/// Delivers 4 MiB between the daemon's suspension and its resumption.
+fn deliver_catch_up(fixture: &mut Fixture, readers: &mut [Reader], payload_bytes: usize) {
+    let daemon = fixture.clients.options.daemon_name.clone();
+    report_suspension(fixture, &daemon);
+    fixture.deliver_messages(readers, payload_bytes, 4 * MIB);
+    fixture.clients.handle_cluster_event(&Event::Resumption { daemon });
+    fixture.run_iterations(Duration::ZERO);
+}
+
+#[test]
+fn catch_up_is_stored_once_and_evicts_only_the_readers_that_do_not_shrink_it() {
+    for_each_variant(|transport, payload_bytes| {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 4);
+        deliver_catch_up(&mut fixture, &mut readers, payload_bytes);
+        assert_eq!(fixture.clients.get_counters().slow_reader_count, 0);
+        assert!((fixture.clients.get_counters().receive_memory_bytes as usize) < 8 * MIB);
+        // For 12 s, the group has 400 kB/s. The readers take twice that, as much, half of it and nothing.
+        let step_count = (40_000 / payload_bytes) as u64;
+        for index in 0..120 {
+            fixture.deliver_messages(&mut readers, payload_bytes, 40_000);
+            fixture.run_iterations(SECOND / 10);
+            readers[0].receive_messages(2 * step_count).unwrap();
+            _ = readers[2].receive_messages(step_count * (index % 2));
+            if index > 0 {
+                _ = readers[1].receive_messages(step_count * u64::from(index % 10 != 0));
+            }
+        }
+        assert_eq!(
+            readers.iter().map(|reader| fixture.is_connected(reader)).collect::<Vec<_>>(),
+            [true, false, false, false]
+        );
+        fixture.drain_reader(&mut readers[0]);
+        // The allowance has ended with the backlog.
+        fixture.run_iterations(SECOND);
+        fixture.deliver_messages(&mut readers, payload_bytes, 2 * MIB);
+        assert!(!fixture.is_connected(&readers[0]));
+    });
+}
+
+#[test]
+fn stalled_reader_is_evicted_after_a_catch_up_without_further_events() {
+    for_each_variant(|transport, payload_bytes| {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        deliver_catch_up(&mut fixture, &mut readers, payload_bytes);
+        (0..7).for_each(|_| fixture.run_iterations(SECOND));
+        assert!(!fixture.is_connected(&readers[0]));
+    });
+}
+
+#[test]
+fn burst_after_a_stall_is_a_catch_up_only_after_a_fault() {
+    let report_pause = |fixture: &mut Fixture| {
+        let deadline = fixture.now;
+        fixture.now = deadline + SECOND;
+        fixture.clients.update_catch_up(fixture.now, deadline, State::Active);
+    };
+    let faults: [fn(&mut Fixture); 4] = [
+        |_| (),
+        report_pause,
+        |fixture| fixture.state = State::NoQuorum,
+        |fixture| report_suspension(fixture, "payload-holder"),
+    ];
+    for (index, report_fault) in faults.into_iter().enumerate() {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 1);
+        report_fault(&mut fixture);
+        fixture.run_iterations(2 * SECOND);
+        fixture.state = State::Active;
+        fixture.deliver_messages(&mut readers, 1000, 4 * MIB);
+        assert_eq!(fixture.is_connected(&readers[0]), index > 0, "fault {index}");
+    }
+}
+
+/// Ends a socket reader that has a backlog of 2 MB, and receives one message of 1,000 bytes per `interval`.
+/// Returns its received count, and when the daemon could exit.
+fn stop_with_backlog(interval: Duration) -> (u64, Duration) {
+    let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    fixture.deliver_messages(&mut readers, 1000, 2_000_000);
+    let (reader, start) = (&mut readers[0], fixture.now);
+    fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped);
+    while !fixture.clients.is_drained() {
+        fixture.run_iterations(Duration::from_millis(1));
+        let due_count = (fixture.now - start).div_duration_f64(interval) as u64;
+        _ = reader.receive_messages(due_count - reader.received_count);
+    }
+    assert!(matches!(reader.receive_messages(u64::MAX), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
+    (reader.received_count, fixture.now - start)
+}
+
+#[test]
+fn stop_waits_for_a_reader_while_it_reads_and_has_a_bound() {
+    for interval_ms in [4, 30] {
+        assert_eq!(stop_with_backlog(Duration::from_millis(interval_ms)).0, 2000, "interval_ms = {interval_ms}");
+    }
+    let [slow_duration, idle_duration] = [SECOND / 15, 1000 * SECOND].map(|interval| stop_with_backlog(interval).1);
+    assert_eq!((slow_duration.as_secs(), idle_duration.as_secs()), (60, 2));
+}

@@ -1,0 +1,19 @@
+# 201: slow socket readers froze their daemon
+
+**Found by** independent tests of the limits and of client connections (models), on 1f108d6.
+
+**Symptom.** With default limits, 50 to 120 stalled Python readers kept the event loop in `memcpy` for 14 to 46 s. The cluster removed the daemon with all its clients.
+
+**Cause.** Each socket had its whole backlog in one `Vec`, charged by its capacity. At the budget, the daemon shrank each one to its length, which sufficed, so it evicted nobody. The next frame doubled each again. One delivery thus copied megabytes.
+
+**Fix.** A socket's own backlog has at most 65 KiB. Every further frame is stored once for all recipients (`clients/shared_frames.rs`), and a recipient has a reference to it, in blocks of 128 that are never copied.
+The references of evicted readers are freed 1 MiB per iteration, because the readers of a group reach their limit at the same message.
+
+| Option | Result |
+| --- | --- |
+| Private chunks for each socket | Rejected on paper. Nothing is copied again, but a [catch-up](bug-203-catch-up-evicts-readers.md) would be stored once for each reader |
+| One log of chunks, and ranges for each reader | Rejected on paper. A reader with few frames would keep the chunks of a busy one |
+
+**Cost.** A frame that waits needs two allocations, and 8 bytes for each recipient. A socket that gets over 65 KiB in one iteration is written more than once in it.
+
+**Test.** `backlog_of_stalled_socket_readers_is_stored_once`: 20 readers of 6 MiB had 170 MB without the fix, against a limit of 23 MB.
