@@ -5,7 +5,11 @@
 //! a quorum, because an incarnation acknowledges items in one generation only. The other ends by a timeout.
 //!
 //! That argument needs one host list. Hosts with an outdated list can be a majority of it, so a founder first probes
-//! every host that has not answered, and founds nothing if one of them belongs to a cluster with another list.
+//! every host that has not answered, and founds nothing if one of them belongs to a running cluster with another list.
+//! If one is searching with another list, the founder gives that list's hosts the time to found first.
+
+mod candidacy;
+mod path_check;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,15 +18,24 @@ use std::time::Duration;
 use crate::Time;
 use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
-use crate::datagram::Control;
+use crate::datagram::{Control, ProbeOptions, SearchState, Suffix};
 use crate::host_list::HostList;
 use crate::status::{Event, RefusalReason};
 use crate::timeouts::Timeouts;
+use candidacy::Candidacy;
+use path_check::PathCheck;
 
 /// Hosts before the candidate that are probed in each round.
 const SWEEP_HOST_COUNT: usize = 3;
 /// Rounds in which a founder with a majority probes the hosts that have not answered.
 const SURVEY_ROUND_COUNT: u32 = 8;
+/// Likewise while one of them is searching with another list, and while that list has precedence.
+const CONTESTED_SURVEY_ROUND_COUNT: u32 = 24;
+const YIELDING_SURVEY_ROUND_COUNT: u32 = 80;
+/// Rounds after which a founder disregards its [`PathCheck`], because every path may lose large datagrams. The first host
+/// by name waits for longer than another needs to become a candidate.
+const MAX_PATH_CHECK_ROUND_COUNT: u32 = 160;
+const MAX_CANDIDATE_PATH_CHECK_ROUND_COUNT: u32 = 40;
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
@@ -32,11 +45,19 @@ pub(crate) struct Discovery {
     founding_votes: Vec<Option<(Time, bool)>>,
     /// The time of the last founding vote of each host in `previous_hosts`, by its index there.
     previous_founding_votes: BTreeMap<usize, Time>,
-    /// When each host last answered as a daemon of a cluster with another list.
+    /// When each host last answered as a daemon of a running cluster with another list or key.
     vetoes: BTreeMap<usize, Time>,
+    /// When a host last answered that it is searching with another list, and with one that has precedence.
+    contested_at: Option<Time>,
+    yielded_at: Option<Time>,
+    /// Present while this daemon has the votes to found a generation.
+    path_check: Option<Box<PathCheck>>,
+    candidacy: Box<Candidacy>,
     survey_round_count: u32,
     /// When a daemon last referred to a running generation. None is founded while that is recent.
     redirected_at: Option<Time>,
+    /// The first of the referrals that have been recent ever since.
+    first_redirected_at: Time,
     sweep_index: usize,
     probe_at: Time,
 }
@@ -59,8 +80,23 @@ pub(crate) fn send_probe(
     destinations: &[SocketAddr],
     is_founding_vote: bool,
 ) {
-    let (applicant, settings) = (applicant.clone(), context.config.settings.clone());
-    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_founding_vote });
+    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, ProbeOptions::default());
+}
+
+pub(crate) fn send_probe_with_options(
+    context: &mut Context,
+    applicant: Applicant,
+    destinations: &[SocketAddr],
+    is_founding_vote: bool,
+    options: ProbeOptions,
+) {
+    let (settings, options) = (context.config.settings.clone(), Suffix(options));
+    context.broadcast_control(destinations, &Control::Probe { applicant, settings, is_founding_vote, options });
+}
+
+/// Returns the index of the host that has both `name` and `address`. A daemon with another name has only reused that.
+fn find_host_at(context: &Context, name: &str, address: SocketAddr) -> Option<usize> {
+    find_host(context, name).filter(|&index| context.config.hosts[index].address == Some(address))
 }
 
 impl Discovery {
@@ -70,8 +106,13 @@ impl Discovery {
             founding_votes: vec![None; host_count],
             previous_founding_votes: BTreeMap::new(),
             vetoes: BTreeMap::new(),
+            contested_at: None,
+            yielded_at: None,
+            path_check: None,
+            candidacy: Box::default(),
             survey_round_count: 0,
             redirected_at: None,
+            first_redirected_at: now,
             sweep_index: 0,
             probe_at: now,
         }
@@ -91,10 +132,30 @@ impl Discovery {
         }
         let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
-        context.send_control(
-            source,
-            &Control::Searching { name: context.config.name.clone(), hosts_digest: hosts.digest },
-        );
+        let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
+        context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state });
+    }
+
+    pub fn get_state(&self) -> SearchState {
+        SearchState { host_count: self.answered_at.len(), is_founding: self.survey_round_count > 0 }
+    }
+
+    /// Notes that the daemon `name` at `source` is in no generation. The longer of two lists has precedence.
+    fn record_search(
+        &mut self,
+        context: &Context,
+        hosts: &HostList,
+        source: SocketAddr,
+        name: &str,
+        (host_count, hosts_digest): (usize, u64),
+    ) {
+        self.vetoes.retain(|&index, _| context.config.hosts[index].address != Some(source));
+        if hosts_digest != hosts.digest && find_host_at(context, name, source).is_some() {
+            self.contested_at = Some(context.now);
+            if (host_count, hosts_digest) > (hosts.len(), hosts.digest) {
+                self.yielded_at = Some(context.now);
+            }
+        }
     }
 
     pub fn handle_searching(
@@ -104,8 +165,9 @@ impl Discovery {
         source: SocketAddr,
         name: &str,
         hosts_digest: u64,
+        state: SearchState,
     ) {
-        self.vetoes.retain(|&index, _| context.config.hosts[index].address != Some(source));
+        self.record_search(context, hosts, source, name, (state.host_count, hosts_digest));
         if hosts_digest != hosts.digest {
             let [local_value, peer_value] =
                 [hosts.digest, hosts_digest].map(|digest| format!("names with digest {digest:016x}"));
@@ -117,23 +179,47 @@ impl Discovery {
             });
         } else if let Some(index) = find_host(context, name) {
             self.answered_at[index] = Some(context.now);
+            if state.is_founding && self.survey_round_count == 0 {
+                self.candidacy.record_founder();
+            }
+        }
+    }
+
+    pub fn handle_path_reply(&mut self, context: &Context, source: SocketAddr) {
+        if self.path_check.as_mut().is_some_and(|check| check.record_reply(source)) {
+            self.probe_at = context.now;
+        }
+    }
+
+    pub fn handle_candidacy(&mut self, context: &Context, hosts: &HostList, index: usize, hosts_digest: u64) {
+        if hosts_digest == hosts.digest && index < hosts.len() {
+            self.candidacy.record_candidate(context, index);
         }
     }
 
     pub fn handle_redirect(&mut self, context: &mut Context, applicant: &Applicant, member: SocketAddr) {
-        self.redirected_at = Some(context.now);
-        send_probe(context, applicant, &[member], false);
+        if !is_recent(context, self.redirected_at.replace(context.now)) {
+            self.first_redirected_at = context.now;
+        }
+        self.probe_hosts(context, applicant, &[member]);
+    }
+
+    fn probe_hosts(&self, context: &mut Context, applicant: &Applicant, destinations: &[SocketAddr]) {
+        let accepts_follower =
+            is_recent(context, self.redirected_at) && !is_recent(context, Some(self.first_redirected_at));
+        let options = ProbeOptions { accepts_follower, ..ProbeOptions::default() };
+        send_probe_with_options(context, applicant.clone(), destinations, false, options);
     }
 
     pub fn handle_refusal(&mut self, context: &Context, hosts: &HostList, source: SocketAddr, reply: &RefusalReply) {
+        if let Some(state) = reply.search_state.0 {
+            return self.record_search(context, hosts, source, &reply.name, (state.host_count, reply.hosts_digest));
+        }
         match reply.reason {
             // Two majorities of one list overlap, so they cannot both have a quorum.
             RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion if reply.hosts_digest == hosts.digest => {}
             RefusalReason::OtherCluster | RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion => {
-                // A daemon with another name has only reused the address of a listed host.
-                let index = find_host(context, &reply.name)
-                    .filter(|&index| context.config.hosts[index].address == Some(source));
-                self.vetoes.extend(index.map(|index| (index, context.now)));
+                self.vetoes.extend(find_host_at(context, &reply.name, source).map(|index| (index, context.now)));
             }
             // Only a ring member of a running generation gives the other reasons.
             _ => self.redirected_at = Some(context.now),
@@ -159,16 +245,39 @@ impl Discovery {
         previous_hosts.is_empty() || vote_count > previous_hosts.len() / 2
     }
 
+    fn is_searching(&self, context: &Context, index: usize) -> bool {
+        is_recent(context, self.answered_at[index].max(self.founding_votes[index].map(|(time, _)| time)))
+    }
+
+    /// Returns whether the founding may proceed. `has_requested_votes` is false for the first host by name.
+    fn check_paths(&mut self, context: &mut Context, has_requested_votes: bool) -> bool {
+        let check = self.path_check.get_or_insert_with(|| {
+            let votes = self.founding_votes.iter().zip(&context.config.hosts);
+            let votes = votes.filter(|(vote, _)| is_recent(context, vote.map(|(time, _)| time)));
+            let voters = Vec::from_iter(votes.filter_map(|(_, host)| host.address));
+            Box::new(PathCheck::new(context, voters))
+        });
+        let max_round_count =
+            if has_requested_votes { MAX_CANDIDATE_PATH_CHECK_ROUND_COUNT } else { MAX_PATH_CHECK_ROUND_COUNT };
+        let has_ended = check.has_passed() || check.round_count >= max_round_count;
+        if !has_ended {
+            check.send_probes(context);
+        }
+        has_ended
+    }
+
     /// Probes the hosts that could belong to a running cluster. Returns whether none is left, or none has answered.
     fn survey_hosts(&mut self, context: &mut Context, applicant: &Applicant) -> bool {
-        let is_searching = |index: usize| {
-            is_recent(context, self.answered_at[index].max(self.founding_votes[index].map(|(time, _)| time)))
-        };
         let silent_addresses: Vec<_> = (context.config.hosts.iter().enumerate())
-            .filter(|(index, host)| !is_searching(*index) && host.name != applicant.name)
+            .filter(|(index, host)| !self.is_searching(context, *index) && host.name != applicant.name)
             .filter_map(|(_, host)| host.address)
             .collect();
-        if silent_addresses.is_empty() || self.survey_round_count == SURVEY_ROUND_COUNT {
+        let round_count = match () {
+            _ if is_recent(context, self.yielded_at) => YIELDING_SURVEY_ROUND_COUNT,
+            _ if is_recent(context, self.contested_at) => CONTESTED_SURVEY_ROUND_COUNT,
+            _ => SURVEY_ROUND_COUNT,
+        };
+        if silent_addresses.is_empty() || self.survey_round_count >= round_count {
             return true;
         }
         self.survey_round_count += 1;
@@ -185,12 +294,19 @@ impl Discovery {
         let config = context.config;
         self.vetoes.retain(|_, vetoed_at| context.now - *vetoed_at < config.settings.removal_timeout);
         let own_index = find_host(context, &config.name);
+        match own_index {
+            Some(own_index) if !is_recent(context, self.redirected_at) => {
+                self.poll_candidacy(context, hosts, applicant, own_index)
+            }
+            _ => self.candidacy.record_founder(),
+        }
         let is_candidate = |index: &usize| Some(*index) == own_index || is_recent(context, self.answered_at[*index]);
-        let candidate = (0..config.hosts.len()).find(is_candidate);
+        let requester = self.candidacy.get_candidate(context);
+        let candidate = requester.or_else(|| (0..config.hosts.len()).find(is_candidate));
         let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
         if !is_founder || !self.has_majority(context, hosts, applicant) || !self.has_previous_majority(context) {
-            self.survey_round_count = 0;
-        } else if self.survey_hosts(context, applicant) {
+            (self.survey_round_count, self.path_check) = (0, None);
+        } else if self.check_paths(context, requester.is_some()) && self.survey_hosts(context, applicant) {
             return true;
         }
         let sweep_end = candidate.unwrap_or(config.hosts.len());
@@ -209,7 +325,7 @@ impl Discovery {
             .chain(context.random.choice(&config.previous_hosts).filter(|host| host.name != config.name))
             .filter_map(|host| host.address)
             .collect();
-        send_probe(context, applicant, &others, false);
+        self.probe_hosts(context, applicant, &others);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
             send_probe(context, applicant, config.hosts[candidate].address.as_slice(), true);
         }

@@ -92,8 +92,15 @@ impl Lifecycle {
         let Some(message) = self.handle_handshake(context, source, message) else { return };
         let applicant = &self.admission.applicant;
         match (message, &mut self.phase) {
-            (Control::Searching { name, hosts_digest }, Phase::Searching(discovery)) => {
-                discovery.handle_searching(context, &self.hosts, source, &name, hosts_digest)
+            (Control::Searching { name, hosts_digest, state }, Phase::Searching(discovery)) => {
+                discovery.handle_searching(context, &self.hosts, source, &name, hosts_digest, state.0)
+            }
+            (Control::PathProbe { is_reply: false, padding }, Phase::Searching(_)) => {
+                context.send_control(source, &Control::PathProbe { is_reply: true, padding })
+            }
+            (Control::PathProbe { .. }, Phase::Searching(discovery)) => discovery.handle_path_reply(context, source),
+            (Control::Candidacy { index, hosts_digest }, Phase::Searching(discovery)) => {
+                discovery.handle_candidacy(context, &self.hosts, index, hosts_digest)
             }
             (Control::Redirect(member), Phase::Searching(discovery)) => {
                 discovery.handle_redirect(context, applicant, member)

@@ -19,6 +19,10 @@ impl Cluster {
         self.clients.connections[connection].is_open
     }
 
+    pub fn get_direct_address(&self, connection: ConnectionIndex) -> String {
+        self.clients.connections[connection].direct_address.clone()
+    }
+
     fn call_node<T>(&mut self, host: HostIndex, call: impl FnOnce(&mut Clients, Time, &mut Node) -> T) -> T {
         assert!(self.is_serving(host), "the test used a client of d{host}, which is paused, stopping or down");
         let process = self.hosts[host].process.as_mut().expect("it is serving");

@@ -3,12 +3,20 @@
 //! Lists change over time, so equality is too strict. A daemon belongs to a cluster that lists a majority of the
 //! daemon's own `hosts`: its list then has no quorum without a host of that cluster.
 
+use std::collections::BTreeMap;
+
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
+use super::Applicant;
+use crate::context::Context;
 use crate::datagram::compute_digest;
+use crate::host_list::HostList;
+use crate::timeouts::Timeouts;
+use crate::{Host, Time};
 
-/// A longer list is represented by evenly spaced entries, so that a probe fits one datagram.
+/// A longer list is represented by evenly spaced entries, so that a probe fits one datagram. The receiver asks for
+/// all entries unless it has the same names, and no entry of the sample differs.
 const MAX_SAMPLE_COUNT: usize = 31;
 
 type ShortDigest = [u8; 4];
@@ -28,6 +36,18 @@ pub(super) struct Fingerprint {
     /// Every entry of this daemon's `hosts` and `previous_hosts`, sorted.
     entries: Vec<EntryDigest>,
     host_count: usize,
+    hosts_digest: u64,
+    /// The results for complete lists, by the applicant's `process_id` and `hosts_digest`, each with its expiry.
+    results: BTreeMap<(u64, u64), (Membership, Time)>,
+}
+
+/// Whether an applicant belongs to this daemon's cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Membership {
+    SameCluster,
+    OtherCluster,
+    /// It depends on names that one of the two daemons has not resolved.
+    Unknown,
 }
 
 fn compute_short_digest(text: &str) -> ShortDigest {
@@ -42,8 +62,12 @@ fn compute_entry_digest(host: &Host) -> EntryDigest {
 
 impl HostSample {
     pub fn new(hosts: &[Host]) -> Self {
+        Self::select_entries(hosts, MAX_SAMPLE_COUNT)
+    }
+
+    pub fn select_entries(hosts: &[Host], max_count: usize) -> Self {
         let hosts: Vec<_> = hosts.iter().filter(|host| host.address.is_some()).collect();
-        let sample_count = hosts.len().min(MAX_SAMPLE_COUNT);
+        let sample_count = hosts.len().min(max_count);
         Self((0..sample_count).map(|index| compute_entry_digest(hosts[index * hosts.len() / sample_count])).collect())
     }
 }
@@ -52,14 +76,53 @@ impl Fingerprint {
     pub fn new(hosts: &[Host], previous_hosts: &[Host]) -> Self {
         let mut entries: Vec<_> = hosts.iter().chain(previous_hosts).map(compute_entry_digest).collect();
         entries.sort_unstable();
-        Self { entries, host_count: hosts.len() }
+        Self { entries, host_count: hosts.len(), hosts_digest: HostList::new(hosts).digest, results: BTreeMap::new() }
     }
 
-    /// Whether the daemon that sent `sample` belongs to this daemon's cluster.
-    pub fn is_same_cluster(&self, sample: &HostSample) -> bool {
-        let common_count = sample.0.iter().filter(|entry| self.entries.binary_search(entry).is_ok()).count();
+    /// Returns how many entries of `sample` this daemon lists, and how many it may list once it has resolved every name.
+    fn count_common_entries(&self, sample: &HostSample) -> (usize, usize) {
+        let (is_listed, address) = (|entry| self.entries.binary_search(&entry).is_ok(), compute_short_digest(""));
+        let entries = sample.0.iter().copied();
+        let possible_entries =
+            entries.clone().filter(|&entry| is_listed(entry) || is_listed(EntryDigest { address, ..entry }));
+        (entries.filter(|&entry| is_listed(entry)).count(), possible_entries.count())
+    }
+
+    fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
+        let (common_count, possible_count) = self.count_common_entries(sample);
         // One common entry can be a reused address, unless neither list has another.
-        common_count > sample.0.len() / 2 && common_count >= self.host_count.min(2)
+        let is_sufficient = |count: usize| count > sample.0.len() / 2 && count >= self.host_count.min(2);
+        match () {
+            _ if is_sufficient(common_count) => Membership::SameCluster,
+            _ if is_sufficient(possible_count) => Membership::Unknown,
+            _ if has_same_names && possible_count == sample.0.len() => Membership::Unknown,
+            _ => Membership::OtherCluster,
+        }
+    }
+
+    /// Returns `None` if the result needs every entry of the applicant's list, which `has_all_hosts` states it to have.
+    pub fn find_membership(
+        &mut self,
+        context: &Context,
+        applicant: &Applicant,
+        has_all_hosts: bool,
+    ) -> Option<Membership> {
+        let (sample, key) = (&applicant.hosts, (applicant.process_id, applicant.hosts_digest));
+        let has_same_names = applicant.hosts_digest == self.hosts_digest;
+        let membership = self.compare_entries(sample, has_same_names);
+        if has_all_hosts {
+            if self.results.len() >= MAX_DAEMON_COUNT {
+                self.results.clear();
+            }
+            self.results.insert(key, (membership, context.now + context.get_duration(Timeouts::FIRST_QUORUM_WAIT)));
+        }
+        let is_decisive = has_all_hosts
+            || sample.0.len() < MAX_SAMPLE_COUNT
+            || (has_same_names && self.count_common_entries(sample).1 == sample.0.len())
+            // Such a build is refused in any case, and may not know the request.
+            || !applicant.proposal.supported_versions.contains(context.config.settings.protocol_version);
+        let stored_result = self.results.get(&key).filter(|&&(_, expires_at)| expires_at > context.now);
+        is_decisive.then_some(membership).or(stored_result.map(|&(membership, _)| membership))
     }
 }
 
@@ -93,16 +156,21 @@ mod tests {
         ] {
             let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0), &[]);
             let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
-            assert_eq!(fingerprint.is_same_cluster(&sample), expected, "{cluster_indexes:?} and {applicant_indexes:?}");
+            let is_same_cluster = fingerprint.compare_entries(&sample, false) == Membership::SameCluster;
+            assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {applicant_indexes:?}");
         }
     }
 
     #[test]
     fn equal_names_need_a_majority_of_equal_addresses() {
         let fingerprint = Fingerprint::new(&build_hosts(0..3, 0), &[]);
-        for (moved_count, expected) in [(1, true), (2, false)] {
+        for (moved_count, expected) in [(1, Membership::SameCluster), (2, Membership::OtherCluster)] {
             let hosts = [build_hosts(0..moved_count, 100), build_hosts(moved_count..3, 0)].concat();
-            assert_eq!(fingerprint.is_same_cluster(&HostSample::new(&hosts)), expected, "{moved_count} hosts moved");
+            assert_eq!(
+                fingerprint.compare_entries(&HostSample::new(&hosts), true),
+                expected,
+                "{moved_count} hosts moved"
+            );
         }
     }
 }

@@ -13,14 +13,15 @@ use std::net::SocketAddr;
 
 pub(crate) use duplicates::Claim;
 use duplicates::{Duplicates, Verdict};
-use fingerprint::{Fingerprint, HostSample};
+use fingerprint::{Fingerprint, HostSample, Membership};
 use isolation::IsolationProbe;
 use refusals::Refusals;
 use serde::{Deserialize, Serialize};
 use settings_check::{check_settings, report_refusal};
 
 use crate::context::Context;
-use crate::datagram::{Control, Identity, RingMessage};
+use crate::datagram::{Control, Identity, ProbeOptions, RingMessage, SearchState, Suffix};
+use crate::discovery::send_probe_with_options;
 use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
@@ -54,6 +55,8 @@ pub(crate) struct RefusalReply {
     pub name: String,
     pub hosts_digest: u64,
     settings: Settings,
+    /// Absent if the sender is in a generation.
+    pub search_state: Suffix<Option<SearchState>>,
 }
 
 /// Lasts as long as the process.
@@ -104,7 +107,8 @@ impl Admission {
         self.isolation_probe.poll_output(context, participant, applicant);
     }
 
-    /// Returns the verdict on the applicant at `source`, and sends and records any refusal.
+    /// Returns the verdict on the applicant at `source`, and sends and records any refusal. Returns `None` if this
+    /// daemon cannot tell yet whether the applicant belongs to its cluster.
     fn check_applicant(
         &mut self,
         context: &mut Context,
@@ -112,10 +116,19 @@ impl Admission {
         source: SocketAddr,
         applicant: &Applicant,
         settings: &Settings,
-    ) -> Verdict {
-        let reason = match self.fingerprint.is_same_cluster(&applicant.hosts) {
-            true => check_settings(context, phase, source, applicant, settings),
-            false => Some(RefusalReason::OtherCluster),
+        has_all_hosts: bool,
+    ) -> Option<Verdict> {
+        let search_state = if let Phase::Searching(discovery) = phase { Some(discovery.get_state()) } else { None };
+        // Hosts with another list must not found a cluster beside a running one.
+        let needs_veto = search_state.is_none() && applicant.hosts_digest != self.applicant.hosts_digest;
+        let reason = match self.fingerprint.find_membership(context, applicant, has_all_hosts) {
+            Some(Membership::SameCluster) => check_settings(context, phase, source, applicant, settings),
+            Some(Membership::Unknown) if !needs_veto => return None,
+            Some(_) => Some(RefusalReason::OtherCluster),
+            None => {
+                context.send_control(source, &Control::HostListRequest);
+                return None;
+            }
         };
         let verdict = match (reason, phase) {
             (Some(reason), _) => Verdict::Refuse(reason),
@@ -135,12 +148,13 @@ impl Admission {
                 name: context.config.name.clone(),
                 hosts_digest: self.applicant.hosts_digest,
                 settings: context.config.settings.clone(),
+                search_state: Suffix(search_state),
             };
             context.send_control(source, &Control::Refusal(reply));
             let refusal = Refusal { is_received: false, daemon: applicant.name.clone(), address: source, reason };
             self.refusals.record_refusal(context, refusal);
         }
-        verdict
+        Some(verdict)
     }
 
     /// Returns whether the denial is due for an announcement.
@@ -167,8 +181,15 @@ impl Lifecycle {
     pub fn handle_handshake(&mut self, context: &mut Context, source: SocketAddr, message: Control) -> Option<Control> {
         let admission = &mut self.admission;
         match message {
-            Control::Probe { applicant, settings, is_founding_vote } => {
-                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
+            Control::Probe { applicant, settings, is_founding_vote, options: Suffix(options) } => {
+                let verdict = admission.check_applicant(
+                    context,
+                    &self.phase,
+                    source,
+                    &applicant,
+                    &settings,
+                    options.has_all_hosts,
+                )?;
                 match (verdict, &mut self.phase) {
                     (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
                     (_, Phase::Searching(discovery)) => {
@@ -178,8 +199,14 @@ impl Lifecycle {
                 }
             }
             Control::Join { generation, identity, applicant, settings } => {
-                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings);
+                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings, false)?;
                 self.answer_join(context, source, generation, *identity, verdict);
+            }
+            Control::HostListRequest => {
+                let hosts = HostSample::select_entries(&context.config.hosts, usize::MAX);
+                let applicant = Applicant { hosts, ..admission.applicant.clone() };
+                let options = ProbeOptions { has_all_hosts: true, ..ProbeOptions::default() };
+                send_probe_with_options(context, applicant, &[source], false, options);
             }
             Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
                 let RefusalReply { reason, .. } = reply;

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use super::Suffix;
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::dynamic_settings::SettingsProposal;
@@ -51,6 +52,23 @@ impl Identity {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ProbeOptions {
+    /// Whether the probe answers a [`Control::HostListRequest`], and has every entry of `hosts` instead of a sample.
+    pub has_all_hosts: bool,
+    /// Whether referrals to ring members have brought no offer, so that a follower is to make one.
+    pub accepts_follower: bool,
+}
+
+/// What a daemon without a generation states in its answer to a probe.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SearchState {
+    /// The length of its `hosts`.
+    pub host_count: usize,
+    /// Whether it has the votes to found a generation.
+    pub is_founding: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Control {
     /// Asks for a generation. A founding vote also allows the receiver to count the sender when it founds one.
@@ -58,11 +76,13 @@ pub(crate) enum Control {
         applicant: Applicant,
         settings: Settings,
         is_founding_vote: bool,
+        options: Suffix<ProbeOptions>,
     },
     /// Answers a probe: the sender has no generation either.
     Searching {
         name: String,
         hosts_digest: u64,
+        state: Suffix<SearchState>,
     },
     Refusal(RefusalReply),
     /// From a ring member to the daemon whose name or address an applicant uses.
@@ -122,6 +142,19 @@ pub(crate) enum Control {
     LatenessReport {
         incarnation: u64,
         lateness: LatenessReport,
+    },
+    /// Answers a probe or a join whose sample of `hosts` does not show whether the sender belongs to this cluster.
+    HostListRequest,
+    /// Fills a datagram. A searching daemon returns it as a reply.
+    PathProbe {
+        is_reply: bool,
+        #[serde(with = "serde_bytes")]
+        padding: Vec<u8>,
+    },
+    /// Asks for founding votes. A majority of the hosts answers the sender, which is at `index` of `hosts`.
+    Candidacy {
+        index: usize,
+        hosts_digest: u64,
     },
 }
 

@@ -5,14 +5,16 @@
 mod control;
 mod describe;
 mod reassembly;
+mod suffix;
 
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
 use crate::rollback::Watermark;
-pub(crate) use control::{Control, Identity, RingMessage};
+pub(crate) use control::{Control, Identity, ProbeOptions, RingMessage, SearchState};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub(crate) use reassembly::{Reassembly, write_control};
+pub(crate) use suffix::Suffix;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(u8)]

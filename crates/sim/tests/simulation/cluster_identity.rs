@@ -13,7 +13,7 @@ fn build_simulation(host_count: usize, configured_host_count: usize, seed: u64) 
 }
 
 /// Gives `hosts` a list of `listed_hosts`, which have the names `names` in it.
-fn configure_cluster(cluster: &mut Cluster, hosts: &[HostIndex], listed_hosts: &[HostIndex], names: &[HostIndex]) {
+pub fn configure_cluster(cluster: &mut Cluster, hosts: &[HostIndex], listed_hosts: &[HostIndex], names: &[HostIndex]) {
     let build_host =
         |(&host, &name)| Host { name: get_host_name(name), address: Some(cluster.get_config_mut(host).address) };
     let list = Vec::from_iter(listed_hosts.iter().zip(names).map(build_host));
@@ -25,12 +25,12 @@ fn configure_cluster(cluster: &mut Cluster, hosts: &[HostIndex], listed_hosts: &
     }
 }
 
-fn start_daemons(simulation: &mut Simulation, hosts: &[HostIndex]) {
+pub fn start_daemons(simulation: &mut Simulation, hosts: &[HostIndex]) {
     hosts.iter().for_each(|&host| simulation.cluster.start_daemon(host));
 }
 
 /// Waits until `hosts`, and no others, are in one generation.
-fn wait_for_cluster(simulation: &mut Simulation, hosts: &[HostIndex], timeout: Duration) {
+pub fn wait_for_cluster(simulation: &mut Simulation, hosts: &[HostIndex], timeout: Duration) {
     simulation.wait_until(&format!("{hosts:?} form a cluster"), timeout, |cluster| {
         let generation = cluster.get_status(hosts[0]).generation;
         hosts.iter().map(|&host| cluster.get_status(host)).all(|status| {

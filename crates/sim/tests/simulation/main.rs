@@ -11,6 +11,7 @@ mod divergence;
 mod failover;
 mod floods;
 mod follower_faults;
+mod founding;
 mod full_links;
 mod graceful_stop;
 mod group_table_limit;

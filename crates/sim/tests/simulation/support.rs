@@ -7,8 +7,8 @@ use ordercast_checker::{End, Sample};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, ReformationReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation, TraceLevel,
-    WorkloadParameters, parse_host_name,
+    Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation,
+    TraceLevel, WorkloadParameters, parse_host_name,
 };
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -46,6 +46,12 @@ pub fn build_uniform_loss(filter: Filter, probability: f64) -> Fault {
 /// Returns a loss of 15% of what the ring and the failure detector send to `member`. Its streams are unaffected.
 pub fn build_member_loss(member: HostIndex) -> Vec<LinkRule> {
     ["Entry", "Ping"].map(|kind| LinkRule::impair_inbound(&[member], Filter::Kind(kind), Impairment::Loss(0.15))).into()
+}
+
+/// Returns a fault that blocks both directions between `host` and `peers`.
+pub fn block_links(host: HostIndex, peers: &[HostIndex]) -> Fault {
+    let rule = LinkRule::impair_outbound(&[host], Filter::All, BLOCKED);
+    Fault::Links(LinkRule { destinations: HostSet::Only(peers.to_vec()), ..rule }.add_reverse_direction())
 }
 
 /// A formed cluster with a running workload, and the roles that it had before any fault.

@@ -1,0 +1,120 @@
+//! A majority whose hosts reach each other founds a cluster, whatever the files, names and links of the others are.
+
+use ordercast_core::status::{Event, State};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation};
+
+use crate::cluster_identity::{configure_cluster, start_daemons, wait_for_cluster};
+use crate::support::{BLOCKED, SECOND, block_links, build_parameters};
+
+fn build_simulation(host_count: usize, seed: u64) -> Simulation {
+    Simulation::new(Parameters { seed, ..build_parameters(host_count) })
+}
+
+/// Starts every daemon, and waits until those of `hosts` are active, with a ring of several members.
+fn expect_founding(simulation: &mut Simulation, hosts: &[HostIndex]) {
+    start_daemons(simulation, &Vec::from_iter(0..simulation.cluster.parameters.host_count));
+    simulation.wait_until(&format!("{hosts:?} are active"), 4 * SECOND, |cluster| {
+        let mut statuses = hosts.iter().map(|&host| cluster.get_status(host));
+        statuses.all(|status| status.state == State::Active && status.ring.len() >= 3)
+    });
+}
+
+#[test]
+fn searching_hosts_with_an_outdated_file_do_not_block_a_cold_start() {
+    // The last case has a majority of the outdated list.
+    for (outdated_count, listed_count, ring_size) in [(1, 8, 7), (1, 4, 9), (3, 4, 9)] {
+        let mut simulation = build_simulation(9, 0);
+        let [outdated_hosts, listed_hosts] = [outdated_count, listed_count].map(|count| Vec::from_iter(0..count));
+        configure_cluster(&mut simulation.cluster, &outdated_hosts, &listed_hosts, &listed_hosts);
+        simulation.cluster.get_config_mut(0).settings.ring_size = ring_size;
+        expect_founding(&mut simulation, &Vec::from_iter(outdated_count..9));
+    }
+}
+
+#[test]
+fn host_without_resolved_names_refuses_nobody() {
+    for unresolved_host in [0, 4] {
+        let mut simulation = build_simulation(7, 0);
+        let config = simulation.cluster.get_config_mut(unresolved_host);
+        config.hosts.iter_mut().filter(|host| host.name != config.name).for_each(|host| host.address = None);
+        expect_founding(&mut simulation, &Vec::from_iter((0..7).filter(|&host| host != unresolved_host)));
+        assert!(simulation.cluster.events.iter().all(|reported| !matches!(reported.event, Event::Refusal(_))));
+    }
+}
+
+#[test]
+fn first_hosts_with_few_links_do_not_block_a_cold_start() {
+    // The first hosts reach each other and the next ones. The other hosts thus disagree on the first that answers.
+    for (seed, faulty_count, reached_count) in [(0, 1, 1), (1, 1, 6), (2, 4, 3), (3, 8, 1)] {
+        let mut simulation = build_simulation(21, seed);
+        let unreached_hosts = Vec::from_iter(faulty_count + reached_count..21);
+        (0..faulty_count).for_each(|host| _ = simulation.cluster.inject_fault(block_links(host, &unreached_hosts)));
+        expect_founding(&mut simulation, &Vec::from_iter(faulty_count..21));
+    }
+}
+
+#[test]
+fn first_host_that_loses_large_datagrams_does_not_found() {
+    let rule = LinkRule::impair_inbound(&[0], Filter::LargerThan(1390), BLOCKED);
+    for rule in rule.add_reverse_direction() {
+        let mut simulation = build_simulation(21, 0);
+        simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        expect_founding(&mut simulation, &Vec::from_iter(1..21));
+        let first_admission =
+            simulation.cluster.events.iter().find(|reported| matches!(reported.event, Event::Admission { .. }));
+        assert_ne!(first_admission.unwrap().host, 0);
+    }
+}
+
+#[test]
+fn hosts_found_a_cluster_if_every_path_loses_large_datagrams() {
+    let mut simulation = build_simulation(3, 0);
+    simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::LargerThan(1390), BLOCKED)]));
+    expect_founding(&mut simulation, &[0, 1, 2]);
+}
+
+/// Each list has a majority of running hosts, and lists a majority of the other.
+#[test]
+fn hosts_with_overlapping_lists_that_start_at_once_found_one_cluster() {
+    for seed in 0..10 {
+        let mut simulation = build_simulation(7, seed);
+        configure_cluster(&mut simulation.cluster, &[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
+        configure_cluster(&mut simulation.cluster, &[3, 4, 5, 6], &[2, 3, 4, 5, 6], &[2, 3, 4, 5, 6]);
+        start_daemons(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]);
+        simulation.wait_until("one generation has every daemon", 4 * SECOND, |cluster| {
+            cluster.iterate_nodes().all(|node| node.get_status().active_daemon_count == 7)
+        });
+    }
+}
+
+#[test]
+fn retired_hosts_that_start_with_the_current_ones_found_no_cluster() {
+    let (retired_hosts, current_hosts) = ([0, 1, 2, 3], [4, 5, 6]);
+    let mut simulation = build_simulation(7, 0);
+    configure_cluster(&mut simulation.cluster, &retired_hosts, &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
+    configure_cluster(&mut simulation.cluster, &current_hosts, &current_hosts, &current_hosts);
+    start_daemons(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]);
+    simulation.run_for(5 * SECOND);
+    wait_for_cluster(&mut simulation, &current_hosts, SECOND);
+    assert!(retired_hosts.iter().all(|&host| simulation.cluster.get_status(host).state == State::Searching));
+}
+
+/// A probe carries every second one of 62 entries. Those are racks 0 and 2 of 4.
+#[test]
+fn admission_depends_on_every_entry_of_a_long_list() {
+    for (listed_racks, expected_state) in [(&[1, 2, 3][..], State::Active), (&[0], State::Searching)] {
+        let mut simulation = build_simulation(62, 0);
+        let mut sorted_hosts = Vec::from_iter(0..62);
+        sorted_hosts.sort_by_key(HostIndex::to_string);
+        let applicant = sorted_hosts[3];
+        let is_listed = |&(index, _): &(usize, HostIndex)| listed_racks.contains(&(index % 4));
+        let hosts = Vec::from_iter(sorted_hosts.into_iter().enumerate().filter(is_listed).map(|(_, host)| host));
+        let running_hosts = Vec::from_iter(hosts.iter().copied().filter(|&host| host != applicant));
+        configure_cluster(&mut simulation.cluster, &running_hosts, &hosts, &hosts);
+        start_daemons(&mut simulation, &running_hosts);
+        wait_for_cluster(&mut simulation, &running_hosts, 2 * SECOND);
+        simulation.cluster.start_daemon(applicant);
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.cluster.get_status(applicant).state, expected_state, "racks {listed_racks:?}");
+    }
+}
