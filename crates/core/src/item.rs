@@ -76,6 +76,8 @@ pub(crate) struct StopState {
     pub running_count: usize,
     /// Whether those are no quorum.
     pub ends_quorum: bool,
+    /// Whether they include a majority of the hosts, if suspended ones count too.
+    pub is_minority: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

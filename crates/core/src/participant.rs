@@ -11,6 +11,7 @@ use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::Delivery;
 use crate::discovery::send_probe;
 use crate::host_list::HostList;
+use crate::placement::CheckMessage;
 use crate::replica::Replica;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
@@ -208,6 +209,17 @@ impl Participant {
                 // The next epoch discards the evidence.
                 self.is_rolled_back |= member.is_some_and(|member| member.is_rolled_back());
                 self.replica.handle_decision(context, config);
+            }
+            (Control::PromotionCheck(CheckMessage::Answer { number, peer }), Some(member)) => {
+                member.handle_check_answer(context.now, number, peer)
+            }
+            (Control::PromotionCheck(message), _) => message.send_replies(context, source, self.identity.incarnation),
+            // A lease assumes that a ring cannot reform with the votes of unlisted daemons.
+            (Control::Witness(request), _)
+                if request.incarnation == self.identity.incarnation
+                    && self.delivery.hosts.contains(&self.identity.name) =>
+            {
+                self.replica.witness.handle_request(context, source, self.generation, *request)
             }
             (Control::Ping(ping), _) => self.replica.lateness_meter.handle_ping(context, source, ping),
             (Control::LatenessReport { incarnation, lateness }, Some(member)) => {

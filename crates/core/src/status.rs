@@ -244,6 +244,8 @@ pub enum DemotionReason {
     Slow,
     /// It applies the log too slowly.
     Lagging,
+    /// `hosts` has ceased to list it.
+    Retired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

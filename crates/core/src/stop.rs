@@ -90,8 +90,12 @@ impl Stop {
     fn check_departure(&mut self, context: &mut Context, state: StopState) -> bool {
         self.last_stop.take_if(|(running_count, _)| *running_count > state.running_count);
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
-        let delay =
-            if state.ends_quorum { get_short_timeout(context) } else { context.get_duration(Timeouts::MIN_STOP_WAIT) };
+        let delay = match (state.ends_quorum, state.is_minority) {
+            (false, _) => context.get_duration(Timeouts::MIN_STOP_WAIT),
+            // The quorum depends on suspended daemons, which return or are removed within this time.
+            (true, true) => context.config.settings.removal_timeout,
+            (true, false) => get_short_timeout(context),
+        };
         state.stage == StopStage::Complete && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
     }
 }
@@ -121,21 +125,30 @@ impl Lifecycle {
             _ => return is_drained || has_lost_quorum,
         };
         let has_peers = participant.delivery.groups.iterate_daemons().nth(1).is_some();
-        if participant.is_removed || has_lost_quorum || (is_drained && !has_peers) {
+        let state = participant.delivery.stop_state;
+        // The exit of a member is a failure for its ring, which matters only if the generation continues.
+        let replacement_progress_at =
+            participant.replica.get_replacement_progress_time().filter(|_| state.is_none_or(|state| state.is_minority));
+        if has_lost_quorum || (is_drained && !has_peers) {
             return true;
         }
-        let state = participant.delivery.stop_state;
+        if participant.is_removed {
+            return !participant.replica.is_awaiting_successor() || replacement_progress_at.is_none();
+        }
         if let Some(requested_at) = stop.requested_at {
+            if let Some(progress_at) = replacement_progress_at {
+                return context.check_deadline(requested_at.max(progress_at) + context.config.settings.removal_timeout);
+            }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
             let is_last = state.is_some_and(|state| state.running_count == 0);
             let timeout =
-                if is_last { context.get_duration(Timeouts::MIN_STOP_WAIT) } else { get_short_timeout(context) };
+                if is_last { context.get_duration(Timeouts::LAST_ITEM_WAIT) } else { get_short_timeout(context) };
             return !self.is_available || context.check_deadline(requested_at + timeout);
         }
         stop.send_report(context, participant, is_drained);
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
-        let ends_quorum = state.is_some_and(|state| state.ends_quorum);
-        if is_drained && can_depart && (ends_quorum || stop.check_payload_handover(context, participant)) {
+        let is_minority = state.is_some_and(|state| state.is_minority);
+        if is_drained && can_depart && (!is_minority || stop.check_payload_handover(context, participant)) {
             self.clients.submit_stop();
             stop.requested_at = Some(context.now);
             context.wake_now();
@@ -143,7 +156,9 @@ impl Lifecycle {
         }
         // The daemons that are still draining detect their own stalls.
         let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, participant.delivery.position);
-        let is_needed = !is_drained || state.is_some_and(|state| state.stage == StopStage::Draining);
+        let is_needed = !is_drained
+            || replacement_progress_at.is_some()
+            || state.is_some_and(|state| state.stage == StopStage::Draining);
         has_stalled || (!is_needed && context.check_deadline(self.available_at + get_short_timeout(context)))
     }
 }

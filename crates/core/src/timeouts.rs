@@ -255,6 +255,8 @@ impl Timeouts {
     pub const PLAN_INTERVAL: Timeout = Timeout::from_millis(10);
     /// After a token timeout, so that a snapshot does not compete with the backlog.
     pub const PROMOTION_DELAY: Timeout = Timeout::from_millis(300);
+    /// A daemon is promoted only within this time after an answer.
+    pub const MAX_PROMOTION_ANSWER_AGE: Timeout = Timeout::from_millis(25);
     /// How long a learner that is ready waits for the others.
     pub const MIN_LEARNER_WAIT: Timeout = Timeout::from_millis(300);
     pub const MAX_LEARNER_LAG: Timeout = Timeout::from_millis(3000);
@@ -276,8 +278,12 @@ impl Timeouts {
     /// The limit of each wait on which no accepted request of a stopping daemon depends.
     pub const MAX_STOP_WAIT: Timeout = Timeout::from_millis(2000);
     pub const STOP_REPORT_INTERVAL: Timeout = Timeout::from_millis(20);
+    /// The gap between two signals up to which their daemons stop together.
+    const MAX_SIGNAL_GAP: Timeout = Timeout::from_millis(100);
     /// How long a stopping daemon waits for further stops.
-    pub const MIN_STOP_WAIT: Timeout = Timeout::from_millis(100);
+    pub const MIN_STOP_WAIT: Timeout = Timeout::from_millis(300);
+    /// How long the replicas of a cluster that stops keep sending the last items.
+    pub const LAST_ITEM_WAIT: Timeout = Timeout::from_millis(100);
 }
 
 /// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
@@ -318,8 +324,9 @@ assert_shorter!(REDUCED_LEASE => BASE_LEASE);
 assert_shorter!(SUSPENDED_PAYLOAD_WAIT => MIN_SILENCE_LIMIT);
 assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
-// Several reports must be lost before another daemon can leave without knowing of a stop.
-assert_shorter!(4 * STOP_REPORT_INTERVAL => MIN_STOP_WAIT);
+// No daemon leaves without knowing of the next stop, even after a reformation and the loss of several reports.
+assert_shorter!(MAX_SIGNAL_GAP, MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => MIN_STOP_WAIT);
+assert_shorter!(2 * PLAN_INTERVAL => MAX_PROMOTION_ANSWER_AGE);
 // A shared address is never promoted between two reports.
 assert_shorter!(DUPLICATE_REPORT_INTERVAL => MIN_PROMOTION_BACKOFF);
 // Batching alone makes no daemon lag.

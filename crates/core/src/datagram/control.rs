@@ -9,8 +9,9 @@ use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::dynamic_settings::SettingsProposal;
 use crate::failure_detector::{LatenessReport, Ping};
+use crate::placement::CheckMessage;
 use crate::record::StopReport;
-use crate::reformation::ReformationMessage;
+use crate::reformation::{ReformationMessage, WitnessRequest};
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
 
 /// What a daemon states about itself when it asks for admission.
@@ -156,6 +157,8 @@ pub(crate) enum Control {
         index: usize,
         hosts_digest: u64,
     },
+    PromotionCheck(CheckMessage),
+    Witness(Box<WitnessRequest>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -177,4 +180,7 @@ pub(crate) enum RingMessage {
     /// Provokes a [`Control::Decided`] from a daemon in a later epoch.
     EpochQuery,
     Reformation(ReformationMessage),
+    /// From a former member. A member replies once the token of this epoch has completed a rotation.
+    RotationQuery,
+    RotationReply,
 }

@@ -47,21 +47,28 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Ping(_) => "Ping",
         Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
+        Control::PromotionCheck(_) => "Offer",
+        Control::Witness(request) => get_reformation_kind(&request.message),
         Control::Ring { message, .. } => match message {
             RingMessage::Token(_) => "Token",
             RingMessage::Progress { .. } | RingMessage::TokenRequest | RingMessage::EpochQuery => "Progress",
+            RingMessage::RotationQuery | RingMessage::RotationReply => "Progress",
             RingMessage::ForwardedRecords(_) => "ForwardedRecords",
             RingMessage::Stall(_) => "Heartbeat",
             RingMessage::RepairRequest(_) => "RepairRequest",
-            RingMessage::Reformation(message) => match message {
-                ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
-                ReformationMessage::Heartbeat(_) => "Heartbeat",
-                ReformationMessage::Prepare(_) => "Prepare",
-                ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
-                ReformationMessage::Accept { .. } => "Accept",
-                ReformationMessage::Accepted(_) => "Accepted",
-            },
+            RingMessage::Reformation(message) => get_reformation_kind(message),
         },
+    }
+}
+
+fn get_reformation_kind(message: &ReformationMessage) -> &'static str {
+    match message {
+        ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
+        ReformationMessage::Heartbeat(_) => "Heartbeat",
+        ReformationMessage::Prepare(_) => "Prepare",
+        ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
+        ReformationMessage::Accept { .. } => "Accept",
+        ReformationMessage::Accepted(_) => "Accepted",
     }
 }
 

@@ -19,6 +19,8 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 const SLOW_DOUBLING_COUNT: u32 = 5;
 /// How long after a daemon's failure other failure domains are preferred.
 const DOMAIN_AVOIDANCE_TIME: Duration = Duration::from_secs(15);
+/// If this many daemons of one domain have failed to reach a member, the others probably cannot either.
+const MIN_DISCONNECTED_COUNT: usize = 2;
 
 #[derive(Default)]
 struct Backoff {
@@ -49,6 +51,8 @@ pub(crate) struct Demotions {
     daemons: HashMap<Slot, Backoff>,
     /// The series of slow members in which each had just replaced the last. The cause then moves with the role.
     replacements: Option<Backoff>,
+    /// By incarnation, the time of each recently failed check before a promotion, and whether the daemon answered.
+    failed_checks: HashMap<u64, (Time, bool)>,
 }
 
 impl Demotions {
@@ -76,6 +80,10 @@ impl Demotions {
         !is_new_member || self.replacements.as_ref().is_none_or(|backoff| backoff.has_ended(context, u32::MAX))
     }
 
+    pub fn has_recent_failure(&self, now: Time) -> bool {
+        self.daemons.values().any(|backoff| now - backoff.last_at < BACKOFF_EXPIRY)
+    }
+
     pub fn get_last_time(&self, slot: Slot) -> Option<Time> {
         self.daemons.get(&slot).map(|backoff| backoff.last_at)
     }
@@ -83,6 +91,38 @@ impl Demotions {
     /// The `failure_count` of `daemon` excludes the failures of earlier daemons in `slot`.
     pub fn can_promote(&self, context: &Context, slot: Slot, daemon: &Daemon) -> bool {
         self.daemons.get(&slot).is_none_or(|backoff| backoff.has_ended(context, daemon.failure_count))
+    }
+
+    /// Like [`Self::can_promote`], with the shortest backoff. It applies while the ring is below its minimum.
+    pub fn can_promote_early(&self, context: &Context, slot: Slot) -> bool {
+        let min_backoff = context.get_duration(Timeouts::MIN_PROMOTION_BACKOFF);
+        self.get_last_time(slot).is_none_or(|last_at| context.now >= last_at + min_backoff)
+    }
+
+    /// `is_answering` is whether the daemon answered the leader, and only failed to reach another member.
+    pub fn record_failed_check(&mut self, now: Time, incarnation: u64, is_answering: bool) {
+        self.failed_checks.retain(|_, (failed_at, _)| now - *failed_at < DOMAIN_AVOIDANCE_TIME);
+        self.failed_checks.insert(incarnation, (now, is_answering));
+    }
+
+    /// Returns when the check of `incarnation` last failed, if that is recent.
+    pub fn get_failed_check_time(&self, now: Time, incarnation: u64) -> Option<Time> {
+        let failed_at = self.failed_checks.get(&incarnation).map(|&(failed_at, _)| failed_at);
+        failed_at.filter(|&failed_at| now - failed_at < DOMAIN_AVOIDANCE_TIME)
+    }
+
+    /// Lists the domains in which several daemons have recently failed to reach a member.
+    pub fn list_disconnected_domains<'a>(&self, now: Time, sequencer: &'a Sequencer) -> HashSet<&'a str> {
+        let mut counts = HashMap::<_, usize>::new();
+        for (&incarnation, &(failed_at, is_answering)) in &self.failed_checks {
+            if let Some(slot) = sequencer.find_slot(incarnation)
+                && is_answering
+                && now - failed_at < DOMAIN_AVOIDANCE_TIME
+            {
+                *counts.entry(sequencer.get_daemon(slot).identity.failure_domain.as_str()).or_default() += 1;
+            }
+        }
+        counts.into_iter().filter(|&(_, count)| count >= MIN_DISCONNECTED_COUNT).map(|(domain, _)| domain).collect()
     }
 
     /// The other daemons on the host of a slow one are slow too.

@@ -45,7 +45,10 @@ pub(super) fn select_followers(
     replica_count: usize,
 ) -> Vec<Slot> {
     let present_count = sequencer.replicas.all.count_slots() as usize;
-    let mut max_count = replica_count.saturating_sub(present_count).min(MAX_LEARNER_COUNT);
+    // An ineligible holder leaves only after the promotion of its successor.
+    let is_leaving = |&slot: &Slot| !sequencer.is_eligible(slot) && sequencer.get_handover_progress(slot).is_some();
+    let leaving_count = sequencer.replicas.all.iterate_slots().filter(is_leaving).count();
+    let mut max_count = replica_count.saturating_sub(present_count - leaving_count).min(MAX_LEARNER_COUNT);
     // The snapshots and the learners' entries would compete with the clients' traffic.
     if sequencer.has_client_groups() {
         max_count = max_count.min(present_count.div_ceil(2));

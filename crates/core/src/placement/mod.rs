@@ -3,6 +3,9 @@
 mod demotions;
 mod follower_selection;
 mod planner;
+mod promotion_checks;
+mod retirements;
 
 pub(crate) use follower_selection::compute_replica_count;
 pub(crate) use planner::Planner;
+pub(crate) use promotion_checks::CheckMessage;

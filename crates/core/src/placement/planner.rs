@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use super::demotions::Demotions;
 use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers};
+use super::promotion_checks::{CheckResults, PromotionChecks};
+use super::retirements::Retirements;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
@@ -11,9 +13,9 @@ use crate::datagram::{ChannelHeader, Malformed};
 use crate::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::failure_domains::{count_by_domain, interleave_domains};
 use crate::record::{ControlRecord, StateChange};
-use crate::reformation::{Plan, get_min_member_count, restore_members};
+use crate::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
 use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
-use crate::ring::{Circulation, Peer, Ring};
+use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{Daemon, Sequencer};
 use crate::status::{DemotionReason, ReformationReason};
 use crate::timeouts::Timeouts;
@@ -31,12 +33,18 @@ const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
 
 #[derive(Default)]
 pub(crate) struct Planner {
+    pub checks: PromotionChecks,
     transfers: Vec<Transfer>,
+    /// When a learner last acknowledged a part of its snapshot.
+    transfer_progress_at: Option<Time>,
+    /// Since when a member has been waiting for its removal, in this epoch.
+    stopping_since: Option<Time>,
     /// Whether the learners become followers instead of members.
     is_adding_followers: bool,
     transfer_count: u64,
     snapshot_bytes: usize,
     pub demotions: Demotions,
+    retirements: Retirements,
     pub slow_replicas: SlowReplicaDetector,
     stalled_members: StalledMemberDetector,
     /// No further follower is demoted as slow before this, so that the last demotion is applied first.
@@ -71,6 +79,33 @@ fn order_members(sequencer: &Sequencer, members: &mut [Peer]) {
     members.rotate_left(leader_index);
 }
 
+/// Returns the most members of one failure domain that are consecutive in token order.
+fn compute_max_run_length(sequencer: &Sequencer, members: &[Peer]) -> usize {
+    let domains = Vec::from_iter(members.iter().map(|&peer| get_domain(sequencer, peer))).repeat(2);
+    domains.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0).min(members.len())
+}
+
+/// Whether the failure of one domain would destroy every copy of an entry, and another order has shorter runs.
+fn needs_reordering(context: &Context, sequencer: &Sequencer, members: &[Peer]) -> bool {
+    let run_length = compute_max_run_length(sequencer, members);
+    (context.config.settings.commit_copies..members.len()).contains(&run_length) && {
+        let mut members = members.to_vec();
+        order_members(sequencer, &mut members);
+        compute_max_run_length(sequencer, &members) < run_length
+    }
+}
+
+/// Returns an active host to vote beside `members`, if those need one. The present witness is the first choice.
+fn select_witness(context: &Context, sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
+    if !needs_witness(&context.config.settings, members.len()) {
+        return None;
+    }
+    let hosts =
+        sequencer.iterate_daemons().filter(|&(slot, _)| sequencer.is_voter(slot) && !sequencer.stops.is_stopping(slot));
+    let peers = hosts.map(|(_, daemon)| get_peer(daemon)).filter(|peer| !members.contains(peer));
+    peers.min_by_key(|&peer| Some(peer) != current.witness).or(current.witness.filter(|peer| !members.contains(peer)))
+}
+
 impl Planner {
     pub fn begin_epoch(&mut self) {
         *self = Self { demotions: std::mem::take(&mut self.demotions), ..Self::default() };
@@ -83,6 +118,12 @@ impl Planner {
 
     pub fn list_learner_slots(&self) -> Vec<Slot> {
         self.transfers.iter().filter(|transfer| transfer.consumed_seq.is_some()).map(|transfer| transfer.slot).collect()
+    }
+
+    /// Whether a snapshot is advancing, for which a stopping member waits.
+    pub fn is_transfer_advancing(&self, context: &Context) -> bool {
+        let max_age = context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
+        self.transfer_progress_at.is_some_and(|progress_at| context.now - progress_at < max_age)
     }
 
     pub fn handle_transfer_ack(
@@ -117,11 +158,19 @@ impl Planner {
         if context.check_interval(&mut self.sample_at, circulation.get_token_timeout(context)) {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
-        // A non-voter on the ring is a member that `hosts` has ceased to list.
+        let retired = self.retirements.list_due_slots(context, sequencer);
+        let retired_followers = retired.iter().filter(|&&slot| sequencer.replicas.followers.contains(slot));
+        let attachments = Vec::from_iter(retired_followers.map(|&slot| sequencer.get_attachment(slot)));
+        if !attachments.is_empty() {
+            let change = StateChange::Demote(DemotionReason::Retired);
+            upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, attachments));
+        }
+        let is_retired =
+            |peer: &Peer| sequencer.find_slot(peer.incarnation).is_some_and(|slot| retired.contains(&slot));
         let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
         let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
             find_daemon(peer)
-                .is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping && !daemon.identity.is_leaf_only)
+                .is_some_and(|daemon| !is_retired(peer) && !daemon.is_stopping && !daemon.identity.is_leaf_only)
         });
         let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
         let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
@@ -145,19 +194,31 @@ impl Planner {
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
+        let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
+        let candidates =
+            if can_promote { self.select_learners(context, sequencer, &members, faulty.is_some()) } else { Vec::new() };
+        let is_follower = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
+        };
+        // A leaf answers during its transfer, and its links are in doubt only after some daemon has failed.
+        let results = if candidates.iter().any(is_follower) || self.demotions.has_recent_failure(context.now) {
+            self.checks.poll_results(context, &members, &candidates, 2 * circulation.get_token_timeout(context))
+        } else {
+            self.checks = PromotionChecks::default();
+            CheckResults { passed: candidates.clone(), failed: Vec::new() }
+        };
+        for &(peer, is_answering) in &results.failed {
+            self.demotions.record_failed_check(context.now, peer.incarnation, is_answering);
+        }
+        // One reformation then removes members and adds their replacements. A repeated check delays nothing.
+        let is_first_check = |peer: Peer| self.demotions.get_failed_check_time(context.now, peer.incarnation).is_none();
+        let is_checking = !results.failed.is_empty() || self.checks.iterate_pending_candidates().any(is_first_check);
         // A follower has the state of a member already.
         let mut promoted = Vec::new();
-        if sequencer.has_quorum && !is_recovering && !sequencer.is_exporting() {
-            let mut learners = self.select_learners(context, sequencer, members.iter().copied());
-            let is_follower = |peer: &mut Peer| {
-                sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
-            };
-            promoted.extend(learners.extract_if(.., is_follower));
-            if members.len() == ring.get_member_count()
-                && promoted.is_empty()
-                && learners.is_empty()
-                && self.transfers.is_empty()
-            {
+        if can_promote {
+            let mut learners = results.passed;
+            promoted.extend(learners.extract_if(.., |peer| is_follower(peer)));
+            if members.len() == ring.get_member_count() && candidates.is_empty() && self.transfers.is_empty() {
                 let replica_count = compute_replica_count(context.config);
                 let slots = select_followers(context, sequencer, &self.demotions, replica_count);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
@@ -166,31 +227,42 @@ impl Planner {
             self.begin_transfers(context, ring, replicated, learners);
         }
         let sequencer = &replicated.sequencer;
+        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
         let max_lag = circulation.get_token_timeout(context) / 2;
         // One reformation then replaces the slow member, unless the transfer takes long.
         let is_waiting = |since| context.now - since < context.get_duration(Timeouts::REPLACEMENT_WAIT);
         let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
+        let is_waiting_for_check =
+            is_checking && is_committing && !is_stop_overdue && self.slow_since.is_none_or(is_waiting);
         let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
         let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
         ready.extend(promoted);
+        if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {
+            return None;
+        }
         members.extend(&ready);
         // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
         restore_members(&mut members, faulty.and_then(add_index), min_member_count);
-        if !self.transfers.is_empty() || is_recovering || sequencer.is_exporting() || members.is_empty() {
+        let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
+        if (can_replace && !is_stop_overdue) || members.is_empty() {
             if ready.is_empty() && members.len() < min_member_count {
                 return None;
             }
             restore_members(&mut members, leaving.into_iter().filter_map(add_index), min_member_count);
         }
+        let witness = select_witness(context, sequencer, &ring.config, &members);
+        // A promotion would make the witness unnecessary.
+        let has_new_witness = witness != ring.config.witness && !results.failed.is_empty() && self.transfers.is_empty();
+        let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
         let reason = match fault {
             Some((peer, reason)) if !members.contains(&peer) => {
                 self.demotions.record_replacement(context.now, ring.is_new_member(&peer));
                 reason
             }
             _ if stopping.iter().any(|peer| !members.contains(peer)) => ReformationReason::GracefulStop,
-            _ if ready.is_empty() && members.len() == ring.get_member_count() => return None,
+            _ if ready.is_empty() && members.len() == ring.get_member_count() && !is_outdated => return None,
             _ => ReformationReason::Promotion,
         };
         while members.len() > context.config.settings.ring_size {
@@ -198,12 +270,22 @@ impl Planner {
             members.remove((0..members.len()).max_by_key(|&index| counts[get_domain(sequencer, members[index])])?);
         }
         // The fault for which a learner was prepared has ended.
-        if members == ring.config.members {
+        if members == ring.config.members && !is_outdated {
             (self.transfers, self.ready_at) = (Vec::new(), None);
             return None;
         }
         order_members(sequencer, &mut members);
-        Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason })
+        Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
+    }
+
+    /// Returns whether a stopping member must leave without a replacement. It would otherwise exit as a member, after
+    /// twice this time.
+    fn check_stop_timeout(&mut self, context: &Context, has_stopping_member: bool) -> bool {
+        self.stopping_since = has_stopping_member.then(|| self.stopping_since.unwrap_or(context.now));
+        self.stopping_since.is_some_and(|since| {
+            context.now - since.max(self.transfer_progress_at.unwrap_or(since))
+                > context.config.settings.removal_timeout / 2
+        })
     }
 
     /// Demotes a slow follower, and returns a member that must leave the ring.
@@ -264,6 +346,7 @@ impl Planner {
             let previous_bytes = transfer.get_in_flight_bytes();
             transfer.poll_output(context, ring, &replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
+            self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
         }
     }
 
@@ -291,10 +374,11 @@ impl Planner {
         let now = context.now;
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
-            if self.is_adding_followers && !sequencer.is_promotable_leaf(slot) {
+            if !sequencer.is_eligible(slot) || (self.is_adding_followers && !sequencer.is_promotable_leaf(slot)) {
                 return false;
             }
-            let has_expired = now - transfer.started_at > 3 * context.config.settings.removal_timeout
+            let has_expired = now - transfer.progress_at.unwrap_or(transfer.started_at)
+                > 3 * context.config.settings.removal_timeout
                 || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG);
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
@@ -334,34 +418,44 @@ impl Planner {
     }
 
     /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.
+    /// `has_faulty_member` is whether a further member stays until it is replaced.
     fn select_learners(
         &self,
         context: &Context,
         sequencer: &Sequencer,
-        members: impl Iterator<Item = Peer>,
+        members: &[Peer],
+        has_faulty_member: bool,
     ) -> Vec<Peer> {
         let ring_size = context.config.settings.ring_size;
-        let mut chosen: Vec<_> = members.chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
+        let min_count =
+            get_min_member_count(&context.config.settings, ring_size, true) - usize::from(has_faulty_member);
+        let mut chosen: Vec<_> =
+            members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
         let member_count = chosen.len() - self.transfers.len();
         let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
 
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
             .filter(|&(slot, daemon)| {
                 let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
-                daemon.is_confirmed && sequencer.is_eligible(slot) && !is_member
+                sequencer.is_voter(slot) && sequencer.is_eligible(slot) && !is_member
             })
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })
-            .filter(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon))
+            .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
             .collect();
         let affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
+        let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
         while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
+            // A backoff never keeps the ring below its minimum.
+            if chosen.len() >= min_count {
+                candidates.retain(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon));
+            }
             let count_domain =
                 |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
                 let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
-                // No transfer tests a follower, and one that has failed unnoticed would stop the next ring.
+                // No transfer shows whether a follower keeps up.
                 let is_lagging =
                     daemon.feed.is_some() && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0];
                 let failure_rank = (
@@ -369,7 +463,12 @@ impl Planner {
                     self.slow_replicas.get_score(context, slot),
                     self.demotions.get_last_time(slot),
                 );
-                (is_lagging, count_domain(daemon), daemon.feed.is_none(), is_domain_affected, failure_rank)
+                let retry_rank = (
+                    self.demotions.get_failed_check_time(context.now, daemon.identity.incarnation),
+                    disconnected_domains.contains(daemon.identity.failure_domain.as_str()),
+                    !self.demotions.can_promote(context, slot, daemon),
+                );
+                (retry_rank, is_lagging, count_domain(daemon), daemon.feed.is_none(), is_domain_affected, failure_rank)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;

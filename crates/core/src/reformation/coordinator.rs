@@ -23,6 +23,7 @@ pub(crate) struct Plan {
     pub reason: ReformationReason,
     /// Members that answer stay on the ring as far as it would otherwise have fewer than this.
     pub min_member_count: usize,
+    pub witness: Option<Peer>,
 }
 
 enum Phase {
@@ -37,7 +38,7 @@ pub(super) struct Coordinator {
     plan: Option<Plan>,
     phase: Phase,
     phase_started_at: Time,
-    /// For each member, whether it has answered in this phase.
+    /// For each member and then the witness, whether it has answered in this phase.
     has_replied: Vec<bool>,
     request_at: Time,
     /// The request that is still being sent.
@@ -111,7 +112,7 @@ impl Coordinator {
 
     fn begin_phase(&mut self, context: &Context, ring: &Ring, phase: Phase, timeout: Duration) {
         (self.phase, self.phase_started_at) = (phase, context.now);
-        self.has_replied = vec![false; ring.get_member_count()];
+        self.has_replied = vec![false; ring.config.count_voters()];
         (self.request_at, self.expires_at) = (context.now, context.now + timeout);
     }
 
@@ -124,20 +125,25 @@ impl Coordinator {
                 Timeouts::PROMISE_WAIT
             });
         let phase =
-            Phase::Prepare { promises: vec![None; ring.get_member_count()], wait, wait_until: context.now + wait };
+            Phase::Prepare { promises: vec![None; ring.config.count_voters()], wait, wait_until: context.now + wait };
         self.begin_phase(context, ring, phase, wait + get_phase_timeout(context, ring));
     }
 
-    fn begin_accept(&mut self, context: &Context, ring: &Ring, promises: &[Option<Promise>]) {
+    fn begin_accept(&mut self, context: &Context, ring: &Ring, all_promises: &[Option<Promise>]) {
         let settings = &context.config.settings;
+        let (promises, witness_promise) = all_promises.split_at(ring.get_member_count());
         let remaining = omit_sole_holders(promises, settings.commit_copies);
         let cut_promises = remaining.as_deref().unwrap_or(promises);
-        let (cut, holder_index) = choose_cut(cut_promises);
+        let (cut, holder_index) = choose_cut(cut_promises, witness_promise.first().and_then(Option::as_ref));
         let proposal = match cut {
             Cut::Accepted(proposal) => proposal.clone(),
             Cut::New(seq) => choose_members(settings, &ring.config, self.plan.take(), promises, (cut_promises, seq)),
         };
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
+        // The witness holds no entry, so it accepts only instead of a silent member.
+        if promises.iter().all(Option::is_some) {
+            self.has_replied.truncate(promises.len());
+        }
     }
 
     pub fn handle_reply(&mut self, now: Time, sender_index: usize, reply: ReformationMessage) {
@@ -154,12 +160,12 @@ impl Coordinator {
             }
             _ => return,
         }
-        self.has_replied[sender_index] = true;
+        self.has_replied.get_mut(sender_index).into_iter().for_each(|has_replied| *has_replied = true);
     }
 
     /// Whether each member has promised, or has been silent throughout a token timeout and one repeated request.
     fn has_all_promises(&self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> bool {
-        let mut missing = (0..self.has_replied.len()).filter(|&index| !self.has_replied[index]).peekable();
+        let mut missing = (0..ring.get_member_count()).filter(|&index| !self.has_replied[index]).peekable();
         let wait = get_retry_interval(context, ring) + get_reply_delay(context, ring);
         missing.peek().is_none()
             || (self.plan.is_none()
@@ -174,7 +180,11 @@ impl Coordinator {
             let extension = self.phase_started_at + ring.stalls.get_min_limit(context) - *wait_until;
             (*wait_until, self.expires_at) = (*wait_until + extension, self.expires_at + extension);
         }
-        let has_quorum = is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies);
+        let has_quorum = match ring.config.witness {
+            // Each member holds every committed entry.
+            Some(_) => is_majority(&self.has_replied),
+            None => is_recovery_quorum(&self.has_replied, context.config.settings.commit_copies),
+        };
         match &self.phase {
             Phase::PreVote if has_quorum => self.begin_prepare(context, ring),
             Phase::Prepare { promises, wait_until, .. }

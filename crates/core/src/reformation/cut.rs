@@ -46,11 +46,17 @@ pub(super) enum Cut<'a> {
     New(u64),
 }
 
-/// Returns the cut for a quorum of `promises`, and the index of a member that holds its entries.
-pub(super) fn choose_cut(promises: &[Option<Promise>]) -> (Cut<'_>, u16) {
+/// Returns the cut for a quorum of the members' `promises` and `witness_promise`, and the index of a member that holds its
+/// entries.
+pub(super) fn choose_cut<'a>(promises: &'a [Option<Promise>], witness_promise: Option<&'a Promise>) -> (Cut<'a>, u16) {
     let replies = || (0u16..).zip(promises).filter_map(|(index, promise)| Some((index, promise.as_ref()?)));
     let accepted = replies().filter_map(|(index, promise)| Some((index, promise.accepted.as_ref()?)));
-    if let Some((holder_index, (_, proposal))) = accepted.max_by_key(|(_, (ballot, _))| *ballot) {
+    // A witness accepts only proposals of the sole member that has promised.
+    let witnessed =
+        witness_promise.and_then(|promise| promise.accepted.as_ref()).map(|accepted| (accepted.0.1, accepted));
+    if let Some((holder_index, (_, proposal))) =
+        witnessed.into_iter().chain(accepted).max_by_key(|(_, (ballot, _))| *ballot)
+    {
         return (Cut::Accepted(proposal), holder_index);
     }
     let (cut_seq, holder_index) =

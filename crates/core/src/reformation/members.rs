@@ -1,7 +1,7 @@
 //! The choice of the next ring's members. No choice can break the order, which depends only on the cut.
 
 use super::cut::is_majority;
-use super::{Plan, Promise, get_min_member_count, restore_members};
+use super::{Plan, Promise, get_min_member_count, needs_witness, restore_members};
 use crate::Settings;
 use crate::failure_detector::RecentRounds;
 use crate::ring::{Peer, RingConfig};
@@ -49,10 +49,11 @@ pub(super) fn choose_members(
     promises: &[Option<Promise>],
     (cut_promises, cut_seq): (&[Option<Promise>], u64),
 ) -> RingConfig {
-    let Plan { mut members, mut reason, min_member_count } = plan.unwrap_or_else(|| Plan {
+    let Plan { mut members, mut reason, min_member_count, witness } = plan.unwrap_or_else(|| Plan {
         members: current.members.clone(),
         reason: ReformationReason::TokenTimeout,
         min_member_count: get_min_member_count(settings, current.members.len(), false),
+        witness: None,
     });
     let has_sole_holders = cut_promises.iter().flatten().count() < promises.iter().flatten().count();
     let is_optional = matches!(reason, ReformationReason::Promotion | ReformationReason::GracefulStop);
@@ -88,7 +89,13 @@ pub(super) fn choose_members(
     members.retain(|peer| !is_silent(peer));
     let answering = current.members.iter().copied().enumerate().filter(|(_, peer)| !is_silent(peer));
     restore_members(&mut members, answering.clone(), min_member_count);
+    // A former member is the witness until the leader finds a better one. One that answers is the first choice.
+    let former_members =
+        answering.clone().map(|(_, peer)| peer).chain(current.witness).chain(current.members.iter().copied());
+    let witness = (witness.into_iter().chain(former_members))
+        .find(|peer| !members.contains(peer))
+        .filter(|_| needs_witness(settings, members.len()));
     let retired = answering.filter(|(_, peer)| !members.contains(peer)).map(|(_, peer)| peer.incarnation).collect();
     let (generation, epoch) = (current.generation, current.epoch + 1);
-    RingConfig { generation, epoch, cut_seq, members, retired, reason, link_reporter }
+    RingConfig { generation, epoch, cut_seq, members, retired, reason, link_reporter, witness }
 }

@@ -8,6 +8,7 @@ mod members;
 mod redundancy;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::time::Duration;
 
@@ -15,14 +16,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::context::Context;
-use crate::datagram::RingMessage;
-use crate::ring::{Circulation, Ring, RingConfig};
+use crate::datagram::{Control, RingMessage};
+use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::timeouts::Timeouts;
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
 use heartbeats::Heartbeats;
 pub(crate) use redundancy::{get_min_member_count, restore_members};
+pub(crate) use witness::{WITNESS_INDEX, Witness, WitnessRequest, needs_witness};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
 const MAX_BACKOFF_STEP_COUNT: u32 = 8;
@@ -30,7 +32,7 @@ const MAX_BACKOFF_STEP_COUNT: u32 = 8;
 /// An attempt number, and the index of the coordinator.
 pub(crate) type Ballot = (u32, u16);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Promise {
     pub aru: u64,
     pub known_hop: u64,
@@ -129,7 +131,13 @@ impl Reformation {
         sender_index: usize,
         message: ReformationMessage,
     ) {
-        if !ring.is_caught_up() {
+        let is_request = matches!(
+            message,
+            ReformationMessage::PreVote(_) | ReformationMessage::Prepare(_) | ReformationMessage::Accept { .. }
+        );
+        // A witness only replies.
+        let sender_count = if is_request { ring.get_member_count() } else { ring.config.count_voters() };
+        if !ring.is_caught_up() || sender_index >= sender_count {
             return;
         }
         let reply = match message {
@@ -282,7 +290,13 @@ impl Reformation {
         if let Some(decision) = coordinator.advance_phase(context, ring, &self.heartbeats) {
             return Some(decision);
         }
-        let (request, member_indexes) = coordinator.poll_request(context, ring)?;
+        let (request, mut member_indexes) = coordinator.poll_request(context, ring)?;
+        if let Some(Peer { incarnation, address }) = ring.config.witness
+            && member_indexes.pop_if(|index| *index == WITNESS_INDEX).is_some()
+        {
+            let request = WitnessRequest { incarnation, epoch: ring.config.epoch, message: request.clone() };
+            context.send_control(address, &Control::Witness(Box::new(request)));
+        }
         let others = member_indexes.iter().filter(|&&index| index != self.index);
         let destinations: Vec<_> = others.map(|&index| ring.config.members[index].address).collect();
         let message = ring.wrap_message(RingMessage::Reformation(request.clone()));

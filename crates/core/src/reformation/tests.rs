@@ -74,6 +74,7 @@ impl Epoch {
             retired: Vec::new(),
             reason: ReformationReason::Founding,
             link_reporter: None,
+            witness: None,
         };
         let context = &mut self.environment.create_context();
         for index in 0..member_count {
@@ -93,7 +94,7 @@ impl Epoch {
 
     fn begin_plan(&mut self, index: usize, names: &[&str]) {
         let members = parse_members(names).map(get_peer).collect();
-        let plan = Plan { members, reason: ReformationReason::Promotion, min_member_count: 1 };
+        let plan = Plan { members, reason: ReformationReason::Promotion, min_member_count: 1, witness: None };
         let Member { ring, reformation, .. } = &mut self.members[index];
         reformation.begin_planned(&mut self.environment.create_context(), ring, plan);
         self.poll_member(index);

@@ -34,6 +34,8 @@ pub(crate) struct Member {
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
     visit_count: u64,
+    /// When the token last stated that a learner's snapshot is advancing.
+    pub(super) transfer_progress_at: Time,
 }
 
 impl Member {
@@ -48,6 +50,7 @@ impl Member {
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
+            transfer_progress_at: Time(0),
             ring,
             upstream,
         }
@@ -75,7 +78,8 @@ impl Member {
     }
 
     pub(super) fn handle_message(&mut self, context: &mut Context, sender_index: usize, message: RingMessage) {
-        if sender_index >= self.ring.get_member_count() || self.is_rolled_back() {
+        let is_from_member = sender_index < self.ring.get_member_count();
+        if !(is_from_member || matches!(message, RingMessage::Reformation(_))) || self.is_rolled_back() {
             return;
         }
         match message {
@@ -92,6 +96,7 @@ impl Member {
                 self.reformation.handle_message(context, &mut self.ring, &self.circulation, sender_index, message);
             }
             RingMessage::RepairRequest(_) | RingMessage::Stall(_) | RingMessage::EpochQuery => {}
+            RingMessage::RotationQuery | RingMessage::RotationReply => {}
         }
     }
 
@@ -108,6 +113,10 @@ impl Member {
         if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
             self.planner.slow_replicas.record_report(slot, lateness);
         }
+    }
+
+    pub fn handle_check_answer(&mut self, now: Time, number: u64, peer: Option<SocketAddr>) {
+        self.planner.checks.handle_answer(now, number, peer);
     }
 
     /// Restarts the backoff before a promotion of `incarnation`.
@@ -271,7 +280,7 @@ impl Member {
         } else {
             self.ring.log.aru
         };
-        let learners = self.update_learners();
+        let learners = self.update_learners(context);
         let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
         self.ring.send_entries(context, &learners, entry_seqs);
     }
@@ -294,10 +303,14 @@ impl Member {
     }
 
     /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
-    fn update_learners(&mut self) -> Vec<SocketAddr> {
-        let Token { learners, pinned_seq, .. } = self.circulation.get_token_mut();
+    fn update_learners(&mut self, context: &Context) -> Vec<SocketAddr> {
+        let Token { learners, pinned_seq, is_transfer_advancing, .. } = self.circulation.get_token_mut();
         if self.ring.index == Some(0) {
             (*learners, *pinned_seq) = (self.planner.list_learner_slots(), self.planner.get_pinned_seq());
+            *is_transfer_advancing = self.planner.is_transfer_advancing(context);
+        }
+        if *is_transfer_advancing {
+            self.transfer_progress_at = context.now;
         }
         self.pinned_seq = *pinned_seq;
         learners

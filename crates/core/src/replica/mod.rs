@@ -7,6 +7,7 @@ mod incremental_drop;
 mod lease;
 mod member;
 mod submitted_records;
+mod succession;
 mod transfer;
 mod upstream;
 
@@ -22,7 +23,7 @@ use crate::host_list::HostList;
 use crate::item::Item;
 use crate::payload::PayloadExchange;
 use crate::record::ControlRecord;
-use crate::reformation::{Broadcast, Reformation};
+use crate::reformation::{Broadcast, Reformation, Witness};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{GenerationSettings, Sequencer};
 use crate::status::ReformationReason;
@@ -33,6 +34,7 @@ use incremental_drop::IncrementalDrop;
 use lease::NewVoters;
 pub(crate) use lease::{estimate_voter_wait, get_max_lease_duration};
 pub(crate) use member::Member;
+use succession::Succession;
 use transfer::Learner;
 #[cfg(test)]
 pub(crate) use transfer::Part;
@@ -118,6 +120,8 @@ enum Stage {
         since: Time,
         /// Present until this daemon has the decision that removed it. The others may need its vote to repeat that.
         voter: Option<Box<Voter>>,
+        /// Present until a later ring is known to work.
+        succession: Option<Succession>,
     },
 }
 
@@ -134,6 +138,7 @@ pub(crate) struct Replica {
     /// The payloads of this daemon's last term as a replica, and when no daemon can need them any more.
     former_exchange: Option<(PayloadExchange, Time)>,
     pub lateness_meter: LatenessMeter,
+    pub witness: Witness,
     incremental_drop: IncrementalDrop,
 }
 
@@ -147,6 +152,7 @@ impl Replica {
             min_feed_number: 0,
             former_exchange: None,
             lateness_meter: LatenessMeter::default(),
+            witness: Witness::default(),
             incremental_drop: IncrementalDrop::default(),
         }
     }
@@ -162,6 +168,7 @@ impl Replica {
             members,
             retired: Vec::new(),
             link_reporter: None,
+            witness: None,
             reason: ReformationReason::Founding,
         };
         let mut sequencer = Sequencer::new(generation, counter, hosts);
@@ -215,6 +222,20 @@ impl Replica {
             Stage::Follower(follower) => follower.is_working(context),
             Stage::Member(member) => member.is_working(context),
             _ => false,
+        }
+    }
+
+    /// Whether this daemon has left the ring, and the next one may still need it.
+    pub fn is_awaiting_successor(&self) -> bool {
+        matches!(self.stage, Stage::Retired { succession: Some(_), .. })
+    }
+
+    /// Returns when this daemon's replacement last made progress, if the ring still needs this daemon.
+    pub fn get_replacement_progress_time(&self) -> Option<Time> {
+        match &self.stage {
+            Stage::Member(member) => Some(member.transfer_progress_at),
+            Stage::Retired { since, succession: Some(_), .. } => Some(*since),
+            _ => None,
         }
     }
 
@@ -290,10 +311,16 @@ impl Replica {
         if let RingMessage::RepairRequest(entries) = message {
             ring.handle_repair_request(context, source, &entries);
         } else if let Stage::Member(member) = &mut self.stage {
+            if matches!(message, RingMessage::RotationQuery) && member.circulation.summary.is_some() {
+                context.send_control(source, &member.ring.wrap_message(RingMessage::RotationReply));
+            }
             member.handle_message(context, sender_index, message);
+        } else if let (Stage::Retired { succession, voter: None, .. }, RingMessage::RotationReply) =
+            (&mut self.stage, &message)
+        {
+            *succession = None;
         } else if let Stage::Retired { ring, voter: Some(voter), .. } = &mut self.stage
             && let RingMessage::Reformation(message) = message
-            && sender_index < ring.get_member_count()
         {
             voter.reformation.handle_message(context, ring, &voter.circulation, sender_index, message);
         }
@@ -355,7 +382,12 @@ impl Replica {
             Stage::Member(member) => {
                 self.discard_upstream(context, member.upstream);
                 let voter = Voter { reformation: member.reformation, circulation: member.circulation };
-                Stage::Retired { ring: Box::new(member.ring), since: context.now, voter: Some(Box::new(voter)) }
+                Stage::Retired {
+                    ring: Box::new(member.ring),
+                    since: context.now,
+                    voter: Some(Box::new(voter)),
+                    succession: Some(Succession::default()),
+                }
             }
             Stage::Follower(follower) => {
                 self.discard_upstream(context, follower.upstream);
@@ -379,6 +411,9 @@ impl Replica {
         if self.get_member().is_some_and(|member| member.ring.config.epoch < epoch) {
             let stage = std::mem::take(&mut self.stage);
             self.stage = self.end_stage(context, stage);
+            if let Stage::Retired { succession, .. } = &mut self.stage {
+                *succession = None;
+            }
         }
     }
 
@@ -512,7 +547,8 @@ impl Replica {
                 }
                 false
             }
-            Stage::Retired { ring, since, voter } => {
+            Stage::Retired { ring, since, voter, succession } => {
+                succession.iter_mut().for_each(|succession| succession.poll_query(context, ring));
                 if context.now - *since < context.get_duration(Timeouts::MIN_SILENCE_LIMIT) {
                     ring.report_own_stall(context);
                 }

@@ -107,6 +107,10 @@ pub(crate) struct Transfer {
     pub slot: Slot,
     pub channel: Channel,
     pub started_at: Time,
+    /// When the learner last acknowledged a part of the snapshot.
+    pub progress_at: Option<Time>,
+    /// The offset that it had acknowledged then, and the end of the snapshot's parts in the channel.
+    snapshot_offsets: Range<u64>,
     /// What remains of the snapshot before the items.
     parts: VecDeque<Part>,
     /// Whether the learner has been suspended or demoted before.
@@ -131,6 +135,8 @@ impl Transfer {
             slot,
             channel: Channel::new(Kind::TransferDown, learner.address, learner.incarnation, number),
             started_at: now,
+            progress_at: None,
+            snapshot_offsets: 0..0,
             parts: VecDeque::new(),
             has_failed,
             item_positions: Some(0..0),
@@ -176,8 +182,13 @@ impl Transfer {
 
     /// Without `has_link_capacity`, only a checkpoint that follows no unsent data is sent.
     pub fn poll_output(&mut self, context: &mut Context, ring: &Ring, store: &ItemStore, has_link_capacity: bool) {
-        if has_link_capacity {
+        let acked_offset = self.channel.sender.acked_offset.min(self.snapshot_offsets.end);
+        if acked_offset > self.snapshot_offsets.start {
+            (self.snapshot_offsets.start, self.progress_at) = (acked_offset, Some(context.now));
+        }
+        if has_link_capacity && self.item_positions.is_some() {
             self.write_snapshot(store);
+            self.snapshot_offsets.end = self.channel.sender.get_end_offset();
         }
         let has_unsent_data = self.channel.sender.sent_offset < self.channel.sender.get_end_offset();
         self.poll_checkpoint(context, ring);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::datagram::Identity;
 use crate::record::{ControlRecord, RingChange};
+use crate::reformation::WITNESS_INDEX;
 use crate::status::ReformationReason;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,11 +36,16 @@ pub(crate) struct RingConfig {
     pub reason: ReformationReason,
     /// The incarnation that last reported that it could not reach its successor.
     pub link_reporter: Option<u64>,
+    /// A daemon outside a ring of two that votes in its reformation.
+    pub witness: Option<Peer>,
 }
 
 impl RingConfig {
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_DAEMON_COUNT).contains(&self.members.len()) && self.cut_seq < u64::MAX / 2 && self.epoch < u32::MAX
+        (1..=MAX_DAEMON_COUNT).contains(&self.members.len())
+            && self.cut_seq < u64::MAX / 2
+            && self.epoch < u32::MAX
+            && (self.witness.is_none() || self.members.len() == WITNESS_INDEX)
     }
 
     /// The `seq` of the entry that announces this epoch. The decision commits it.
@@ -51,6 +57,10 @@ impl RingConfig {
         let members = self.members.iter().map(|member| member.incarnation).collect();
         let change = RingChange { epoch: self.epoch, reason: self.reason, members, retired: self.retired.clone() };
         ControlRecord::RingChange(change).encode()
+    }
+
+    pub fn count_voters(&self) -> usize {
+        self.members.len() + usize::from(self.witness.is_some())
     }
 
     pub fn find_member(&self, incarnation: u64) -> Option<usize> {

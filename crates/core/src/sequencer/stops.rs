@@ -57,7 +57,9 @@ impl Sequencer {
         let iterate_running = || self.all_daemons.iterate_slots().filter(|&slot| !self.stops.stopping.contains(slot));
         let ends_quorum = !self.hosts.is_majority(iterate_running().filter(|&slot| self.is_voter(slot)).count());
         let stage = self.compute_stop_stage(ends_quorum);
-        let state = StopState { stage, running_count: iterate_running().count(), ends_quorum };
+        let is_minority =
+            self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
+        let state = StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority };
         if self.stops.state.is_none_or(|(previous, _)| previous != state) {
             self.emit_cluster_item_to(ClusterItem::Stop(state), self.stops.stopping.clone());
             self.stops.state = Some((state, self.position));

@@ -32,6 +32,7 @@ mod quorum_lease;
 mod random_delays;
 mod record_forwarding;
 mod replicas;
+mod ring_handover;
 mod ring_redundancy;
 mod seeds;
 mod slow_catch_up;

@@ -154,11 +154,11 @@ fn promoted_member_fetches_its_old_gaps_from_the_leader() {
         let transfer_rule = LinkRule::impair_inbound(&loaded.leaves[1..], Filter::Kind("TransferDown"), BLOCKED);
         loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
         loaded.simulation.cluster.inject_fault(Fault::Crash(members[1..].to_vec()));
-        loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), SECOND).expect("a transfer starts");
-        loaded.simulation.run_for(85 * MILLISECOND);
-        // The member asks for its removal one `suspicion_timeout` later, which is 35 ms after the gaps begin.
+        loaded.simulation.run_until_trigger(Trigger::Datagram("Decided"), SECOND).expect("the ring reforms");
+        // The transfer starts 310 ms after that. The member asks for its removal 185 ms later, 35 ms after the gaps begin.
+        loaded.simulation.run_for(195 * MILLISECOND);
         loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
-        loaded.simulation.run_for(65 * MILLISECOND);
+        loaded.simulation.run_for(265 * MILLISECOND);
         let gaps = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![
             LinkRule::impair_inbound(&[learner], Filter::Kind("Entry"), Impairment::Loss(0.02)),
             LinkRule::impair_outbound(&[learner], Filter::Kind("RepairRequest"), BLOCKED),

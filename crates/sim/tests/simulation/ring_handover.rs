@@ -1,0 +1,215 @@
+//! A graceful stop of a minority hands the ring to running daemons, and disconnects no client of those.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
+    WorkloadParameters, parse_host_name,
+};
+
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
+};
+
+const ZONE_COUNT: usize = 2;
+
+/// Starts 21 replicas in 2 zones, and returns the hosts of the zone with a minority of them.
+fn start_zones(seed: u64) -> (LoadedCluster, Vec<HostIndex>) {
+    let parameters = Parameters { seed, failure_domain_count: ZONE_COUNT, ..build_parameters(21) };
+    (LoadedCluster::start_default(parameters), (1..21).step_by(ZONE_COUNT).collect())
+}
+
+fn list_promoted_hosts(outcome: &Outcome) -> BTreeSet<HostIndex> {
+    let names = outcome.list_events().flat_map(|reported| match &reported.event {
+        Event::Reformation { added, .. } => added.as_slice(),
+        _ => &[],
+    });
+    names.map(|name| parse_host_name(name)).collect()
+}
+
+fn wait_for_exits(simulation: &mut Simulation, hosts: &[HostIndex], timeout: Duration) -> Duration {
+    let have_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
+    simulation.wait_until("the daemons exit", timeout, have_exited)
+}
+
+/// Runs long enough for the notices of a lost generation, and asserts that only `hosts` were affected.
+#[track_caller]
+fn assert_generation_survives(mut loaded: LoadedCluster, hosts: &[HostIndex]) -> Outcome {
+    let generation_count = |cluster: &Cluster| {
+        cluster.events.iter().filter(|each| matches!(each.event, Event::GenerationAbandoned { .. })).count()
+    };
+    let initial_count = generation_count(&loaded.simulation.cluster);
+    loaded.simulation.get_workload_mut().mean_interval = 50 * MILLISECOND;
+    loaded.simulation.run_for(loaded.simulation.cluster.parameters.settings.removal_timeout + SECOND);
+    assert_eq!(generation_count(&loaded.simulation.cluster), initial_count, "a daemon has left the generation");
+    let outcome = loaded.finish_without_healing();
+    let disconnected = outcome.list_disconnected_hosts();
+    assert!(disconnected.iter().all(|host| hosts.contains(host)), "clients of {disconnected:?} were disconnected");
+    outcome
+}
+
+#[test]
+fn stop_of_a_zone_promotes_none_of_its_followers() {
+    let (mut loaded, zone) = start_zones(0);
+    // A follower whose requests are still unordered has reported its stop, but has not asked for its removal.
+    let followers = Vec::from_iter(zone.iter().copied().filter(|host| !loaded.ring.contains(host)));
+    let members = Vec::from_iter(zone.iter().copied().filter(|host| loaded.ring.contains(host)));
+    loaded.simulation.cluster.inject_fault(Fault::Stop(zone.clone()));
+    loaded.simulation.run_for(80 * MILLISECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&followers, Filter::Kind("FeedUp"), delay);
+    loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule.reverse_direction()]));
+    wait_for_exits(&mut loaded.simulation, &members, 3 * SECOND);
+    let promoted = list_promoted_hosts(&assert_generation_survives(loaded, &zone));
+    assert!(!promoted.is_empty() && promoted.iter().all(|host| !zone.contains(host)), "promoted = {promoted:?}");
+}
+
+#[test]
+fn crashed_followers_are_not_promoted() {
+    for seed in 0..3 {
+        let (mut loaded, zone) = start_zones(seed);
+        let (members, followers): (Vec<_>, Vec<_>) = zone.iter().partition(|host| loaded.ring.contains(host));
+        // The leader's next plan precedes the suspension of the followers, however long a stop waits.
+        let time_to_plan = {
+            let (mut rehearsal, _) = start_zones(seed);
+            let start = rehearsal.simulation.cluster.get_time();
+            rehearsal.simulation.cluster.inject_fault(Fault::Stop(members.clone()));
+            rehearsal.simulation.run_until_trigger(Trigger::Datagram("Prepare"), SECOND).expect("the ring reforms");
+            rehearsal.simulation.cluster.get_time() - start
+        };
+        loaded.simulation.cluster.inject_fault(Fault::Stop(members));
+        loaded.simulation.run_for(time_to_plan - 50 * MILLISECOND);
+        loaded.simulation.cluster.inject_fault(Fault::Crash(followers));
+        let promoted = list_promoted_hosts(&assert_generation_survives(loaded, &zone));
+        assert!(!promoted.is_empty() && promoted.iter().all(|host| !zone.contains(host)), "promoted = {promoted:?}");
+    }
+}
+
+#[test]
+fn stopping_member_repeats_the_decision_until_its_successor_has_it() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(3, 1));
+    let member = loaded.ring.clone();
+    loaded.simulation.cluster.inject_fault(Fault::Stop(member.clone()));
+    loaded.run_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Decided"), BLOCKED)]), 3 * SECOND);
+    wait_for_exits(&mut loaded.simulation, &member, SECOND);
+    assert_generation_survives(loaded, &member);
+}
+
+#[test]
+fn stopping_members_wait_while_a_transfer_advances() {
+    let mut parameters = disable_followers(build_ring_parameters(7, 3));
+    parameters.settings.removal_timeout = 2 * SECOND;
+    parameters.tuning.max_membership_count = 50_000;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let client = simulation.cluster.connect_client(leaves[0], "member").unwrap();
+    for numbers in Vec::from_iter(0..48_000).chunks(2000) {
+        numbers.iter().for_each(|number| simulation.cluster.join_group(client, &format!("{number:0>200}")));
+        simulation.wait_until("the joins are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(client) == 0);
+    }
+    let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(7));
+    let members = loaded.ring.clone();
+    let capacity = LinkCapacity { bytes_per_microsecond: 13, transmit_queue_bytes: 256 << 10 };
+    loaded.simulation.cluster.inject_fault(Fault::SlowLink(members.clone(), capacity));
+    loaded.simulation.cluster.inject_fault(Fault::Stop(members.clone()));
+    let duration = wait_for_exits(&mut loaded.simulation, &members, 60 * SECOND);
+    assert_generation_survives(loaded, &members);
+    assert!(duration > 4 * SECOND, "the handover took {duration:?}, which is below twice removal_timeout");
+}
+
+#[test]
+fn stopping_members_leave_a_smaller_ring_if_no_transfer_advances() {
+    let mut loaded = LoadedCluster::start_default(disable_followers(build_ring_parameters(12, 3)));
+    let members = loaded.ring[1..].to_vec();
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    let transfer_loss = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    loaded.simulation.cluster.inject_fault(Fault::Stop(members.clone()));
+    wait_for_exits(&mut loaded.simulation, &members, 10 * SECOND);
+    loaded.simulation.cluster.heal_fault(transfer_loss);
+    assert_generation_survives(loaded, &members);
+}
+
+#[test]
+fn stop_of_a_minority_waits_for_the_suspended_hosts_that_the_quorum_needs() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, 3));
+    let (members, paused) = (loaded.ring.clone(), loaded.leaves[0]);
+    let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(vec![paused]));
+    loaded.simulation.run_for(500 * MILLISECOND);
+    loaded.simulation.cluster.inject_fault(Fault::Stop(members.clone()));
+    loaded.simulation.run_for(6 * SECOND);
+    loaded.simulation.cluster.heal_fault(pause);
+    wait_for_exits(&mut loaded.simulation, &members, 3 * SECOND);
+    let outcome = assert_generation_survives(loaded, &members);
+    assert_eq!(outcome.count_events(|event| matches!(event, Event::QuorumChange { .. })), 0);
+}
+
+#[test]
+fn no_daemon_leaves_a_cluster_stop_while_a_later_report_is_delayed() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
+    let hosts = [loaded.leaves.clone(), loaded.ring.clone()].concat();
+    loaded.simulation.cluster.inject_fault(Fault::Stop(hosts[..1].to_vec()));
+    for &host in &hosts[1..] {
+        loaded.simulation.run_for(29 * MILLISECOND);
+        assert_eq!(loaded.simulation.cluster.list_running_hosts().len(), 9, "before the signal to d{host}");
+        loaded.simulation.run_for(70 * MILLISECOND);
+        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+        // The first 3 reports are lost, which delays the next signal no more than it must.
+        let rule = LinkRule::impair_all(Filter::Kind("Removed"), BLOCKED);
+        if host == hosts[1] {
+            loaded.run_fault(Fault::Noise(vec![rule]), 50 * MILLISECOND);
+        }
+    }
+    wait_for_exits(&mut loaded.simulation, &hosts, SECOND);
+    loaded.finish_run();
+}
+
+#[test]
+fn three_hosts_have_a_complete_ring_soon_after_repeated_pauses() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(3));
+    let host = loaded.ring[2];
+    for _ in 0..6 {
+        loaded.run_fault(Fault::Pause(vec![host]), 600 * MILLISECOND);
+        loaded.simulation.run_for(100 * MILLISECOND);
+        loaded.simulation.wait_until("the ring is complete", 1500 * MILLISECOND, Cluster::is_formed);
+    }
+    let crashed = loaded.ring[..1].to_vec();
+    loaded.simulation.cluster.inject_fault(Fault::Crash(crashed.clone()));
+    assert_generation_survives(loaded, &crashed);
+}
+
+#[test]
+fn three_hosts_with_a_broken_link_tolerate_the_crash_of_either_end() {
+    for [first, second] in [[0, 1], [1, 2], [2, 0]] {
+        let mut loaded = LoadedCluster::start_default(build_parameters(3));
+        let ends = [loaded.ring[first], loaded.ring[second]];
+        let rules = LinkRule::impair_pair(ends[0], ends[1], Filter::All, BLOCKED).add_reverse_direction();
+        loaded.simulation.cluster.inject_fault(Fault::Noise(rules));
+        loaded.simulation.run_for(3 * SECOND);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        let crashed = [*ends.iter().find(|host| ring.contains(host)).expect("one end is a member")];
+        loaded.simulation.cluster.inject_fault(Fault::Crash(crashed.to_vec()));
+        assert_generation_survives(loaded, &crashed);
+    }
+}
+
+#[test]
+fn zones_that_cannot_reach_each_other_cause_few_reformations() {
+    let mut loaded = LoadedCluster::start_default(Parameters { failure_domain_count: 3, ..build_parameters(30) });
+    let leader_zone = loaded.ring[0] % 3;
+    let [first, second] = [1, 2].map(|offset| Vec::from_iter(((leader_zone + offset) % 3..30).step_by(3)));
+    let pairs = first.iter().flat_map(|&source| second.iter().map(move |&destination| (source, destination)));
+    let rules = pairs.flat_map(|(source, destination)| {
+        LinkRule::impair_pair(source, destination, Filter::All, BLOCKED).add_reverse_direction()
+    });
+    let fault = loaded.simulation.cluster.inject_fault(Fault::Links(rules.collect()));
+    loaded.simulation.run_for(4 * SECOND);
+    let get_epoch = |cluster: &Cluster| cluster.iterate_nodes().map(|node| node.get_status().ring_epoch).max().unwrap();
+    let epoch = get_epoch(&loaded.simulation.cluster);
+    loaded.simulation.run_for(10 * SECOND);
+    assert_eq!(get_epoch(&loaded.simulation.cluster), epoch, "the ring has reformed after the first 4 s");
+    loaded.simulation.cluster.heal_fault(fault);
+    loaded.finish_run();
+}
