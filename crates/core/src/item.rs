@@ -33,6 +33,8 @@ pub(crate) const JOIN_REFUSED_ITEM: u8 = 0x85;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QuorumState {
     pub has_quorum: bool,
+    /// Whether the generation can never have a quorum again, because another may have ordered meanwhile.
+    pub has_ended: bool,
     pub host_count: usize,
     pub hosts_digest: u64,
     /// Whether the quorum also needs a majority of the founder's `previous_hosts`.
@@ -81,7 +83,17 @@ pub(crate) struct StopState {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AdmissionState {
+    /// See [`Identity::presence_position`](crate::datagram::Identity::presence_position).
+    pub presence_position: u64,
+    /// Inclusive. They contain the ids of the connections that have missed a message to their direct address.
+    pub missed_id_ranges: Vec<(u64, u64)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ClusterItem {
+    /// The first item of each stream.
+    Admission(AdmissionState),
     Quorum(QuorumState),
     /// The list that the generation uses for quorum, after each change, and after the admission of a daemon with another.
     Hosts(HostList),

@@ -35,13 +35,25 @@ pub(crate) struct Lifecycle {
     /// When it last was, or when its clients last got a notice.
     pub available_at: Time,
     pub host_change: HostChange,
+    /// The last generation that has admitted this process, and its `presence_position` there.
+    presence: Option<(u64, u64)>,
 }
 
 impl Lifecycle {
     pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
         let phase = Phase::Searching(Discovery::new(now, hosts.len()));
         let host_change = HostChange::new(&hosts);
-        Self { phase, hosts, admission, clients, stop: None, is_available: false, available_at: now, host_change }
+        Self {
+            phase,
+            hosts,
+            admission,
+            clients,
+            stop: None,
+            is_available: false,
+            available_at: now,
+            host_change,
+            presence: None,
+        }
     }
 
     pub fn get_participant(&self) -> Option<&Participant> {
@@ -106,14 +118,11 @@ impl Lifecycle {
                 discovery.handle_redirect(context, applicant, member)
             }
             (Control::Offer { generation, position }, Phase::Searching(_)) => {
-                self.phase = Phase::Participating(Box::new(Participant::new(
-                    context,
-                    applicant,
-                    &self.clients,
-                    source,
-                    generation,
-                    position,
-                )));
+                let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
+                if let Some((_, position)) = self.presence.filter(|&(previous, _)| previous == generation) {
+                    participant.identity.presence_position = position;
+                }
+                self.phase = Phase::Participating(Box::new(participant));
             }
             (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
@@ -148,8 +157,13 @@ impl Lifecycle {
                 && context.check_deadline(participant.get_quorum_deadline(context));
             // A stopping daemon can submit its requests to another generation only if this one has seen none.
             let can_search = self.stop.is_none() || !participant.delivery.has_seen_quorum;
+            // The replicas first pass the item on.
+            let has_ended = (participant.delivery.ended_at)
+                .is_some_and(|time| context.check_deadline(time + context.get_duration(Timeouts::UPSTREAM_SILENCE)));
             if (participant.is_removed || has_failed) && can_search {
                 self.abandon_generation(context, NoticeReason::DaemonRemoved);
+            } else if has_ended && can_search {
+                self.abandon_generation(context, NoticeReason::NoQuorum);
             }
         }
         if self.stop.is_some() {
@@ -178,8 +192,16 @@ impl Lifecycle {
             let (generation, was_removed) = (participant.generation, participant.is_removed);
             context.output.report_event(Event::GenerationAbandoned { generation, was_removed });
         }
+        if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
+            // Daemons that return after their timeout must not keep a generation without a quorum alive.
+            self.presence = None;
+        } else if let Some(position) = participant.delivery.presence_position {
+            self.presence = Some((participant.generation, position));
+        }
         if participant.delivery.has_seen_quorum {
             self.clients.end_clients(context.output, reason);
+            // The sequencer tells the connections of two incarnations apart by their ids.
+            self.clients.restart_ids(context.random.u64(..));
             self.available_at = context.now;
         }
         self.is_available = false;

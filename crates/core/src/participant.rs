@@ -1,5 +1,6 @@
 //! One incarnation of a daemon, from its request for admission until it leaves the generation.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::timeouts::Timeouts;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
 const CONTACT_CANDIDATE_COUNT: usize = 3;
+/// The limit of `Participant::other_generations`.
+const MAX_OTHER_GENERATION_COUNT: usize = 64;
 
 pub(crate) struct Participant {
     pub generation: u64,
@@ -44,6 +47,8 @@ pub(crate) struct Participant {
     pub is_removed: bool,
     /// Whether this process is known to be behind its own past. It then consumes and submits nothing.
     is_rolled_back: bool,
+    /// The generations whose [`Control::ActiveGeneration`] has ended this ring member's lease, latest first.
+    other_generations: VecDeque<u64>,
 }
 
 impl Participant {
@@ -68,6 +73,7 @@ impl Participant {
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
             offer_position,
+            presence_position: u64::MAX,
             proposal: applicant.proposal,
         };
         Self {
@@ -87,6 +93,7 @@ impl Participant {
             is_refused: false,
             is_removed: false,
             is_rolled_back: false,
+            other_generations: VecDeque::new(),
         }
     }
 
@@ -195,7 +202,7 @@ impl Participant {
                 self.announce_generation(context, source)
             }
             (Control::ActiveGeneration(generation), Some(_)) if generation != self.generation => {
-                context.expire_leases()
+                self.record_other_generation(context, generation)
             }
             (Control::ActiveGeneration(generation), None) if generation != self.generation => {
                 if let Some(member) = self.find_member_address().filter(|_| self.replica.get_upstream().is_some()) {
@@ -257,6 +264,20 @@ impl Participant {
         }
     }
 
+    /// Ends the lease once for each generation. A renewal shows that it belongs to another cluster, or that it has lost a
+    /// majority and cannot order again.
+    fn record_other_generation(&mut self, context: &mut Context, generation: u64) {
+        if !self.other_generations.contains(&generation) {
+            self.other_generations.truncate(MAX_OTHER_GENERATION_COUNT - 1);
+            self.other_generations.push_front(generation);
+            context.expire_leases();
+        }
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back || self.replica.is_rolled_back()
+    }
+
     /// Answers a replica that counts on an earlier incarnation of this daemon.
     pub fn announce_generation(&self, context: &mut Context, member: SocketAddr) {
         if self.delivery.has_quorum() {
@@ -284,13 +305,13 @@ impl Participant {
                 .filter(|_| context.now - self.heard_at < context.get_duration(Timeouts::CONTACT_SILENCE))
                 .map(Control::Redirect),
         };
-        if let Some(referral) = referral {
+        if let Some(referral) = referral.filter(|_| self.delivery.ended_at.is_none()) {
             context.send_control(destination, &referral);
         }
     }
 
     pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
-        if self.is_rolled_back || self.replica.is_rolled_back() {
+        if self.is_rolled_back() {
             // The lost past may have submitted the clients' requests, so the next incarnation must not.
             self.delivery.has_seen_quorum = true;
             if !std::mem::replace(&mut self.is_removed, true) {

@@ -31,6 +31,8 @@ pub(crate) struct Identity {
     pub is_leaf_only: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
+    /// The process has been in no other generation since this position. The sequencer lowers it to that of the admission.
+    pub presence_position: u64,
     pub proposal: SettingsProposal,
 }
 
@@ -48,6 +50,7 @@ impl Identity {
             first_connection_id: 0,
             is_leaf_only: false,
             offer_position: 0,
+            presence_position: u64::MAX,
             proposal: Default::default(),
         }
     }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use ordercast_wire::Reader;
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
+use ordercast_wire::event::{MESSAGE_FRAME, NoticeReason, VIEW_FRAME, ViewCause};
 use ordercast_wire::frame::{peek_frame, split_frame};
 use smallvec::SmallVec;
 
@@ -59,6 +59,10 @@ pub(crate) struct Delivery {
     pub hosts: HostList,
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
+    /// See [`AdmissionState::presence_position`](crate::item::AdmissionState::presence_position).
+    pub presence_position: Option<u64>,
+    /// When an item has stated that the generation has ended.
+    pub ended_at: Option<Time>,
     pub is_suspended: bool,
     pub settings: SettingsExchange,
     pub ring: Option<RingState>,
@@ -233,7 +237,12 @@ impl Delivery {
 
     fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut Clients, item: ClusterItem) {
         match item {
+            ClusterItem::Admission(state) => {
+                self.presence_position = Some(state.presence_position);
+                end_clients_in_ranges(context, clients, &state.missed_id_ranges);
+            }
             ClusterItem::Quorum(quorum) => {
+                self.ended_at = self.ended_at.or(quorum.has_ended.then_some(context.now));
                 if quorum.has_quorum != self.has_quorum() {
                     context.output.report_event(Event::QuorumChange { has_quorum: quorum.has_quorum });
                     clients.origin.restart_submission();
@@ -275,6 +284,16 @@ impl Delivery {
                 context.output.report_event(event);
             }
         }
+    }
+}
+
+/// Gives a notice to each client whose connection id is in one of `id_ranges`. Its requests are still ordered.
+fn end_clients_in_ranges(context: &mut Context, clients: &mut Clients, id_ranges: &[(u64, u64)]) {
+    let ids = (0..).map(|offset| clients.first_id.wrapping_add(offset)).take_while(|&id| clients.is_local(id));
+    let ids = ids.filter(|id| id_ranges.iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(id)));
+    for client in Vec::from_iter(ids.filter_map(|id| clients.find_connection(id)?.client)) {
+        clients.disconnect_client(client, ViewCause::Disconnect);
+        context.output.end_client(client, NoticeReason::DaemonRemoved);
     }
 }
 

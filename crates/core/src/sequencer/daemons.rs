@@ -2,6 +2,7 @@
 
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::limits::{DAEMON_GROUP, MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
+use serde::{Deserialize, Serialize};
 
 use super::{Change, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
@@ -14,6 +15,14 @@ use crate::status::{Event, RemovalReason, SuspensionReason};
 
 /// The backoff before a resumption doubles with each failure up to this one.
 pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Removal {
+    name: String,
+    position: u64,
+    /// See [`Daemon::get_bound_connection_id`].
+    pub bound_connection_id: Option<u64>,
+}
 
 pub(crate) struct Daemon {
     pub identity: Identity,
@@ -120,8 +129,8 @@ impl Sequencer {
             }
             None if self.slots_by_name.len() >= MAX_DAEMON_COUNT => return false,
             None => {
-                let removal = self.removals.iter().rfind(|(name, _)| *name == identity.name);
-                removal.map_or(self.forgotten_removal_position, |(_, position)| *position)
+                let removal = self.removals.iter().rfind(|removal| removal.name == identity.name);
+                removal.map_or(self.forgotten_removal_position, |removal| removal.position)
             }
         };
         identity.offer_position >= changed_position
@@ -130,7 +139,7 @@ impl Sequencer {
             && self.find_slot(identity.incarnation).is_none()
     }
 
-    pub(super) fn admit_daemon(&mut self, identity: Identity) {
+    pub(super) fn admit_daemon(&mut self, mut identity: Identity) {
         if !self.can_admit(&identity) {
             return;
         }
@@ -155,6 +164,8 @@ impl Sequencer {
         self.all_daemons.insert(slot);
         self.suspended_member_slots.remove(slot);
         self.acked_positions[index] = self.position;
+        identity.presence_position = identity.presence_position.min(self.position + 1);
+        self.continuity.record_admission(identity.presence_position);
         self.daemons[index] = Some(Daemon {
             admitted_position: self.position + 1,
             is_confirmed: false,
@@ -181,6 +192,7 @@ impl Sequencer {
             identity,
         });
         self.attach_new_daemon(slot);
+        self.begin_stream(slot);
         self.send_settings(slot);
         if !self.get_daemon(slot).is_host_list_checked {
             self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
@@ -213,12 +225,13 @@ impl Sequencer {
                 daemon.consumed_position = daemon.consumed_position.max(consumed_position);
                 if !std::mem::replace(&mut daemon.is_confirmed, true) {
                     has_confirmation = true;
+                    self.forget_early_connections(slot);
                     self.record_new_voter(slot);
                 }
             }
         }
         self.update_acked_floor();
-        if has_confirmation {
+        if self.extend_continuity() || has_confirmation {
             self.update_quorum();
         }
     }
@@ -307,6 +320,7 @@ impl Sequencer {
 
     fn free_slot(&mut self, slot: Slot) {
         let Some(daemon) = self.daemons[usize::from(slot)].take() else { return };
+        let bound_connection_id = daemon.get_bound_connection_id();
         let Identity { name, incarnation, address, .. } = daemon.identity;
         self.slots_by_incarnation.remove(&incarnation);
         self.slots_by_name.remove(&name);
@@ -318,9 +332,9 @@ impl Sequencer {
         if daemon.replica_position > 0 {
             self.effects.changes.push(Change::ReplicasChanged);
         }
-        self.removals.push_back((name, self.position));
+        self.removals.push_back(Removal { name, position: self.position, bound_connection_id });
         if self.removals.len() > MAX_DAEMON_COUNT {
-            self.forgotten_removal_position = self.removals.pop_front().map_or(0, |(_, position)| position);
+            self.forgotten_removal_position = self.removals.pop_front().map_or(0, |removal| removal.position);
         }
         self.effects.changes.push(Change::Removed { slot, incarnation, address });
     }

@@ -3,12 +3,14 @@
 //! It turns records into items, each with a position and a set of destination daemons. It reads no clock, and never
 //! iterates over a hash map where the order matters.
 
+mod continuity;
 mod corruption;
 mod daemons;
 mod departures;
 mod descriptors;
 mod digest;
 mod divergence;
+mod early_connections;
 mod eligibility;
 mod export;
 mod fan_out;
@@ -45,12 +47,15 @@ use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, spli
 use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
+use continuity::Continuity;
 pub use corruption::Corruption;
+use daemons::Removal;
 pub(crate) use daemons::{Daemon, MAX_BACKOFF_FAILURE_COUNT};
 pub(crate) use departures::DEPARTURE_STEP_INTERVAL;
 use departures::Departures;
 use divergence::Checkpoints;
 pub(crate) use divergence::Divergence;
+use early_connections::EarlyConnections;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
@@ -106,6 +111,7 @@ pub(crate) struct Sequencer {
     pub previous_hosts: Option<HostList>,
     host_list_users: Vec<HostListUsers>,
     pub has_quorum: bool,
+    continuity: Continuity,
     /// The active daemons that count for quorum.
     pub voter_count: usize,
     pub non_voting_members: NonVotingMembers,
@@ -128,10 +134,11 @@ pub(crate) struct Sequencer {
     pub replicas: Replicas,
     /// Whether the followers have changed within the present record.
     is_topology_stale: bool,
-    /// The names of recently removed daemons with the positions of their removals, oldest first.
-    removals: VecDeque<(String, u64)>,
+    /// The recently removed daemons, oldest first.
+    removals: VecDeque<Removal>,
     /// The position of the latest removal that `removals` no longer lists.
     forgotten_removal_position: u64,
+    early_connections: EarlyConnections,
     /// A snapshot has them separately; see [`Export`].
     groups: GroupTable<Group>,
     /// A learner derives them from the groups.
@@ -162,6 +169,7 @@ impl Sequencer {
             previous_hosts: None,
             host_list_users: Vec::new(),
             has_quorum: false,
+            continuity: Continuity::default(),
             voter_count: 0,
             non_voting_members: NonVotingMembers::default(),
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
@@ -179,6 +187,7 @@ impl Sequencer {
             is_topology_stale: false,
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
+            early_connections: EarlyConnections::default(),
             groups: GroupTable::default(),
             connections: Connections::new(),
             group_indexes: GroupIndexes::default(),
@@ -300,7 +309,7 @@ impl Sequencer {
         let encoded_member = &body[..body.len() - reader.0.len()];
         match record_type {
             RecordType::Message => {
-                let destinations = self.route_message(Route::decode(&body)?);
+                let destinations = self.address_message(Route::decode(&body)?);
                 // A message that reaches its origin also confirms the request.
                 let reaches_origin = destinations.contains(origin);
                 match safe_id {

@@ -24,8 +24,17 @@ impl Sequencer {
     /// A daemon that was admitted with another list can come from a generation that has adopted that list. It counts
     /// only once its proposal is ordered, which proves that this generation has a quorum without it.
     pub fn is_voter(&self, slot: Slot) -> bool {
-        let can_vote = |daemon: &Daemon| daemon.is_confirmed && daemon.is_configured && daemon.is_host_list_checked;
-        self.is_responsive(slot) && self.find_daemon(slot).is_some_and(can_vote)
+        self.find_voting_daemon(slot).is_some_and(|daemon| daemon.is_configured)
+    }
+
+    /// Returns the daemon in `slot`, if it counts for every list that has its name.
+    fn find_voting_daemon(&self, slot: Slot) -> Option<&Daemon> {
+        self.find_daemon(slot).filter(|daemon| {
+            daemon.is_confirmed
+                && daemon.is_host_list_checked
+                && self.continuity.covers_daemon(daemon)
+                && self.is_responsive(slot)
+        })
     }
 
     pub fn set_previous_hosts(&mut self, hosts: &[Host]) {
@@ -44,10 +53,7 @@ impl Sequencer {
     }
 
     fn is_previous_voter(&self, previous_hosts: &HostList, slot: Slot) -> bool {
-        let can_vote = |daemon: &Daemon| {
-            daemon.is_confirmed && daemon.is_host_list_checked && previous_hosts.contains(&daemon.identity.name)
-        };
-        self.is_responsive(slot) && self.find_daemon(slot).is_some_and(can_vote)
+        self.find_voting_daemon(slot).is_some_and(|daemon| previous_hosts.contains(&daemon.identity.name))
     }
 
     /// Returns the index in `slots` up to which their daemons are a quorum.
@@ -95,8 +101,9 @@ impl Sequencer {
     fn find_agreed_hosts(&self) -> Option<HostList> {
         let hosts = self.iterate_voting_daemons().find_map(|daemon| daemon.proposed_hosts.as_ref())?;
         let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);
-        let count_listed =
-            || self.iterate_voting_daemons().filter(|daemon| hosts.contains(&daemon.identity.name)).count();
+        let is_listed =
+            |daemon: &&Daemon| hosts.contains(&daemon.identity.name) && self.continuity.covers_daemon(daemon);
+        let count_listed = || self.iterate_voting_daemons().filter(is_listed).count();
         (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
     }
 
@@ -151,6 +158,10 @@ impl Sequencer {
         let previous_state = self.get_quorum_state();
         self.voter_count = self.iterate_voters().count();
         self.has_quorum = self.find_quorum_index(self.all_daemons.iterate_slots()).is_some();
+        if self.has_quorum {
+            self.continuity.record_quorum(self.position);
+        }
+        self.update_continuity_loss();
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             self.adopt_hosts(hosts);
         }
@@ -166,6 +177,7 @@ impl Sequencer {
     pub(super) fn get_quorum_state(&self) -> QuorumState {
         QuorumState {
             has_quorum: self.has_quorum,
+            has_ended: self.continuity.is_lost,
             host_count: self.hosts.len(),
             hosts_digest: self.hosts.digest,
             is_joint: self.previous_hosts.is_some(),

@@ -20,6 +20,7 @@ struct SequencerFormat {
     previous_hosts: Option<HostList>,
     host_list_users: Vec<HostListUsers>,
     has_quorum: bool,
+    continuity: Continuity,
     voter_count: usize,
     non_voting_members: NonVotingMembers,
     ring: RingState,
@@ -38,8 +39,9 @@ struct SequencerFormat {
     replicas: Replicas,
     #[serde(skip)]
     is_topology_stale: bool,
-    removals: VecDeque<(String, u64)>,
+    removals: VecDeque<Removal>,
     forgotten_removal_position: u64,
+    early_connections: EarlyConnections,
     #[serde(skip)]
     groups: GroupTable<Group>,
     #[serde(skip)]

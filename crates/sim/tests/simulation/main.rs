@@ -13,6 +13,7 @@ mod floods;
 mod follower_faults;
 mod founding;
 mod full_links;
+mod generation_continuity;
 mod graceful_stop;
 mod group_table_limit;
 mod host_changes;

@@ -1,0 +1,73 @@
+//! Proves that no other generation has ordered since this one first had a quorum.
+//!
+//! Another generation orders only after a majority of the hosts has been in it at one time. A daemon is in no other
+//! generation from its `presence_position` until it consumes an item. So while such intervals of half of the hosts overlap
+//! without a gap, no majority was outside. A daemon counts for quorum only once the proof has reached its own interval.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Daemon, Sequencer};
+use crate::host_list::HostList;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Continuity {
+    /// No majority has been outside this generation up to this position. It is `None` before the first quorum, when no
+    /// connection is bound to the generation.
+    proven_position: Option<u64>,
+    /// The highest `presence_position` of any admitted daemon.
+    required_position: u64,
+    /// Whether the hosts that the proof does not cover are a majority. Too few witnesses then remain, for good.
+    pub is_lost: bool,
+}
+
+impl Continuity {
+    #[inline]
+    pub fn covers_daemon(&self, daemon: &Daemon) -> bool {
+        self.proven_position.is_none_or(|position| daemon.identity.presence_position <= position)
+    }
+
+    pub fn record_admission(&mut self, presence_position: u64) {
+        self.required_position = self.required_position.max(presence_position);
+    }
+
+    pub fn record_quorum(&mut self, position: u64) {
+        self.proven_position.get_or_insert(position);
+    }
+}
+
+impl Sequencer {
+    /// Returns the last position that half of `hosts` have consumed, as daemons that the proof covers.
+    fn find_witnessed_position(&self, hosts: &HostList) -> Option<u64> {
+        let witnesses = self.iterate_daemons().map(|(_, daemon)| daemon).filter(|daemon| {
+            // A higher position marks an incarnation that is behind its own past.
+            daemon.consumed_position <= self.position
+                && self.continuity.covers_daemon(daemon)
+                && hosts.contains(&daemon.identity.name)
+        });
+        let mut positions = Vec::from_iter(witnesses.map(|daemon| daemon.consumed_position));
+        let index = positions.len().checked_sub(hosts.len().div_ceil(2))?;
+        Some(*positions.select_nth_unstable(index).1)
+    }
+
+    /// Follows acknowledgements, and returns whether the proof covers a further daemon. Every daemon has an item for each
+    /// admission, so the proof needs no traffic.
+    pub(super) fn extend_continuity(&mut self) -> bool {
+        let Some(start_position) = self.continuity.proven_position else { return false };
+        let mut end_position = start_position;
+        while end_position < self.continuity.required_position && !self.continuity.is_lost {
+            let lists = std::iter::once(&self.hosts).chain(&self.previous_hosts);
+            let position = lists.map(|hosts| self.find_witnessed_position(hosts)).min().flatten();
+            let Some(position) = position.filter(|&position| position > end_position) else { break };
+            (self.continuity.proven_position, end_position) = (Some(position), position);
+        }
+        let is_added =
+            |daemon: &Daemon| (start_position + 1..=end_position).contains(&daemon.identity.presence_position);
+        end_position > start_position && self.iterate_daemons().any(|(_, daemon)| is_added(daemon))
+    }
+
+    pub(super) fn update_continuity_loss(&mut self) {
+        let is_uncovered = |daemon: &Daemon| daemon.is_configured && !self.continuity.covers_daemon(daemon);
+        let uncovered_count = self.iterate_daemons().filter(|(_, daemon)| is_uncovered(daemon)).count();
+        self.continuity.is_lost |= self.hosts.is_majority(uncovered_count);
+    }
+}

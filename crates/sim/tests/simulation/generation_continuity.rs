@@ -1,0 +1,143 @@
+//! A connection that stays open has missed nothing, neither in another generation nor before its daemon's admission.
+
+use ordercast_core::status::{Event, State};
+use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters};
+use ordercast_wire::request::Service;
+
+use crate::quorum_lease::send_periodically;
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+/// Returns a cluster of 11 hosts, 5 hosts that are a majority of its ring, and the other hosts.
+fn form_two_sides() -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
+    let mut simulation = Simulation::form_cluster(build_parameters(11));
+    simulation.run_for(SECOND);
+    let minority = simulation.cluster.list_ring_members()[..5].to_vec();
+    let majority = (0..11).filter(|host| !minority.contains(host)).collect();
+    (simulation, minority, majority)
+}
+
+fn count_open_connections(cluster: &Cluster, connections: &[ConnectionIndex]) -> usize {
+    connections.iter().filter(|&&connection| cluster.is_open(connection)).count()
+}
+
+#[test]
+fn replaced_generation_does_not_order_again_after_a_restart() {
+    let (mut simulation, minority, majority) = form_two_sides();
+    let old_senders = send_periodically(&mut simulation, &minority, 100 * MILLISECOND);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
+    simulation.cluster.restart_daemons(&majority);
+    let new_senders = send_periodically(&mut simulation, &majority, 2 * SECOND);
+    assert!(simulation.cluster.get_unconfirmed_count(new_senders[0]) < 10, "the new generation does not order");
+    simulation.cluster.heal_fault(partition);
+    simulation.cluster.inject_fault(Fault::Partition([&minority[..], &majority[..1]].concat()));
+    simulation.cluster.restart_daemons(&majority[..1]);
+    assert!(simulation.cluster.send_message(old_senders[0], Service::Agreed, &["g0"], 10));
+    simulation.run_for(2 * SECOND);
+    let [old_generation, joined_generation] =
+        [minority[0], majority[0]].map(|host| simulation.cluster.get_status(host).generation);
+    assert_eq!(joined_generation, old_generation);
+    assert_eq!(simulation.cluster.get_unconfirmed_count(old_senders[0]), 1, "the replaced generation has ordered");
+    simulation.run_for(7 * SECOND);
+    assert_eq!(count_open_connections(&simulation.cluster, &old_senders), 0);
+    simulation.finish_run();
+}
+
+#[test]
+fn absence_of_a_minority_with_one_restart_disconnects_only_the_restarted_daemon() {
+    for (host_count, ring_size, is_graceful) in [(11, 5, false), (11, 9, true), (3, 3, true)] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(host_count, ring_size));
+        let absent_hosts = Vec::from_iter((host_count / 2 + 1..host_count).map(|index| loaded.get_host(index)));
+        let restarted_host = loaded.get_host(host_count / 2);
+        let partition = loaded.simulation.cluster.inject_fault(Fault::Partition(absent_hosts));
+        loaded.simulation.run_for(500 * MILLISECOND);
+        let build_fault = if is_graceful { Fault::Stop } else { Fault::Crash };
+        loaded.run_fault(build_fault(vec![restarted_host]), 100 * MILLISECOND);
+        loaded.simulation.run_for(4400 * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(partition);
+        let outcome = loaded.finish_run();
+        assert_eq!(outcome.list_disconnected_hosts(), [restarted_host].into(), "{host_count} hosts");
+    }
+}
+
+#[test]
+fn restart_of_a_majority_ends_the_generation_without_a_timeout() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
+    let old_generation = loaded.simulation.cluster.get_status(loaded.ring[0]).generation;
+    loaded.simulation.cluster.restart_daemons(&loaded.leaves[..5]);
+    loaded.simulation.wait_until("a new generation has every host", 2 * SECOND, |cluster| {
+        cluster.is_formed() && cluster.get_status(0).generation != old_generation
+    });
+    assert_eq!(loaded.finish_run().list_disconnected_hosts().len(), 9);
+}
+
+#[test]
+fn restarts_of_one_half_after_the_other_keep_the_generation() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(8, 3));
+    for hosts in [loaded.leaves[..4].to_vec(), loaded.leaves[1..].to_vec()] {
+        loaded.simulation.cluster.restart_daemons(&hosts);
+        loaded.simulation.run_for(2 * SECOND);
+    }
+    let leaves = loaded.leaves.clone();
+    loaded.finish_run().assert_only_affected(&leaves);
+}
+
+/// The sequencer then has the daemon's previous incarnation, or none.
+#[test]
+fn direct_message_before_the_admission_ends_only_its_recipient() {
+    for (service, downtime) in [(Service::Agreed, SECOND), (Service::Safe, SECOND), (Service::Agreed, 12 * SECOND)] {
+        let mut loaded = LoadedCluster::start_workload(build_ring_parameters(5, 3), WorkloadParameters::new(1));
+        let (host, sender_host) = (loaded.leaves[0], loaded.leaves[1]);
+        let sender = loaded.simulation.cluster.connect_client(sender_host, "sender").unwrap();
+        let previous_recipient = loaded.simulation.cluster.connect_client(host, "recipient").unwrap();
+        loaded.run_fault(Fault::Crash(vec![host]), downtime);
+        let cluster = &mut loaded.simulation.cluster;
+        let partition = cluster.inject_fault(Fault::Partition(vec![host]));
+        let [recipient, bystander] = ["recipient", "bystander"].map(|name| cluster.connect_client(host, name).unwrap());
+        for connection in [previous_recipient, recipient] {
+            assert!(cluster.send_message(sender, service, &[&cluster.get_direct_address(connection)], 10));
+        }
+        let simulation = &mut loaded.simulation;
+        simulation.wait_until("the messages are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+        simulation.cluster.heal_fault(partition);
+        simulation.wait_until_formed();
+        assert_eq!([recipient, bystander].map(|connection| simulation.cluster.is_open(connection)), [false, true]);
+        loaded.finish_run();
+    }
+}
+
+/// The two lists overlap in one address, at which the other cluster answers the crashed leaf's heartbeats.
+#[test]
+fn daemon_of_another_cluster_at_the_address_of_a_crashed_leaf_does_not_stop_the_ordering() {
+    let mut parameters = build_ring_parameters(6, 3);
+    parameters.configured_host_count = 5;
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_cluster(5);
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaf = (0..5).find(|host| !ring.contains(host)).unwrap();
+    let config = simulation.cluster.get_config_mut(leaf);
+    config.hosts.retain(|host| host.name == config.name);
+    simulation.cluster.restart_daemons(&[leaf]);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.get_status(leaf).state, State::Active);
+    let senders = send_periodically(&mut simulation, &ring, SECOND);
+    assert!(simulation.cluster.get_unconfirmed_count(senders[0]) < 10, "the cluster does not order");
+}
+
+/// The snapshot has a connection, which the lost past has then used.
+#[test]
+fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::new(build_ring_parameters(5, 3));
+        simulation.start_cluster(4);
+        simulation.cluster.start_daemon(4);
+        assert_eq!(simulation.cluster.connect_client(4, "client"), Ok(0));
+        (simulation, 4)
+    });
+    simulation.cluster.send_unrecorded_message(0, b"add one pallet");
+    simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(0) == 0);
+    simulation.restore_snapshot(snapshot, SECOND);
+    simulation.wait_until("the client has a notice", SECOND, |cluster| !cluster.is_open(0));
+    assert!(simulation.cluster.events.iter().any(|reported| reported.event == Event::StateRollback));
+    simulation.finish_run();
+}
