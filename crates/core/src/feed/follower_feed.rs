@@ -1,5 +1,6 @@
 //! A feeder's end of the feed to one follower, and its rules for demoting that follower.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
@@ -46,8 +47,9 @@ pub(super) struct FollowerFeed {
     taken_bytes: u64,
     pub report: FeedReport,
     reported_at: Option<Time>,
-    /// An entry that the follower has not reported as applied, and since when this replica has applied it.
-    checkpoint: Option<(u64, Time)>,
+    /// Entries that the follower has not reported as applied, each with the time at which this replica applied it. They
+    /// are a silence limit apart, and the follower's demotion bounds their number.
+    checkpoints: VecDeque<(u64, Time)>,
     /// An offset in the feed that the follower has not consumed, and since when it has been queued.
     offset_checkpoint: Option<(u64, Time)>,
     /// No timeout counts the time before this.
@@ -75,7 +77,7 @@ impl FollowerFeed {
             taken_bytes: 0,
             report: FeedReport::default(),
             reported_at: None,
-            checkpoint: None,
+            checkpoints: VecDeque::new(),
             offset_checkpoint: None,
             timers_started_at: now,
         }
@@ -140,9 +142,12 @@ impl FollowerFeed {
             write_message(output, &DownMessage::Entry(seq, entry));
             self.sent_seq = Some(seq);
         }
-        self.checkpoint.take_if(|(seq, _)| *seq <= self.report.applied_seq);
-        if applied_seq > self.report.applied_seq {
-            self.checkpoint.get_or_insert((applied_seq, context.now));
+        self.checkpoints.drain(..self.checkpoints.partition_point(|&(seq, _)| seq <= self.report.applied_seq));
+        let interval = context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+        if applied_seq > self.report.applied_seq
+            && self.checkpoints.back().is_none_or(|&(seq, since)| seq < applied_seq && context.now - since >= interval)
+        {
+            self.checkpoints.push_back((applied_seq, context.now));
         }
         let end_offset = self.channel.sender.get_end_offset();
         let consumed_offset = end_offset - self.channel.sender.get_unconsumed_bytes() as u64;
@@ -192,7 +197,7 @@ impl FollowerFeed {
     }
 
     fn get_lag(&self, context: &Context) -> Duration {
-        self.checkpoint.map_or(Duration::ZERO, |(_, since)| self.get_age(context, Some(since)))
+        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| self.get_age(context, Some(since)))
     }
 
     /// How long the follower has left data unanswered. A status is always due soon.

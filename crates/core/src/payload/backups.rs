@@ -17,7 +17,7 @@ use crate::sequencer::Sequencer;
 use crate::timeouts::Timeouts;
 
 /// The least time for which a backup may lag behind the first one that has answered.
-const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
+pub(super) const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct Candidate {
     pub slot: Slot,

@@ -1,4 +1,7 @@
 //! One batch of an intake: the copies of its payloads on the backups, their pushes, and its descriptors.
+//!
+//! The holders of a group tend to fail together. So a payload that a daemon outside them needs has a further copy before
+//! its descriptor is submitted: on a recipient's upstream, or else on a *witness*.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,14 +10,18 @@ use smallvec::SmallVec;
 
 use super::add_recipients;
 use super::backups::{Backups, Candidate};
-use super::links::{LinkMessage, Links, get_max_transfer_time};
+use super::links::{LinkMessage, Links, Recipients, get_max_transfer_time};
+use super::pushes::{PushWait, get_max_push_time};
 use super::splitter::{Message, Submission};
 use super::store::PayloadStore;
 use crate::Time;
 use crate::context::Context;
-use crate::daemon_set::Slot;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{Holders, write_descriptors};
 use crate::sequencer::Sequencer;
+
+/// A batch is released without a further copy after this many witnesses have been late.
+const MAX_WITNESS_COUNT: usize = 3;
 
 /// What a batch uses of its replica.
 pub(super) struct Peers<'a> {
@@ -38,6 +45,8 @@ struct BackupCopy {
     /// The replicas to which it pushes the batch.
     column: u8,
     state: CopyState,
+    /// Whether it has pushes, and has not reported their end.
+    is_pushing: bool,
 }
 
 /// Consecutive submissions that share their holders.
@@ -45,11 +54,23 @@ pub(super) struct Batch {
     pub number: u64,
     /// The sequencer's position when it was taken.
     position: u64,
+    pub taken_at: Time,
     submissions: Vec<Submission>,
     pub byte_count: usize,
     /// Includes this upstream's own, unless it is ineligible.
     copies: SmallVec<[BackupCopy; 8]>,
     first_ack_delay: Option<Duration>,
+    /// When the last backup has answered.
+    acked_at: Time,
+    /// This upstream's own pushes to its column.
+    push_wait: Option<PushWait>,
+    /// The recipients that have received their pushes.
+    confirmed_slots: DaemonSet,
+    witnesses: Recipients,
+    witness_wait: Option<PushWait>,
+    confirmed_witnesses: Recipients,
+    /// Whether the wait for pushes and witnesses has ended.
+    is_pushed: bool,
 }
 
 /// Makes the next [`Batch::send_copies`] use another backup in place of that of `copy`.
@@ -75,25 +96,127 @@ impl Batch {
             address: context.config.address,
             column: backups.get_column(peers.slot),
             state: CopyState::Held,
+            is_pushing: false,
         };
         let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
-        let mut batch = Self { number, position, submissions, byte_count, copies, first_ack_delay: None };
+        let mut batch = Self {
+            number,
+            position,
+            taken_at: context.now,
+            submissions,
+            byte_count,
+            copies,
+            first_ack_delay: None,
+            acked_at: context.now,
+            push_wait: None,
+            confirmed_slots: DaemonSet::default(),
+            witnesses: Recipients::new(),
+            witness_wait: None,
+            confirmed_witnesses: Recipients::new(),
+            is_pushed: false,
+        };
         for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
             if let Some(recipients) = peers.store.insert_own(message.id, position, &message.payload) {
                 recipients.insert(peers.slot);
-                message.recipients =
-                    add_recipients(sequencer, &sequencer.route_message(message.get_route()), recipients);
+                let destinations = sequencer.route_message(message.get_route());
+                message.recipients = add_recipients(sequencer, &destinations, recipients);
+                message.has_leaf_recipient =
+                    destinations.iterate_slots().any(|slot| !sequencer.replicas.all.contains(slot));
             }
         }
         let own_column = batch.copies.first().map(|copy| copy.column);
         batch.send_copies(context, peers, backups);
+        let mut pushed_slots = DaemonSet::default();
         if let Some(column) = own_column {
             for message in batch.iterate_messages() {
-                let recipients = batch.select_recipients(backups, message, column);
+                let recipients =
+                    batch.select_recipients(backups, message, column).inspect(|&slot| pushed_slots.insert(slot));
                 peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
             }
         }
+        let holder_slots = DaemonSet::from_iter(batch.copies.iter().map(|copy| copy.slot));
+        let lacks_recipient = |message: &Message| {
+            message.has_leaf_recipient && message.recipients.iter().all(|&slot| holder_slots.contains(slot))
+        };
+        batch.push_to_witness(context, peers, backups, lacks_recipient);
+        let pushed_slots = Recipients::from_iter(pushed_slots.iterate_slots());
+        batch.push_wait = Some(PushWait::new(context.now, sequencer, peers.links, &pushed_slots, byte_count));
         batch
+    }
+
+    /// Pushes the messages that `is_selected` accepts to one further replica, and returns whether it has.
+    fn push_to_witness(
+        &mut self,
+        context: &Context,
+        peers: &mut Peers,
+        backups: &Backups,
+        is_selected: impl Fn(&Message) -> bool,
+    ) -> bool {
+        let sequencer = peers.sequencer;
+        if self.witnesses.len() == MAX_WITNESS_COUNT || !self.iterate_messages().any(&is_selected) {
+            return false;
+        }
+        let is_usable = |slot| {
+            !self.witnesses.contains(&slot)
+                && self.copies.iter().all(|copy| copy.slot != slot)
+                && self.iterate_messages().all(|message| !is_selected(message) || !message.recipients.contains(&slot))
+                && !peers.links.get_link(sequencer, slot).is_silent(context)
+        };
+        let Some(&Candidate { slot: witness, .. }) = backups.select_backup(context.now, is_usable) else {
+            return false;
+        };
+        self.witnesses.push(witness);
+        let messages = self.submissions.iter_mut().filter_map(|submission| submission.message.as_mut());
+        for message in messages.filter(|message| is_selected(message)) {
+            peers.links.push_payload(sequencer, (message.id, self.position), &message.payload, [witness].into_iter());
+            message.witness = Some(witness);
+        }
+        self.witness_wait = Some(PushWait::new(context.now, sequencer, peers.links, &[witness], self.byte_count));
+        true
+    }
+
+    pub fn record_push_ack(&mut self, peer: SocketAddr, confirmed_slots: &[Slot]) {
+        if let Some(copy) = self.copies.iter_mut().find(|copy| copy.address == peer && copy.is_pushing) {
+            copy.is_pushing = false;
+            confirmed_slots.iter().for_each(|&slot| self.confirmed_slots.insert(slot));
+        }
+    }
+
+    /// Ends the wait for the pushes, or extends it by a witness for the payloads that only the holders have.
+    pub fn poll_pushes(&mut self, context: &mut Context, peers: &mut Peers, backups: &mut Backups) {
+        if let Some(wait) = self.push_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
+            wait.confirmed_slots.into_iter().for_each(|slot| self.confirmed_slots.insert(slot));
+        }
+        if let Some(wait) = self.witness_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
+            self.confirmed_witnesses.extend(wait.confirmed_slots);
+        }
+        let copy_count = context.config.settings.commit_copies;
+        let is_waiting = self.push_wait.is_some() || self.witness_wait.is_some();
+        if self.is_pushed || is_waiting || self.count_copies(|state| state == CopyState::Held) < copy_count {
+            return;
+        }
+        let max_push_time = get_max_push_time(peers.links.push_interval, self.byte_count);
+        if self.copies.iter().any(|copy| copy.state == CopyState::Held && copy.is_pushing)
+            && !context.check_deadline(self.acked_at + 2 * max_push_time + 3 * backups.ack_delay.get_mean())
+        {
+            return;
+        }
+        let held_copies = self.copies.iter().filter(|copy| copy.state == CopyState::Held);
+        let holder_slots = DaemonSet::from_iter(held_copies.map(|copy| copy.slot));
+        let (confirmed_slots, confirmed_witnesses) = (self.confirmed_slots.clone(), self.confirmed_witnesses.clone());
+        let lacks_further_copy = |message: &Message| {
+            let mut other_slots = message.recipients.iter().filter(|&&slot| !holder_slots.contains(slot)).peekable();
+            holder_slots.count_slots() as usize == copy_count
+                && (message.has_leaf_recipient || other_slots.peek().is_some())
+                && !other_slots.any(|&slot| confirmed_slots.contains(slot))
+                && !message
+                    .witness
+                    .is_some_and(|slot| confirmed_witnesses.contains(&slot) && !holder_slots.contains(slot))
+        };
+        self.is_pushed = !self.push_to_witness(context, peers, backups, lacks_further_copy);
+        if !self.is_pushed {
+            context.wake_now();
+        }
     }
 
     fn iterate_messages(&self) -> impl Iterator<Item = &Message> {
@@ -112,6 +235,7 @@ impl Batch {
     /// include the waits for bypassed backups, and lengthen the next ones.
     pub fn record_ack(&mut self, now: Time, peer: SocketAddr) -> Option<Time> {
         let copy = self.copies.iter_mut().find(|copy| copy.address == peer)?;
+        self.acked_at = now;
         match std::mem::replace(&mut copy.state, CopyState::Held) {
             CopyState::Sent(sent_at) if self.first_ack_delay.is_none() => {
                 self.first_ack_delay = Some(now - sent_at);
@@ -162,12 +286,14 @@ impl Batch {
             let is_free =
                 |column: &u8| self.copies.iter().all(|copy| copy.state == CopyState::Late || copy.column != *column);
             let column = [backups.get_column(slot)].into_iter().chain(0..u8::MAX).find(is_free).unwrap_or(0);
-            self.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now) });
+            self.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now), is_pushing: false });
         }
-        for copy in &self.copies[previous_count..] {
+        for index in previous_count..self.copies.len() {
+            let (copy, mut is_pushing) = (&self.copies[index], false);
             let link = peers.links.get_link(sequencer, copy.slot);
             for message @ Message { id, payload, .. } in self.iterate_messages() {
-                let recipients = self.select_recipients(backups, message, copy.column).collect();
+                let recipients: Recipients = self.select_recipients(backups, message, copy.column).collect();
+                is_pushing |= !recipients.is_empty();
                 link.queue_message(&LinkMessage::Payload {
                     id: *id,
                     position: self.position,
@@ -176,6 +302,7 @@ impl Batch {
                 });
             }
             link.send_now(&LinkMessage::BackupRequest(self.number));
+            self.copies[index].is_pushing = is_pushing;
             context.wake_at(backups.get_bypass_time(context, now, self.first_ack_delay));
         }
     }
@@ -191,13 +318,16 @@ impl Batch {
         recipients.filter(|&slot| self.copies.iter().all(|copy| copy.slot != slot))
     }
 
-    /// Appends the records to `output` and returns true, unless backups have yet to answer. Without enough backups, the
-    /// payloads stay in the log.
+    /// Appends the records to `output` and returns true, unless backups or pushes have yet to be answered. Without enough
+    /// backups, the payloads stay in the log.
     pub fn release_records(&self, context: &Context, sequencer: &Sequencer, output: &mut Vec<u8>) -> bool {
         let copy_count = context.config.settings.commit_copies;
         let held = self.copies.iter().filter(|copy| copy.state == CopyState::Held);
         let holders = Holders { position: self.position, slots: held.map(|copy| copy.slot).take(copy_count).collect() };
         let is_backed_up = holders.slots.len() == copy_count && !sequencer.replicas.followers.is_empty();
+        if is_backed_up && !self.is_pushed && self.iterate_messages().next().is_some() {
+            return false;
+        }
         if !is_backed_up
             && self.count_copies(|state| state != CopyState::Late) >= copy_count
             && self.count_copies(|state| matches!(state, CopyState::Sent(_))) > 0

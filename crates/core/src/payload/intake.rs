@@ -27,6 +27,8 @@ const MAX_RELEASED_BYTES: usize = 256 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
+/// The interval between batches that is worth its delay, as a multiple of [`Context::read_delay`].
+const INTERVAL_PER_READ_DELAY: u32 = 16;
 
 /// A batch that has no position yet.
 struct UnorderedBatch {
@@ -48,7 +50,9 @@ pub(crate) struct Intake {
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
     ordering_delay: DelayEstimator,
-    /// When it last has.
+    /// The part of that until its release.
+    release_delay: DelayEstimator,
+    /// When this replica has last applied a batch.
     ordered_at: Time,
     window: IntakeWindow,
 }
@@ -63,18 +67,21 @@ impl Intake {
         self.backups.update_replicas(context, sequencer, slot);
     }
 
-    /// A push only has to arrive before its descriptor is committed, so it waits for a part of that time.
+    /// A batch waits for its pushes. So those wait for their own batches only as far as CPU time is scarce, and at most
+    /// for half of the time that the log takes.
     pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
-        (self.ordering_delay.get_mean() / 2).min(MAX_PUSH_INTERVAL).min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
+        let log_delay = self.ordering_delay.get_mean().saturating_sub(self.release_delay.get_mean());
+        (log_delay / 2)
+            .min(INTERVAL_PER_READ_DELAY * context.read_delay)
+            .min(MAX_PUSH_INTERVAL)
+            .min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
     }
 
-    /// One batch per round trip. A host that is short of CPU time gains more from larger batches.
+    /// Two batches per round trip to the backups. A host that is short of CPU time gains more from larger batches.
     fn get_batch_interval(&self, context: &Context) -> Duration {
-        self.backups
-            .ack_delay
-            .get_mean()
-            .min(MAX_BATCH_INTERVAL)
-            .min(context.get_duration(Timeouts::MAX_INTAKE_INTERVAL))
+        let round_trip = self.backups.ack_delay.get_mean();
+        let interval = (INTERVAL_PER_READ_DELAY * context.read_delay).clamp(round_trip / 2, round_trip);
+        interval.min(MAX_BATCH_INTERVAL).min(context.get_duration(Timeouts::MAX_INTAKE_INTERVAL))
     }
 
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
@@ -84,6 +91,11 @@ impl Intake {
             let delay = context.now - sent_at;
             self.backups.ack_delay.record_sample(delay);
         }
+    }
+
+    pub(super) fn handle_push_ack(&mut self, peer: SocketAddr, number: u64, confirmed_slots: &[Slot]) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        self.batches[index].record_push_ack(peer, confirmed_slots);
     }
 
     pub(super) fn handle_backup_refusal(&mut self, context: &mut Context, peer: SocketAddr, number: u64) {
@@ -107,10 +119,14 @@ impl Intake {
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
             }
         }
-        self.batches.iter_mut().for_each(|batch| batch.send_copies(context, peers, &mut self.backups));
+        for batch in &mut self.batches {
+            batch.send_copies(context, peers, &mut self.backups);
+            batch.poll_pushes(context, peers, &mut self.backups);
+        }
         while let Some(batch) = self.batches.front()
             && batch.release_records(context, peers.sequencer, self.released.get_tail())
         {
+            self.release_delay.record_sample(context.now - batch.taken_at);
             self.batches.pop_front();
         }
     }
@@ -139,7 +155,7 @@ impl Intake {
             if origin.is_none_or(|origin| origin.next_origin_seq > origin_seq) {
                 // After a stall, the mean would delay the pushes beyond their commit for many batches.
                 if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
-                    self.ordering_delay = DelayEstimator::default();
+                    (self.ordering_delay, self.release_delay) = Default::default();
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
                 self.ordered_at = context.now;

@@ -11,6 +11,7 @@ use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::backups::MIN_BYPASS_DELAY;
 use crate::Time;
 use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
@@ -51,12 +52,18 @@ pub(crate) enum LinkMessage<'a> {
     Absent(PayloadId),
     /// Answers a fetch: the link's window has no room for the payload.
     Deferred(PayloadId),
+    /// Follows the acknowledgement of a batch that the backup had to push, with the replicas that have received that.
+    PushAck(u64, Recipients),
 }
 
 pub(super) struct Link {
     channel: Channel,
     /// Whether a payload was dropped since the last [`LinkMessage::BackupRequest`].
     pub has_refused_payload: bool,
+    /// The replicas to push those payloads to, and the size of all of them.
+    pub pushes: (Recipients, usize),
+    /// Whether a payload has arrived, whose sender waits for the acknowledgement.
+    pub needs_ack: bool,
     /// When the peer has last answered a fetch.
     pub answered_at: Time,
     /// Whether the unsent data includes a message that must not wait for the next batch.
@@ -73,10 +80,29 @@ impl Link {
         self.channel.sender.is_window_full()
     }
 
+    pub fn get_min_round_trip(&self) -> Duration {
+        self.channel.sender.round_trip.get_min()
+    }
+
+    /// Returns the link's number, and the offset after its queued data.
+    pub fn get_end(&self) -> (u64, u64) {
+        (self.channel.number, self.channel.sender.get_end_offset())
+    }
+
+    /// Whether the peer has the data before a result of [`Self::get_end`].
+    pub fn has_delivered(&self, number: u64, offset: u64) -> bool {
+        self.channel.number == number && self.channel.sender.acked_offset >= offset
+    }
+
+    /// Whether the peer has left data unanswered for longer than it may delay an acknowledgement.
+    pub fn is_silent(&self, context: &Context) -> bool {
+        let max_ack_delay = 2 * (MIN_BYPASS_DELAY + Duration::from_micros(self.channel.received_pacing_us.into()));
+        self.measure_unanswered_time(context.now) > max_ack_delay
+    }
+
     /// How long the peer has sent nothing after `since`, beyond a round trip.
     pub fn measure_silence(&self, now: Time, since: Time) -> Duration {
-        (now - self.channel.heard_at.unwrap_or_default().max(since))
-            .saturating_sub(self.channel.sender.round_trip.get_min())
+        (now - self.channel.heard_at.unwrap_or_default().max(since)).saturating_sub(self.get_min_round_trip())
     }
 
     /// Likewise after the oldest data that it has not acknowledged.
@@ -129,6 +155,8 @@ pub(super) struct Links {
     /// The links that have received data since the last [`Self::receive_messages`].
     readable_indexes: Vec<usize>,
     buffer: Vec<u8>,
+    /// The least time between two batches of pushes on one link.
+    pub push_interval: Duration,
 }
 
 impl Links {
@@ -141,6 +169,7 @@ impl Links {
             indexes: HashMap::new(),
             readable_indexes: Vec::new(),
             buffer: Vec::new(),
+            push_interval: Duration::ZERO,
         }
     }
 
@@ -168,6 +197,8 @@ impl Links {
         let create_link = || Link {
             channel: Channel::new(Kind::Link, peer, self.generation, number),
             has_refused_payload: false,
+            pushes: Default::default(),
+            needs_ack: false,
             answered_at: Time(0),
             is_urgent: false,
             sent_at: Time(0),
@@ -191,6 +222,10 @@ impl Links {
 
     pub fn find_link(&self, peer: SocketAddr) -> Option<&Link> {
         self.indexes.get(&peer).map(|&index| &self.links[index])
+    }
+
+    pub fn find_link_mut(&mut self, peer: SocketAddr) -> Option<&mut Link> {
+        self.indexes.get(&peer).map(|&index| &mut self.links[index])
     }
 
     pub fn handle_datagram(
@@ -280,6 +315,7 @@ impl Links {
 
     /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
     pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
+        self.push_interval = push_interval;
         for link in &mut self.links {
             let channel = &mut link.channel;
             channel.pacing_us = push_interval.as_micros() as u16;
@@ -294,6 +330,9 @@ impl Links {
                     // Batches that fall due at about the same time share a wake-up.
                     context.wake_at(due_at + push_interval / 8);
                 }
+            }
+            if std::mem::take(&mut link.needs_ack) {
+                channel.send_ack(context);
             }
             channel.poll_timers(context);
         }

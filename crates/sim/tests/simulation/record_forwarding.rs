@@ -15,8 +15,8 @@ fn start_cluster(seed: u64) -> LoadedCluster {
     LoadedCluster::load_simulation(simulation, workload)
 }
 
-/// Between members, the backups take up to 4 hops, of which the batch interval is 2, and the commit takes 2. With 4
-/// hops to a token holder that is 10 at worst. The sender's own visit would be up to 9 hops away.
+/// Between members, the batch interval is 1 hop, the backups and their pushes take 4, and the commit takes 2. With 4
+/// hops to a token holder that is 11 at worst. The sender's own visit would be up to 9 hops away.
 #[test]
 fn record_waits_about_four_hops_for_a_token_holder() {
     for seed in 0..8 {
@@ -29,10 +29,10 @@ fn record_waits_about_four_hops_for_a_token_holder() {
         let mut waits = Vec::from_iter(included.map(|(sample, _)| get_wait(sample)));
         waits.sort_unstable();
         let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
-        assert!(p50 <= 13 * MILLISECOND, "seed {seed}: the median wait is {p50:?}");
-        assert!(p99 <= 18 * MILLISECOND, "seed {seed}: the p99 is {p99:?}");
+        assert!(p50 <= 17 * MILLISECOND, "seed {seed}: the median wait is {p50:?}");
+        assert!(p99 <= 20 * MILLISECOND, "seed {seed}: the p99 is {p99:?}");
         // A record that arrives just after the token needs a second holder.
-        assert!(max <= 24 * MILLISECOND, "seed {seed}: a message waited {max:?}");
+        assert!(max <= 26 * MILLISECOND, "seed {seed}: a message waited {max:?}");
     }
 }
 

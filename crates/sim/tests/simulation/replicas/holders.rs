@@ -1,17 +1,16 @@
 //! Holders that fail, stop or are demoted while a suspended daemon needs their payloads.
 
-use std::collections::BTreeSet;
-
 use ordercast_core::status::Role;
 use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, WorkloadParameters};
 use ordercast_wire::request::Service;
 
-use super::setup::{Client, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay};
+use super::setup::{COMMIT_COPIES, Client, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay};
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
 pub const MESSAGE_COUNT: usize = 20;
 
-/// Orders messages for a paused leaf of the sender's upstream, so that only the holders have their payloads.
+/// Orders messages for a paused leaf of the sender's upstream, and crashes the sender's daemon. Only the holders and
+/// one witness then have their payloads, and `holders` includes that.
 pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     let mut cluster = ReplicaCluster::start_default();
     let recipient = add_local_recipient(&mut cluster);
@@ -20,10 +19,12 @@ pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
     cluster.wait_until_ordered(cluster.sender);
     cluster.run_for(100 * MILLISECOND);
-    assert_eq!(
-        BTreeSet::from_iter(&cluster.simulation.cluster.list_payload_hosts()),
-        BTreeSet::from_iter(&cluster.holders)
-    );
+    let mut witnesses = cluster.simulation.cluster.list_payload_hosts();
+    assert_eq!(witnesses.len(), cluster.holders.len() + 1);
+    witnesses.retain(|host| !cluster.holders.contains(host));
+    assert_eq!(witnesses.len(), 1);
+    cluster.holders.extend(witnesses);
+    cluster.inject_fault(Fault::Crash(vec![cluster.sender.host]));
     (cluster, recipient, pause)
 }
 
@@ -43,7 +44,7 @@ pub fn expect_retained_messages(
     let sender = cluster.sender;
     cluster.heal_fault(pause);
     let outcome = cluster.finish_without_healing();
-    outcome.assert_only_affected(&[failed_hosts, &[recipient.host]].concat());
+    outcome.assert_only_affected(&[failed_hosts, &[recipient.host, sender.host]].concat());
     assert!(!outcome.list_disconnected_hosts().contains(&recipient.host));
     assert_delivery_count(&outcome, sender, recipient, MESSAGE_COUNT);
 }
@@ -54,7 +55,7 @@ fn failed_holders_and_their_replacements_are_replaced() {
     let mut failed_hosts = Vec::new();
     for _ in 0..6 {
         let mut holders = cluster.simulation.cluster.list_payload_hosts();
-        assert!(holders.len() >= cluster.holders.len(), "only {holders:?} store the payloads");
+        assert!(holders.len() >= COMMIT_COPIES, "only {holders:?} store the payloads");
         holders.sort_by_key(|holder| !cluster.holders.contains(holder));
         holders.retain(|&holder| holder != cluster.sender.host && !cluster.ring.contains(&holder));
         failed_hosts.push(holders[0]);

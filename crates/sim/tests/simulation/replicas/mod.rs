@@ -7,6 +7,7 @@ mod handover;
 mod holders;
 mod intake_window;
 mod payload_loss;
+mod pushes;
 mod resubmission;
 mod setup;
 mod snapshots;

@@ -10,23 +10,20 @@ use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
 use super::holders::{MESSAGE_COUNT, add_local_recipient, expect_retained_messages, retain_messages};
-use super::setup::{Client, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, list_waits};
+use super::setup::{Client, GROUP, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, list_waits};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND};
 
-/// Orders a message that only its holders have, and then injects `build_fault` on them.
-fn fail_holders(
-    cluster: &mut ReplicaCluster,
-    recipients: &[Client],
-    build_fault: impl FnOnce(Vec<HostIndex>) -> Fault,
-) -> FaultId {
-    let payload_loss = cluster.block_payloads(&Vec::from_iter(recipients.iter().map(|recipient| recipient.upstream)));
-    cluster.send_agreed_messages(1, 1000);
-    cluster.wait_until_ordered(cluster.sender);
+/// Orders a message of the first holder that no other daemon has, and then injects `build_fault` on them.
+fn fail_holders(cluster: &mut ReplicaCluster, build_fault: impl FnOnce(Vec<HostIndex>) -> Fault) -> (Client, FaultId) {
+    let origin = cluster.connect_client(cluster.holders[0], "origin");
+    let payload_loss = cluster.block_payloads(&Vec::from_iter((0..24).filter(|host| !cluster.holders.contains(host))));
+    assert!(cluster.simulation.cluster.send_message(origin.connection, Service::Agreed, &[GROUP], 1000));
+    cluster.wait_until_ordered(origin);
     // The pushes have been sent, and no holder can repeat them.
     cluster.run_for(20 * MILLISECOND);
     let fault = cluster.inject_fault(build_fault(cluster.holders.clone()));
     cluster.heal_fault(payload_loss);
-    fault
+    (origin, fault)
 }
 
 /// Connects a recipient to each daemon that no holder serves. They are a majority, and include every ring member.
@@ -63,7 +60,7 @@ fn lose_every_holder(select_host: impl Fn(&ReplicaCluster) -> HostIndex) {
     let (sender, recipient) = (cluster.sender, cluster.add_recipient(select_host(&cluster)));
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(50 * MILLISECOND);
-    fail_holders(&mut cluster, &[recipient], Fault::PowerLoss);
+    fail_holders(&mut cluster, Fault::PowerLoss);
     let holders = cluster.holders.clone();
     let other_host = *cluster.list_remote_leaves().iter().rfind(|&&leaf| leaf != recipient.host).unwrap();
     let other_recipient = cluster.add_recipient(other_host);
@@ -104,7 +101,7 @@ fn loss_of_every_holder_removes_only_the_ring_member_that_needs_the_payload() {
 fn loss_of_a_payload_that_most_daemons_need_keeps_the_generation() {
     let mut cluster = ReplicaCluster::start_default();
     let (sender, recipients) = (cluster.sender, add_majority_recipients(&mut cluster));
-    fail_holders(&mut cluster, &recipients, Fault::PowerLoss);
+    let (origin, _) = fail_holders(&mut cluster, Fault::PowerLoss);
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(5 * SECOND);
     assert_ordering(&mut cluster);
@@ -114,15 +111,15 @@ fn loss_of_a_payload_that_most_daemons_need_keeps_the_generation() {
     assert_eq!(outcome.report.lost_payload_hosts, BTreeSet::from_iter(recipients.iter().map(|each| each.host)));
     for recipient in recipients {
         assert_eq!(get_end(&outcome, recipient, "recipient"), End::Notice(NoticeReason::DaemonRemoved));
-        assert_delivery_count(&outcome, sender, recipient, 0);
+        [origin, sender].into_iter().for_each(|client| assert_delivery_count(&outcome, client, recipient, 0));
     }
 }
 
 #[test]
 fn pause_of_every_holder_keeps_the_quorum_and_the_lease_and_removes_nobody() {
     let mut cluster = ReplicaCluster::start_default();
-    let (sender, recipients) = (cluster.sender, add_majority_recipients(&mut cluster));
-    let pause = fail_holders(&mut cluster, &recipients, Fault::Pause);
+    let recipients = add_majority_recipients(&mut cluster);
+    let (origin, pause) = fail_holders(&mut cluster, Fault::Pause);
     cluster.run_for(5 * SECOND);
     assert_ordering(&mut cluster);
     cluster.run_for(4500 * MILLISECOND);
@@ -135,7 +132,7 @@ fn pause_of_every_holder_keeps_the_quorum_and_the_lease_and_removes_nobody() {
     let outcome = cluster.finish_run();
     outcome.assert_no_disconnect();
     assert_eq!(outcome.count_events(|event| matches!(event, Event::QuorumChange { .. })), 0);
-    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 1));
+    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, origin, recipient, 1));
 }
 
 /// The recipient makes no progress for 27 s, although no pause is as long as `removal_timeout`.
@@ -159,7 +156,7 @@ fn pauses_of_a_recipient_and_of_the_holders_do_not_add_up() {
 fn payload_is_lost_as_soon_as_the_last_holder_is_removed() {
     let mut cluster = ReplicaCluster::start_default();
     let recipient = cluster.add_remote_recipient();
-    let crash = fail_holders(&mut cluster, &[recipient], |holders| Fault::PowerLoss(holders[1..].to_vec()));
+    let (_, crash) = fail_holders(&mut cluster, |holders| Fault::PowerLoss(holders[1..].to_vec()));
     let last_crash = cluster.inject_fault(Fault::PowerLoss(vec![cluster.holders[0]]));
     cluster.run_for(SECOND);
     cluster.heal_fault(crash);
@@ -175,9 +172,7 @@ fn wait_for_holders_whose_links_are_broken_is_bounded() {
     let mut cluster = ReplicaCluster::start_default();
     // A leaf would move from one upstream to the next, until it reaches a holder.
     let recipient = cluster.add_recipient(cluster.ring[0]);
-    fail_holders(&mut cluster, &[recipient], |holders| {
-        Fault::Links(vec![LinkRule::impair_outbound(&holders, LINK, BLOCKED)])
-    });
+    fail_holders(&mut cluster, |holders| Fault::Links(vec![LinkRule::impair_outbound(&holders, LINK, BLOCKED)]));
     let wait = wait_until_disconnected(&mut cluster, recipient, 23 * SECOND);
     assert!(wait > 20 * SECOND, "wait = {wait:?}");
     cluster.finish_run();
@@ -190,9 +185,7 @@ fn waiting_daemons_that_crash_end_the_quorum_and_the_others_give_notices() {
     let (sender, recipients) = (cluster.sender, add_majority_recipients(&mut cluster));
     let active_leaf = add_local_recipient(&mut cluster);
     // The holders remain admitted, so the payload is never declared lost.
-    fail_holders(&mut cluster, &recipients, |holders| {
-        Fault::Links(vec![LinkRule::impair_outbound(&holders, LINK, BLOCKED)])
-    });
+    fail_holders(&mut cluster, |holders| Fault::Links(vec![LinkRule::impair_outbound(&holders, LINK, BLOCKED)]));
     cluster.run_for(2 * SECOND);
     let ring = cluster.simulation.cluster.list_ring_members();
     let (members, others): (Vec<_>, Vec<_>) = recipients.into_iter().partition(|each| ring.contains(&each.host));
@@ -274,7 +267,7 @@ fn loss_of_every_holder_removes_no_daemon_while_another_replica_has_a_copy() {
             cluster.impair_links(LinkRule::impair_inbound(&[replica], Filter::Kind("TransferDown"), BLOCKED));
         }
         let holders = cluster.holders.clone();
-        cluster.inject_fault(Fault::PowerLoss(holders.clone()));
+        cluster.inject_fault(Fault::PowerLoss([&holders[..], &[cluster.sender.host]].concat()));
         cluster.run_for(SECOND);
         let affected_hosts = [&holders[..], &[replica][..usize::from(is_demoted)]].concat();
         expect_retained_messages(cluster, recipient, pause, &affected_hosts);

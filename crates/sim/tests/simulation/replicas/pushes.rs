@@ -1,0 +1,73 @@
+//! A payload has a copy outside its holders before it has a position, so their crash with its origin removes nobody.
+
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule};
+
+use super::holders::add_local_recipient;
+use super::setup::{Client, LINK, MICROSECOND, ReplicaCluster, SUSPENSION_TIME, build_delay, list_waits};
+use crate::support::{BLOCKED, MILLISECOND};
+
+/// Cuts the power of all holders at several moments while a client of the first one sends.
+fn crash_holders_under_load(add_recipient: impl Fn(&mut ReplicaCluster) -> Client) {
+    for step_index in 0..8 {
+        let mut cluster = ReplicaCluster::start_default();
+        let recipient = add_recipient(&mut cluster);
+        cluster.sender = cluster.connect_client(cluster.holders[0], "origin");
+        let (sender, holders) = (cluster.sender, cluster.holders.clone());
+        for _ in 0..300 + step_index {
+            cluster.send_agreed_messages(1, 200);
+            cluster.run_for(200 * MICROSECOND);
+        }
+        cluster.inject_fault(Fault::PowerLoss(holders.clone()));
+        cluster.run_for(SUSPENSION_TIME);
+        let outcome = cluster.finish_run();
+        assert_eq!(Vec::from_iter(outcome.report.lost_payload_hosts.iter().copied()), [] as [HostIndex; 0]);
+        assert!(!outcome.list_disconnected_hosts().contains(&recipient.host));
+        assert!(list_waits(&outcome, sender, recipient).len() > 100);
+    }
+}
+
+/// The pushes take longer than the descriptors.
+#[test]
+fn upstream_of_a_recipient_has_the_payload_before_its_position() {
+    crash_holders_under_load(|cluster| {
+        let recipient = cluster.add_remote_recipient();
+        cluster.impair_links(LinkRule::impair_inbound(&[recipient.upstream], LINK, build_delay(4 * MILLISECOND)));
+        recipient
+    });
+}
+
+#[test]
+fn witness_has_the_payload_for_a_leaf_of_a_holder() {
+    crash_holders_under_load(|cluster| {
+        let recipient = add_local_recipient(cluster);
+        let delay = build_delay(2 * MILLISECOND);
+        cluster.impair_links(LinkRule::impair_inbound(&cluster.holders, Filter::Kind("FeedDown"), delay));
+        recipient
+    });
+}
+
+#[test]
+fn witness_has_the_payload_that_a_push_has_not_delivered() {
+    crash_holders_under_load(|cluster| {
+        let recipient = cluster.add_remote_recipient();
+        for holder in cluster.holders.clone() {
+            cluster.impair_links(LinkRule::impair_pair(holder, recipient.upstream, LINK, BLOCKED));
+        }
+        recipient
+    });
+}
+
+#[test]
+fn silent_recipient_delays_other_messages_little() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, leaves) = (cluster.sender, cluster.list_remote_leaves());
+    let [recipient, other_recipient] = [leaves[0], leaves[leaves.len() - 1]].map(|leaf| cluster.add_recipient(leaf));
+    assert_ne!(recipient.upstream, other_recipient.upstream);
+    cluster.inject_fault(Fault::Pause(vec![other_recipient.upstream]));
+    for _ in 0..80 {
+        cluster.send_agreed_messages(1, 1000);
+        cluster.run_for(MILLISECOND);
+    }
+    let waits = list_waits(&cluster.finish_run(), sender, recipient);
+    assert!(waits.len() == 80 && waits.iter().all(|&wait| wait < 15 * MILLISECOND), "waits = {waits:?}");
+}
