@@ -39,6 +39,8 @@ pub(crate) struct LeafFailureDetector {
     compaction_at: Time,
     /// Whether the archive was over the retention limit when the last compaction began.
     was_over_limit: bool,
+    /// Whether the archive has three quarters of that limit.
+    is_near_limit: bool,
     ack_at: Time,
     visited_at: Time,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
@@ -55,6 +57,7 @@ impl LeafFailureDetector {
             tick_at: now,
             compaction_at: now,
             was_over_limit: false,
+            is_near_limit: false,
             ack_at: now,
             visited_at: now,
             link_busy_until: now,
@@ -160,6 +163,7 @@ impl LeafFailureDetector {
             }
         }
         self.progress_tracker.update_progress(now, sequencer);
+        self.is_near_limit = store.archive.byte_count > context.config.tuning.retention_bytes / 4 * 3;
         if !store.archive.is_compacting() {
             self.limit_retention(context, sequencer, &mut store.archive, conditions, is_leader);
         }
@@ -180,8 +184,7 @@ impl LeafFailureDetector {
             self.remove_slowest_daemons(context, sequencer, conditions, archive.byte_count - retention_bytes);
         }
         if archive.byte_count > 0 && context.now >= self.compaction_at {
-            let is_near_limit = archive.byte_count > retention_bytes / 4 * 3;
-            self.compaction_at = context.now + conditions.get_token_timeout() * if is_near_limit { 1 } else { 5 };
+            self.compaction_at = context.now + conditions.get_token_timeout() * if self.is_near_limit { 1 } else { 5 };
             self.was_over_limit = is_over_limit;
             archive.begin_compaction(sequencer, is_over_limit);
             context.wake_now();
@@ -321,11 +324,23 @@ impl LeafFailureDetector {
         requests
     }
 
+    /// Whether a suspended daemon advances as fast as it can deliver to its clients. Near the retention limit it slows
+    /// the senders, as it did while it was active, because it would otherwise be removed. A slow path does not count.
+    fn is_busy_catching_up(&self, context: &Context, sequencer: &Sequencer, stream: &DaemonStream) -> bool {
+        let slot = stream.attachment.slot;
+        sequencer.suspended_daemons.contains(slot)
+            && stream.channel.is_delivery_behind
+            && stream.get_silence(context.now) < context.get_duration(Timeouts::NORMAL_LAG)
+            && self.progress_tracker.get_stall_time(context, slot) < context.get_duration(Timeouts::MAX_SILENCE_LIMIT)
+    }
+
     pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
         let now = context.now;
         let active =
             streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
-        active.fold(Load::default(), |load, stream| {
+        let is_backlog_full = self.is_near_limit
+            && streams.as_slice().iter().any(|stream| self.is_busy_catching_up(context, sequencer, stream));
+        active.fold(Load { is_backlog_full, ..Load::default() }, |load, stream| {
             let (lag, normal_lag) = (stream.get_lag(now), get_normal_lag(context, stream));
             // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
             let is_progressing = now - stream.progress_at < context.get_duration(Timeouts::NORMAL_LAG);

@@ -1,7 +1,8 @@
 //! What waits, and what does not, while a daemon is behind with its copies to clients.
 
 use ordercast_core::CopyBacklog;
-use ordercast_sim::Simulation;
+use ordercast_core::status::Event;
+use ordercast_sim::{ConnectionIndex, Fault, HostIndex, Simulation};
 use ordercast_wire::request::Service;
 
 use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
@@ -39,4 +40,50 @@ fn only_bulk_records_wait_for_a_daemon_with_a_high_copy_backlog() {
         }
         simulation.finish_run();
     }
+}
+
+/// A leaf with 30 readers, which delivers more slowly than a producer on another daemon can send.
+struct BusyLeaf {
+    simulation: Simulation,
+    leaf: HostIndex,
+    producer: ConnectionIndex,
+    readers: Vec<ConnectionIndex>,
+}
+
+impl BusyLeaf {
+    fn start() -> Self {
+        let mut parameters = build_ring_parameters(4, 3);
+        (parameters.tuning.retention_bytes, parameters.read_budget) = (32 << 20, 1000);
+        let mut simulation = Simulation::form_cluster(parameters);
+        let cluster = &mut simulation.cluster;
+        let ring = cluster.list_ring_members();
+        let leaf = (0..4).find(|host| !ring.contains(host)).unwrap();
+        let readers = Vec::from_iter((0..30).map(|index| cluster.connect_client(leaf, &format!("r{index}")).unwrap()));
+        readers.iter().for_each(|&reader| cluster.join_group(reader, "g"));
+        let producer = cluster.connect_client(ring[0], "producer").unwrap();
+        simulation.run_for(SECOND);
+        simulation.cluster.inject_fault(Fault::SlowCpu(vec![leaf], 10 * MILLISECOND));
+        Self { simulation, leaf, producer, readers }
+    }
+
+    fn run_producer(&mut self, duration_ms: u32) {
+        for _ in 0..duration_ms {
+            (0..5).for_each(|_| _ = self.simulation.cluster.send_message(self.producer, Service::Agreed, &["g"], 8000));
+            self.simulation.run_for(MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn busy_daemon_slows_its_senders_also_after_a_suspension() {
+    let mut busy = BusyLeaf::start();
+    busy.run_producer(100);
+    let pause = busy.simulation.cluster.inject_fault(Fault::Pause(vec![busy.leaf]));
+    busy.run_producer(400);
+    busy.simulation.cluster.heal_fault(pause);
+    busy.run_producer(3000);
+    assert!(busy.readers.iter().all(|&reader| busy.simulation.cluster.is_open(reader)));
+    let events = busy.simulation.finish_run().events;
+    assert!(events.iter().any(|each| matches!(each.event, Event::Suspension { .. })));
+    assert!(!events.iter().any(|each| matches!(each.event, Event::Removal { .. })));
 }
