@@ -39,6 +39,7 @@ pub(crate) struct HostChange {
     /// The list of the last daemon that has refused this one as a foreign daemon, until this one sees a quorum. After
     /// missing a large change, a daemon learns of the cluster's list only in this way.
     pub refuser_digest: Option<u64>,
+    /// `None` until this process has seen a quorum.
     proposal: Option<Proposal>,
 }
 
@@ -60,6 +61,10 @@ impl HostChange {
             return Ok(());
         }
         if self.refuser_digest == Some(next_list.digest) {
+            (self.cluster_hosts, self.is_own_list_newer) = (next_list.clone(), false);
+        }
+        // `cluster_hosts` is then only this process's first file, and a restart would accept any other.
+        if self.proposal.is_none() {
             (self.cluster_hosts, self.is_own_list_newer) = (next_list.clone(), false);
         }
         let check_step = |list: &HostList| {

@@ -25,7 +25,9 @@ pub(super) struct Identity {
 #[error("hosts: {reason}")]
 pub(super) struct UnidentifiedHost {
     reason: String,
+    /// The first entry that has an address, or else the first one.
     pub first_name: String,
+    pub has_address: bool,
 }
 
 pub(super) struct ResolvedHosts {
@@ -204,7 +206,7 @@ fn find_identity(
         let retired = retired.filter(|(entry, _)| entries.iter().all(|other| other.name != entry.name));
         let (all_entries, written_entries): (Vec<_>, Vec<_>) = entries.iter().zip(&file.hosts).chain(retired).unzip();
         let addresses: Vec<_> = all_entries.iter().map(|entry| entry.select_address(select_own)).collect();
-        let index = find_own_index(&all_entries, &addresses, own_name)?;
+        let index = find_own_index(&all_entries, entries.len(), &addresses, own_name)?;
         let (entry, failure_domain) = (all_entries[index], written_entries[index].failure_domain.as_ref());
         build_identity(file, entry.name, entry.select_address(select_own)?, failure_domain)?
     };
@@ -234,8 +236,10 @@ fn get_first_label(name: &str) -> String {
     name.split('.').next().unwrap_or(name).to_ascii_lowercase()
 }
 
+/// The first `listed_count` of `entries` are those of `hosts`, and the others are retired.
 fn find_own_index(
     entries: &[&Entry],
+    listed_count: usize,
     addresses: &[anyhow::Result<SocketAddr>],
     own_name: Option<&str>,
 ) -> anyhow::Result<usize> {
@@ -255,9 +259,13 @@ fn find_own_index(
         let is_assigned = |ip: IpAddr| ip.is_loopback() || interface_ips.contains(&ip);
         local_indexes.retain(|&index| addresses[index].as_ref().is_ok_and(|address| is_assigned(address.ip())));
     }
+    // A replacement can have the address of the host that it retires.
+    let is_listed = |address: &SocketAddr| addresses[..listed_count].iter().flatten().any(|listed| listed == address);
+    local_indexes.retain(|&index| index < listed_count || !addresses[index].as_ref().is_ok_and(is_listed));
     let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
-    let Some(first_index) = addresses.iter().position(Result::is_ok) else { return Ok(unresolved_index.unwrap_or(0)) };
-    let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name: entries[first_index].name.to_owned() });
+    let first_index = addresses.iter().position(Result::is_ok);
+    let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
+    let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name, has_address: first_index.is_some() });
     match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
         ([index], ..) => Ok(*index),
         // The caller reports why it has no address. An outdated record of another host must not select that host.

@@ -149,7 +149,9 @@ impl ConfigSource {
             Err(error) => error.downcast::<hosts::UnidentifiedHost>()?,
         };
         let source = Self { name: Some(error.first_name.clone()), ..self.clone() };
-        Ok((source.load_config()?, Some(error.to_string())))
+        // Without DNS, an address that is reserved for documentation stands for that of the first host.
+        let address = (!error.has_address).then(|| SocketAddr::from(([192, 0, 2, 1], DEFAULT_PORT)));
+        Ok((source.load_adjusted_config(address, |_| Ok(()))?, Some(error.to_string())))
     }
 
     /// Returns the client socket of a daemon with this configuration, without validating the other keys.

@@ -37,6 +37,17 @@ impl Config {
         }
         // A top-level label alone describes only this host.
         let has_labels = file.hosts.iter().any(|host| host.failure_domain.is_some());
+        let member_count = self.node.settings.ring_size.min(host_count);
+        // The ring is spread as evenly as the sizes of the domains allow.
+        let count_members = |limit: usize| host_counts.values().map(|&count| count.min(limit)).sum::<usize>();
+        let max_share = (1..=member_count).find(|&limit| count_members(limit) >= member_count).unwrap_or(0);
+        let is_each_minority = host_counts.values().all(|&count| 2 * count < host_count);
+        if has_labels && is_each_minority && member_count >= 3 && 2 * max_share >= member_count {
+            risks.push(format!(
+                "ring_size = {}: one failure domain gets {max_share} ring members, so its failure disconnects every client",
+                file.ring_size
+            ));
+        }
         for (label, count) in
             host_counts.into_iter().filter(|&(_, count)| has_labels && host_count > 2 && 2 * count >= host_count)
         {

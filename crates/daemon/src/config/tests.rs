@@ -130,7 +130,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         ("metrics_address = '9813'", "metrics_address = \"9813\""),
         ("multicast_address = '203.0.113.1:5'", "multicast_address = \"203.0.113.1:5\""),
         ("multicast_address = '[ff05::1]:5'", "IP version"),
-        ("key_file = 'missing.key'", "key_file = \"missing.key\": No such file"),
+        ("hosts = []\nkey_file = 'missing.key'", "key_file = \"missing.key\": No such file"),
         ("name = 'a@b'", "name = \"a@b\""),
         ("[limits]\nsend_buffer_bytes = 1", "limits.send_buffer_bytes = 1"),
         ("[shaper]\nloss_percent = nan", "shaper.loss_percent = NaN"),
@@ -236,4 +236,36 @@ fn reload_takes_the_failure_domain_of_the_own_entry() {
     let initial = fixture.load_text(CLUSTER_TEXT).unwrap();
     fixture.write_file("ordercast.toml", &CLUSTER_TEXT.replace("rack-2", "rack-3"));
     assert_eq!(fixture.source.reload_config(&initial).unwrap().0.node.failure_domain, "rack-3");
+}
+
+#[test]
+fn replacement_at_the_address_of_a_retired_host_finds_its_entry() {
+    let format_list = |name| format!("[{{ name = '{name}', address = '127.0.0.1' }}]");
+    let text = format!(
+        "key_file = 'cluster.key'\nhosts = {}\nprevious_hosts = {}",
+        format_list("new-1"),
+        format_list("old-1")
+    );
+    assert_eq!(Fixture::new().load_text(&text).unwrap().node.name, "new-1");
+}
+
+#[test]
+fn file_and_key_are_checked_although_no_name_resolves() {
+    let fixture = Fixture::new();
+    fixture.assert_error("key_file = 'cluster.key'\nhosts = ['a..invalid', 'b..invalid']", "a..invalid");
+    let (config, identification_error) = fixture.source.check_config().unwrap();
+    assert!(config.warnings.len() == 2 && identification_error.is_some(), "{config:?}");
+    fixture.write_file("cluster.key", "");
+    assert!(format!("{:#}", fixture.source.check_config().unwrap_err()).contains("has no key"));
+}
+
+#[test]
+fn half_of_the_ring_in_one_failure_domain_is_a_risk() {
+    let format_host = |index| format!("{{ address = '203.0.113.{index}', failure_domain = 'rack-{}' }}", index % 3);
+    let hosts = Vec::from_iter((1..=9).map(format_host)).join(", ");
+    for (ring_size, expected_count) in [(3, 0), (4, 1), (5, 0), (9, 0)] {
+        let text =
+            format!("name = '203.0.113.1'\nkey_file = 'cluster.key'\nring_size = {ring_size}\nhosts = [{hosts}]");
+        assert_eq!(Fixture::new().load_text(&text).unwrap().list_risks().len(), expected_count, "{text}");
+    }
 }

@@ -16,11 +16,16 @@ impl EventLoop {
         let own_name = (self.node.get_state() != State::Active).then(|| self.config.node.name.clone());
         let urgent_names: Vec<_> = own_name.into_iter().chain(refused_names).collect();
         let urgent_names: Vec<_> = urgent_names.iter().map(String::as_str).collect();
+        let returned_names = self.list_returned_hosts();
         let hosts = self.config.node.hosts.iter().chain(&self.config.node.previous_hosts);
-        let unresolved_names = Vec::from_iter(hosts.filter(|host| host.address.is_none()).map(|host| &*host.name));
+        let unresolved_names = hosts.filter(|host| host.address.is_none()).map(|host| &host.name);
+        let unresolved_names = Vec::from_iter(unresolved_names.chain(&returned_names).map(String::as_str));
         let priorities = Priorities { urgent_names: &urgent_names, unresolved_names: &unresolved_names };
         let mut has_changed = false;
         for lookup in self.resolver.poll_lookups(now, &self.config.endpoints, priorities) {
+            if returned_names.contains(&lookup.request.0) {
+                self.history.removed_names.remove(&lookup.request.0);
+            }
             has_changed |= self.apply_lookup(lookup);
         }
         if has_changed {
@@ -32,6 +37,19 @@ impl EventLoop {
         if let Err(error) = self.move_to_configured_address(now) {
             tracing::warn!(error = format!("{error:#}"), "cannot move to this daemon's new address");
         }
+    }
+
+    /// Lists the hosts with a DNS name that were removed and admitted again, and have not been looked up since.
+    fn list_returned_hosts(&mut self) -> Vec<String> {
+        let (endpoints, removed_names) = (&self.config.endpoints, &mut self.history.removed_names);
+        removed_names.retain(|name| {
+            endpoints.binary_search_by(|(other, _)| other.cmp(name)).is_ok_and(|index| !endpoints[index].1.is_literal())
+        });
+        if removed_names.is_empty() {
+            return Vec::new();
+        }
+        let names = self.node.get_status().daemons.into_iter().map(|daemon| daemon.name);
+        names.filter(|name| removed_names.contains(name)).collect()
     }
 
     /// Returns whether a host's address has changed. After a failed lookup, the host keeps its last address.

@@ -1,6 +1,6 @@
 //! The protocol's recent events and token timings.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use ordercast_core::Time;
 use ordercast_core::status::{Event, Refusal};
@@ -17,6 +17,8 @@ pub struct History {
     pub delivery_latency: DurationRecorder,
     /// Client requests that have been ordered.
     pub confirmation_count: u64,
+    /// The daemons that were removed, and can return at another address. `refresh_addresses` prunes it twice a second.
+    pub removed_names: BTreeSet<String>,
     recent_events: VecDeque<(Time, Event)>,
 }
 
@@ -24,6 +26,9 @@ impl History {
     /// Logs the event, and keeps it for `status`.
     pub fn record_event(&mut self, now: Time, event: Event) {
         log_event(&event);
+        if let Event::Removal { daemon, .. } = &event {
+            self.removed_names.insert(daemon.clone());
+        }
         // A mismatch or a refusal recurs for as long as the peer runs, and must not displace the other events.
         if matches!(event, Event::ConfigMismatch { .. } | Event::Refusal(_)) {
             self.recent_events.retain(|(_, earlier)| *earlier != event);

@@ -277,3 +277,11 @@ fn ring_is_not_complete_while_retired_hosts_fill_it() {
     assert_eq!(simulation.cluster.get_status(listed_hosts[0]).retired_replicas, [""; 0]);
     assert!(simulation.cluster.list_ring_members().iter().all(|host| listed_hosts.contains(host)));
 }
+
+#[test]
+fn daemon_that_has_never_seen_a_quorum_accepts_any_list() {
+    let mut simulation = Simulation::new(Parameters { configured_host_count: 5, ..build_parameters(7) });
+    simulation.cluster.start_daemon(0);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.change_hosts(0, &list_hosts(0..7), &[]), Ok(()));
+}
