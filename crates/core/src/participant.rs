@@ -14,12 +14,15 @@ use crate::discovery::send_probe;
 use crate::host_list::HostList;
 use crate::placement::CheckMessage;
 use crate::replica::Replica;
+use crate::sequencer::Sequencer;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
 const CONTACT_CANDIDATE_COUNT: usize = 3;
+/// Requests for another upstream, after which a leaf asks to be served by any replica that hears it.
+const MAX_ORDINARY_REQUEST_COUNT: u32 = 10;
 /// The limit of `Participant::other_generations`.
 const MAX_OTHER_GENERATION_COUNT: usize = 64;
 
@@ -32,7 +35,9 @@ pub(crate) struct Participant {
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
-    /// The ring member that this incarnation asks for admission: first the one whose offer it answers.
+    /// Whether the last datagram of the upstream has stated that this daemon is suspended.
+    is_reported_suspended: bool,
+    /// The replica that this incarnation asks for admission: first the one whose offer it answers.
     contact: SocketAddr,
     pub started_at: Time,
     /// When the last item arrived, or the last reply to a join.
@@ -42,6 +47,8 @@ pub(crate) struct Participant {
     /// When the last [`Control::Admitted`] arrived. A failure of the upstream alone is no loss of the quorum.
     pub confirmed_at: Time,
     request_at: Time,
+    /// The requests for another upstream since this daemon was last served.
+    reattachment_request_count: u32,
     /// Whether `contact` has refused the request for admission.
     is_refused: bool,
     pub is_removed: bool,
@@ -84,12 +91,14 @@ impl Participant {
             delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),
             uplink: None,
             is_uplink_local: false,
+            is_reported_suspended: false,
             contact,
             started_at: context.now,
             progress_at: context.now,
             heard_at: context.now,
             confirmed_at: Time(0),
             request_at: context.now,
+            reattachment_request_count: 0,
             is_refused: false,
             is_removed: false,
             is_rolled_back: false,
@@ -161,7 +170,7 @@ impl Participant {
             context.output.report_event(Event::Admission { generation: self.generation });
         }
         self.uplink = Some(Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number));
-        self.is_uplink_local = is_local;
+        (self.is_uplink_local, self.is_reported_suspended) = (is_local, false);
         if !is_local {
             self.replica.handle_attachment(context, number);
         }
@@ -191,7 +200,7 @@ impl Participant {
         if self.is_rolled_back {
             return Ok(());
         }
-        self.heard_at = context.now;
+        (self.heard_at, self.is_reported_suspended) = (context.now, header.watermark.is_suspended != 0);
         uplink.handle_datagram(context, header, body)
     }
 
@@ -248,16 +257,26 @@ impl Participant {
                 // On a large ring an admission takes several rotations, and a new attempt would evict this one.
                 (self.is_refused, self.progress_at) = (self.is_refused || is_refused, context.now);
             }
-            (Control::Reattach { generation, incarnation, address, position, is_forwarded }, member)
+            (Control::Reattach { generation, incarnation, address, position, is_forwarded, is_repeated }, member)
                 if generation == self.generation =>
             {
-                if let Some(member) = member {
-                    member.handle_reattach(context, address, incarnation, position);
+                // Only a request that arrives directly shows a working link.
+                let sequencer = member.map(|member| &member.upstream.replicated.sequencer);
+                let is_member = sequencer.is_some();
+                let is_preferred =
+                    !is_forwarded && (is_repeated || sequencer.is_some_and(Sequencer::are_members_upstreams));
+                if is_member || (is_preferred && self.replica.is_working(context)) {
+                    self.replica.handle_reattach(context, (address, incarnation), position, is_preferred);
                 } else if let Some(member) = self.find_member_address().filter(|_| !is_forwarded) {
-                    context.send_control(
-                        member,
-                        &Control::Reattach { generation, incarnation, address, position, is_forwarded: true },
-                    );
+                    let request = Control::Reattach {
+                        generation,
+                        incarnation,
+                        address,
+                        position,
+                        is_forwarded: true,
+                        is_repeated,
+                    };
+                    context.send_control(member, &request);
                 }
             }
             _ => {}
@@ -294,14 +313,13 @@ impl Participant {
     }
 
     /// Answers a searching daemon, if this one is in contact with a working ring.
-    pub fn send_referral(&self, context: &mut Context, destination: SocketAddr) {
-        let referral = match self.replica.get_member() {
-            Some(member) => member.is_working(context).then_some(Control::Offer {
-                generation: self.generation,
-                position: member.upstream.replicated.sequencer.position,
-            }),
-            None => self
-                .find_member_address()
+    pub fn send_referral(&self, context: &mut Context, destination: SocketAddr, accepts_follower: bool) {
+        let referral = match self.replica.get_upstream() {
+            Some(upstream) if accepts_follower || self.replica.get_member().is_some() => {
+                let (generation, position) = (self.generation, upstream.replicated.sequencer.position);
+                self.replica.is_working(context).then_some(Control::Offer { generation, position })
+            }
+            _ => (if accepts_follower { self.get_upstream_address() } else { self.find_member_address() })
                 .filter(|_| context.now - self.heard_at < context.get_duration(Timeouts::CONTACT_SILENCE))
                 .map(Control::Redirect),
         };
@@ -421,9 +439,11 @@ impl Participant {
             uplink.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::MAX_STREAM_GAP_AGE)
         });
         if !self.delivery.is_suspended
+            && !self.is_reported_suspended
             && !is_stalled
             && !context.check_deadline(self.heard_at + context.get_duration(Timeouts::UPSTREAM_SILENCE))
         {
+            self.reattachment_request_count = 0;
             return;
         }
         if context.check_interval(&mut self.request_at, context.get_duration(Timeouts::REATTACHMENT_REQUEST_INTERVAL)) {
@@ -435,6 +455,10 @@ impl Participant {
                 .and_then(|ring| context.random.choice(&ring.members))
                 .map(|(_, address)| *address);
             let host = context.random.choice(&context.config.hosts).and_then(|host| host.address);
+            self.reattachment_request_count = self.reattachment_request_count.saturating_add(1);
+            let is_repeated = self.reattachment_request_count > MAX_ORDINARY_REQUEST_COUNT;
+            let followers = if is_repeated { &self.delivery.followers[..] } else { &[] };
+            let follower = context.random.choice(followers).map(|&(_, address)| address);
             let Identity { incarnation, address, .. } = self.identity;
             let request = Control::Reattach {
                 generation,
@@ -442,8 +466,9 @@ impl Participant {
                 address,
                 position: self.delivery.position,
                 is_forwarded: false,
+                is_repeated,
             };
-            context.broadcast_control(&member.into_iter().chain(host).collect::<Vec<_>>(), &request);
+            context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }
     }
 }

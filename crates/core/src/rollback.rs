@@ -16,6 +16,8 @@ pub(crate) struct Watermark {
     /// The `origin_seq` that the sequencer expects, and the checksum of the records before it.
     pub next_origin_seq: U64,
     pub origin_checksum: U32,
+    /// 1 while the daemon is suspended. The item that says so can wait for acknowledgements that never arrive.
+    pub is_suspended: u8,
 }
 
 impl Watermark {

@@ -1,7 +1,7 @@
 //! The handshake that admits a daemon to a generation, or refuses it. See `journal/cluster-identity.md`.
 //!
-//! Every daemon checks that a probe comes from its own cluster and has its settings. A ring member also checks that
-//! no other process has the applicant's name or address. It repeats all checks for the join.
+//! Every daemon checks that a probe comes from its own cluster and has its settings. The replica that is asked
+//! for the admission also checks that no other process has the applicant's name or address. It repeats all checks for the join.
 
 mod duplicates;
 mod fingerprint;
@@ -116,12 +116,12 @@ impl Admission {
         source: SocketAddr,
         applicant: &Applicant,
         settings: &Settings,
-        has_all_hosts: bool,
+        options: ProbeOptions,
     ) -> Option<Verdict> {
         let search_state = if let Phase::Searching(discovery) = phase { Some(discovery.get_state()) } else { None };
         // Hosts with another list must not found a cluster beside a running one.
         let needs_veto = search_state.is_none() && applicant.hosts_digest != self.applicant.hosts_digest;
-        let reason = match self.fingerprint.find_membership(context, applicant, has_all_hosts) {
+        let reason = match self.fingerprint.find_membership(context, applicant, options.has_all_hosts) {
             Some(Membership::SameCluster) => check_settings(context, phase, source, applicant, settings),
             Some(Membership::Unknown) if !needs_veto => return None,
             Some(_) => Some(RefusalReason::OtherCluster),
@@ -132,9 +132,12 @@ impl Admission {
         };
         let verdict = match (reason, phase) {
             (Some(reason), _) => Verdict::Refuse(reason),
-            (None, Phase::Participating(participant)) => match participant.replica.get_member() {
-                Some(member) if member.is_working(context) => {
-                    let sequencer = &member.upstream.replicated.sequencer;
+            (None, Phase::Participating(participant)) => match participant.replica.get_upstream() {
+                Some(upstream)
+                    if participant.replica.is_working(context)
+                        && (options.accepts_follower || participant.replica.get_member().is_some()) =>
+                {
+                    let sequencer = &upstream.replicated.sequencer;
                     self.duplicates.assess_applicant(context, participant.generation, sequencer, source, applicant)
                 }
                 _ => Verdict::Wait,
@@ -182,24 +185,22 @@ impl Lifecycle {
         let admission = &mut self.admission;
         match message {
             Control::Probe { applicant, settings, is_founding_vote, options: Suffix(options) } => {
-                let verdict = admission.check_applicant(
-                    context,
-                    &self.phase,
-                    source,
-                    &applicant,
-                    &settings,
-                    options.has_all_hosts,
-                )?;
+                let verdict =
+                    admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)?;
                 match (verdict, &mut self.phase) {
                     (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
                     (_, Phase::Searching(discovery)) => {
                         discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote)
                     }
-                    (_, Phase::Participating(participant)) => participant.send_referral(context, source),
+                    (_, Phase::Participating(participant)) => {
+                        participant.send_referral(context, source, options.accepts_follower)
+                    }
                 }
             }
             Control::Join { generation, identity, applicant, settings } => {
-                let verdict = admission.check_applicant(context, &self.phase, source, &applicant, &settings, false)?;
+                let options = ProbeOptions { accepts_follower: true, ..ProbeOptions::default() };
+                let verdict =
+                    admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)?;
                 self.answer_join(context, source, generation, *identity, verdict);
             }
             Control::HostListRequest => {
@@ -256,14 +257,14 @@ impl Lifecycle {
         verdict: Verdict,
     ) {
         let incarnation = identity.incarnation;
-        let member = match &mut self.phase {
+        let replica = match &mut self.phase {
             Phase::Participating(participant) if participant.generation == generation => {
-                participant.replica.get_member_mut()
+                Some(&mut participant.replica).filter(|replica| replica.get_upstream().is_some())
             }
             _ => None,
         };
-        let is_refused = match (member, verdict) {
-            (Some(member), Verdict::Admit) => !member.handle_join(identity),
+        let is_refused = match (replica, verdict) {
+            (Some(replica), Verdict::Admit) => !replica.handle_join(context, identity),
             (Some(_), Verdict::Wait) => false,
             _ => true,
         };

@@ -118,6 +118,8 @@ pub(crate) enum Control {
         address: SocketAddr,
         position: u64,
         is_forwarded: bool,
+        /// Whether earlier requests have not helped, so that any replica that hears the leaf is to take it.
+        is_repeated: bool,
     },
     /// The receiver's incarnation is no longer in the generation.
     Removed {

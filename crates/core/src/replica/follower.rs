@@ -44,7 +44,7 @@ pub(super) struct Follower {
     source: Source,
     /// The number of the first feed. A later attachment to another upstream ends this role.
     pub first_number: u64,
-    status: FeedStatus,
+    pub status: FeedStatus,
     assessed_visit_count: Option<u64>,
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::lease::QuorumLease;
 use super::upstream::Upstream;
 use crate::context::Context;
-use crate::datagram::{Control, Identity, RingMessage};
+use crate::datagram::{Control, RingMessage};
 use crate::failure_detector::{LatenessReport, StateChangeBatcher};
 use crate::placement::Planner;
 use crate::record::ControlRecord;
@@ -100,15 +100,6 @@ impl Member {
         }
     }
 
-    /// Returns whether the incarnation is admitted, or is about to be.
-    pub fn handle_join(&mut self, identity: Identity) -> bool {
-        if !self.upstream.replicated.sequencer.can_admit(&identity) {
-            return self.upstream.replicated.sequencer.find_slot(identity.incarnation).is_some();
-        }
-        self.upstream.leaf_detector.request_admission(identity);
-        true
-    }
-
     pub fn handle_lateness_report(&mut self, incarnation: u64, lateness: LatenessReport) {
         if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
             self.planner.slow_replicas.record_report(slot, lateness);
@@ -123,30 +114,6 @@ impl Member {
     pub fn delay_promotion(&mut self, now: Time, incarnation: u64) {
         if let Some(slot) = self.upstream.replicated.sequencer.find_slot(incarnation) {
             self.planner.demotions.record_demotion(now, slot, false);
-        }
-    }
-
-    pub fn handle_reattach(&mut self, context: &mut Context, address: SocketAddr, incarnation: u64, position: u64) {
-        let sequencer = &self.upstream.replicated.sequencer;
-        match sequencer.find_slot(incarnation) {
-            Some(slot) => {
-                if sequencer.has_quorum && self.is_working(context) {
-                    context.send_control(address, &Control::Admitted { incarnation });
-                }
-                let conditions = self.circulation.get_conditions(context);
-                let other_slot = context
-                    .random
-                    .choice(&sequencer.replicas.holders.order)
-                    .filter(|_| !sequencer.are_members_upstreams());
-                let upstream = other_slot
-                    .map_or(self.upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
-                self.upstream.leaf_detector.request_reattachment(context, sequencer, &conditions, slot, upstream)
-            }
-            // A member that is behind may not have applied the admission yet.
-            None if (1..=sequencer.position).contains(&position) => {
-                context.send_control(address, &Control::Removed { incarnation })
-            }
-            None => {}
         }
     }
 

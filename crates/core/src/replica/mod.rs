@@ -6,6 +6,7 @@ mod follower;
 mod incremental_drop;
 mod lease;
 mod member;
+mod requests;
 mod submitted_records;
 mod succession;
 mod transfer;

@@ -46,6 +46,8 @@ pub(crate) struct Daemon {
     pub(super) replica_end_position: Option<u64>,
     /// Present for a follower.
     pub feed: Option<Feed>,
+    /// The feeders that it had at its last suspensions, the latest first. The link to such a feeder may be broken.
+    pub(super) failed_feeders: Vec<u64>,
     pub attachment_number: u64,
     /// Whether a failure caused the attachment, and may have affected this daemon too.
     pub is_suspect: bool,
@@ -178,6 +180,7 @@ impl Sequencer {
             replica_position: 0,
             replica_end_position: None,
             feed: None,
+            failed_feeders: Vec::new(),
             attachment_number: 0,
             is_suspect: false,
             failure_count: 0,
@@ -263,6 +266,9 @@ impl Sequencer {
         for slot in slots.iterate_slots() {
             let daemon = self.get_daemon(slot).identity.name.clone();
             self.suspended_daemons.remove(slot);
+            if is_suspension {
+                self.record_feed_failure(slot);
+            }
             self.remove_follower(slot);
             events.push(match change {
                 StateChange::Suspend(reason) => {

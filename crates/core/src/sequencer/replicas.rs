@@ -13,6 +13,7 @@ use crate::status::{DemotionReason, Event};
 /// A member feeds this many followers. Each further one is fed by one of those, so that no link carries many copies of
 /// the log. See `journal/replicas.md`.
 const FEEDS_PER_MEMBER: usize = 4;
+const MAX_FAILED_FEEDER_COUNT: usize = 16;
 
 /// The channel on which a follower gets the committed log, and submits its records.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +75,14 @@ impl Sequencer {
         }
     }
 
+    /// Precedes the suspension of the daemon in `slot`, so that its next promotion selects another feeder.
+    pub(super) fn record_feed_failure(&mut self, slot: Slot) {
+        let Daemon { feed: Some(feed), failed_feeders, .. } = self.get_daemon_mut(slot) else { return };
+        failed_feeders.retain(|&feeder| feeder != feed.feeder);
+        failed_feeders.truncate(MAX_FAILED_FEEDER_COUNT - 1);
+        failed_feeders.insert(0, feed.feeder);
+    }
+
     /// Makes a follower a leaf. [`Self::update_topology`] must follow.
     pub(super) fn remove_follower(&mut self, slot: Slot) {
         if self.replicas.followers.contains(slot) {
@@ -126,8 +135,16 @@ impl Sequencer {
                 continue;
             }
             let relays = members.iter().flat_map(|(_, fed)| fed.iter().copied());
-            let relay = relays.min_by_key(|&relay| count_fed(self, relay)).filter(|_| count_fed(self, slot) == 0);
-            let Some((member, fed)) = members.iter_mut().min_by_key(|(_, fed)| fed.len()) else { break };
+            // It is `None` for a feeder without a failure, and highest for that of the latest one.
+            let rank_failure =
+                |feeder| self.get_daemon(slot).failed_feeders.iter().rev().position(|&each| each == feeder);
+            let relay = relays
+                .min_by_key(|&relay| (rank_failure(get_incarnation(self, relay)), count_fed(self, relay)))
+                .filter(|_| count_fed(self, slot) == 0);
+            let Some((member, fed)) = members.iter_mut().min_by_key(|(member, fed)| (rank_failure(*member), fed.len()))
+            else {
+                break;
+            };
             let feeder = match relay {
                 Some(relay) if fed.len() >= FEEDS_PER_MEMBER => get_incarnation(self, relay),
                 _ => {

@@ -76,6 +76,7 @@ struct DaemonFormat {
     replica_position: u64,
     replica_end_position: Option<u64>,
     feed: Option<Feed>,
+    failed_feeders: Vec<u64>,
     attachment_number: u64,
     is_suspect: bool,
     failure_count: u32,

@@ -153,6 +153,7 @@ impl Streams {
                 context.wake_now();
             }
             stream.channel.is_quorum_lost = !sequencer.has_quorum;
+            stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
             stream.update_acked_position(context.now, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
         }

@@ -2,6 +2,7 @@
 //!
 //! Set `ORDERCAST_SIM_TRACE` to `events`, `clients` or `datagrams` to print the course of a scripted test.
 
+mod broken_links;
 mod bursts;
 mod cluster_identity;
 mod copy_backlog;

@@ -1,0 +1,65 @@
+//! How a replica answers the requests of other daemons for an admission, or for another upstream.
+
+use std::net::SocketAddr;
+
+use super::{Replica, Stage, Upstream};
+use crate::context::Context;
+use crate::datagram::{Control, Identity};
+use crate::ring::RingConditions;
+
+impl Replica {
+    /// Returns the upstream of a ring member, or of a follower that is in contact with a working ring.
+    fn get_serving_upstream(&mut self, context: &Context) -> Option<(&mut Upstream, RingConditions)> {
+        match &mut self.stage {
+            Stage::Member(member) => Some((&mut member.upstream, member.circulation.get_conditions(context))),
+            Stage::Follower(follower) if follower.is_working(context) => {
+                Some((&mut follower.upstream, follower.status.conditions))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the incarnation is admitted, or is about to be.
+    pub fn handle_join(&mut self, context: &Context, identity: Identity) -> bool {
+        let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return false };
+        let Upstream { replicated, leaf_detector, incarnation, .. } = upstream;
+        if replicated.sequencer.can_admit(&identity) {
+            leaf_detector.request_admission(identity);
+            return true;
+        }
+        let Some(slot) = replicated.sequencer.find_slot(identity.incarnation) else { return false };
+        // The daemon has heard nothing from its upstream, and has exchanged datagrams with this replica.
+        leaf_detector.request_reattachment(context, &replicated.sequencer, &conditions, slot, *incarnation);
+        true
+    }
+
+    /// Handles a [`Control::Reattach`]. This replica takes the daemon itself if `is_preferred`, and otherwise draws one
+    /// of the upstreams.
+    pub fn handle_reattach(
+        &mut self,
+        context: &mut Context,
+        (address, incarnation): (SocketAddr, u64),
+        position: u64,
+        is_preferred: bool,
+    ) {
+        let is_working = self.is_working(context);
+        let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return };
+        let sequencer = &upstream.replicated.sequencer;
+        match sequencer.find_slot(incarnation) {
+            Some(slot) => {
+                if sequencer.has_quorum && is_working {
+                    context.send_control(address, &Control::Admitted { incarnation });
+                }
+                let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);
+                let next_upstream =
+                    other_slot.map_or(upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
+                upstream.leaf_detector.request_reattachment(context, sequencer, &conditions, slot, next_upstream)
+            }
+            // A replica that is behind may not have applied the admission yet.
+            None if (1..=sequencer.position).contains(&position) => {
+                context.send_control(address, &Control::Removed { incarnation })
+            }
+            None => {}
+        }
+    }
+}
