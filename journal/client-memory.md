@@ -39,8 +39,6 @@ lasts exactly as long as its mappings. That costs a fourth descriptor per client
 
 A socket's unread bytes, up to 512 KiB, outlast the daemon's close too. [Bug 209](bug-209-uncounted-client-memory.md) has how they are counted.
 
-**Not counted in bytes:** a client that publishes request frames without writing their pages makes the daemon allocate them, up to the size of its queue.
-
 ## The group table
 
 | Option | Result |

@@ -192,6 +192,12 @@ impl Node {
         self.lifecycle.clients.submit_request(&self.config, client, request, delivery)
     }
 
+    /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.
+    pub fn is_joined(&self, client: ClientKey, group: &str) -> bool {
+        let delivery = self.lifecycle.get_participant().map(|participant| &participant.delivery);
+        self.lifecycle.clients.is_joined(client, group, delivery)
+    }
+
     /// Ends a connection after its queued requests. The node does not use `client` again.
     /// `cause` is `Disconnect` or `SlowReader`.
     pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) {

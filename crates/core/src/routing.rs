@@ -44,6 +44,12 @@ impl<'a> Route<'a> {
         Self { sender_id, is_safe: false, group_count: u8::MAX, names: Reader(names) }
     }
 
+    /// Only for a result of [`Self::decode`].
+    #[inline]
+    pub fn count_groups(self) -> u8 {
+        self.group_count
+    }
+
     #[inline]
     pub fn get_encoded_names(self) -> &'a [u8] {
         &self.names.0[..self.iterate_names().map(|name| 1 + name.len()).sum()]

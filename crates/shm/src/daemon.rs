@@ -71,7 +71,7 @@ impl EventSender {
         // Only a client that corrupted its header can make this fail.
         let _ = self.queue.publish();
         self.queue.get_word(word::NOTICE).store(reason as u64 + 1, SeqCst);
-        self.wakeup.signal();
+        self.wakeup.signal_client();
     }
 }
 

@@ -4,6 +4,7 @@
 //! The daemon trusts nothing that a client can write. It keeps its own offsets, validates each shared counter, and
 //! copies a request out of the queue before decoding it.
 
+mod aio_signal;
 mod client;
 mod closed;
 mod daemon;
@@ -14,6 +15,7 @@ pub mod queue;
 mod status;
 mod wakeup;
 
+pub use aio_signal::check_aio_support;
 pub use client::ClientChannel;
 pub use closed::ClosedEventQueue;
 pub use daemon::{DESCRIPTOR_COUNT, DaemonChannel, EventSender, RequestReceiver};

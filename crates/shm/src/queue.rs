@@ -267,12 +267,21 @@ pub struct QueueReader {
     read_bytes: u64,
     read_offset: usize,
     is_closed: bool,
+    unwritten_bytes: usize,
 }
 
 impl QueueReader {
     pub fn new(file: impl AsFd) -> io::Result<Self> {
         let mapping = Mapping::new(file, true)?;
-        Ok(Self { mapping, written_bytes: 0, rewind_bytes: 0, read_bytes: 0, read_offset: 0, is_closed: false })
+        Ok(Self {
+            mapping,
+            written_bytes: 0,
+            rewind_bytes: 0,
+            read_bytes: 0,
+            read_offset: 0,
+            is_closed: false,
+            unwritten_bytes: 0,
+        })
     }
 
     /// Whether a frame is available. If not, releases all frames and asks the writer for a wake-up.
@@ -291,8 +300,27 @@ impl QueueReader {
     #[inline]
     pub fn copy_frame(&mut self, max_frame_bytes: usize, output: &mut Vec<u8>) -> Result<(), QueueError> {
         let (offset, frame_bytes) = self.advance(max_frame_bytes)?;
+        let absent_parts = self.mapping.list_absent_parts(offset, frame_bytes);
         self.mapping.copy_to(offset, frame_bytes, output);
+        // An absent page with data was only swapped out.
+        let page_count =
+            absent_parts.into_iter().filter(|part| output[part.clone()].iter().all(|&byte| byte == 0)).count();
+        self.unwritten_bytes =
+            self.mapping.get_capacity().min(self.unwritten_bytes + page_count * rustix::param::page_size());
         Ok(())
+    }
+
+    /// Returns the pages that [`QueueReader::copy_frame`] has allocated, because the writer had published them unwritten.
+    /// The kernel charges them to the reader.
+    #[inline]
+    pub fn get_unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
+    }
+
+    /// Returns the bytes that are published and not yet read, without asking for a wake-up.
+    pub fn count_unread_bytes(&mut self) -> usize {
+        self.load_written_bytes();
+        self.written_bytes.wrapping_sub(self.read_bytes).min(self.mapping.get_capacity() as u64) as usize
     }
 
     /// Returns the size that the next frame states. [`QueueReader::poll_frame`] must have returned true.
@@ -304,7 +332,7 @@ impl QueueReader {
     /// Frees the pages of a closed queue that hold no unread frame. Returns an estimate of the memory of the others.
     pub fn release_read_pages(&mut self) -> usize {
         let capacity = self.mapping.get_capacity();
-        let unread_bytes = self.written_bytes.wrapping_sub(self.read_bytes).min(capacity as u64) as usize;
+        let unread_bytes = self.count_unread_bytes();
         // The data restarts at offset 0 among the unread frames.
         if unread_bytes > 0 && self.read_bytes < self.rewind_bytes {
             return capacity;

@@ -51,11 +51,13 @@ impl<'a> Member<'a> {
     }
 }
 
-/// Splits a direct address into its connection id and daemon name.
+/// Splits a direct address into its connection id, which has 16 lower-case digits, and its daemon name.
 #[inline]
 pub fn parse_direct_address(address: &str) -> Option<(u64, &str)> {
     let (connection_id, daemon_name) = address.strip_prefix(DIRECT_ADDRESS_PREFIX)?.split_once('@')?;
-    Some((u64::from_str_radix(connection_id, 16).ok()?, daemon_name))
+    let is_canonical =
+        connection_id.len() == 16 && connection_id.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    Some((u64::from_str_radix(connection_id, 16).ok().filter(|_| is_canonical)?, daemon_name))
 }
 
 /// Iterates over concatenated [`Member`] encodings, and ends after the first error.

@@ -8,6 +8,7 @@ mod ended_connections;
 mod fair_share;
 mod raw_client;
 mod request_budget;
+mod request_rules;
 #[allow(dead_code, reason = "the connection tests use the rest")]
 #[path = "../connection/support.rs"]
 mod support;

@@ -39,6 +39,13 @@ impl Recipient {
         Some(Self { connection_id, client, receives_own_messages: connection.receives_own_messages })
     }
 
+    /// Returns `None` unless `name` is the direct address of an open connection.
+    fn from_address(clients: &Clients, name: &[u8]) -> Option<Self> {
+        let (connection_id, daemon_name) = parse_direct_name(name)?;
+        let is_own_name = clients.find_connection(connection_id)?.get_daemon_name() == daemon_name.as_bytes();
+        Self::new(clients, connection_id).filter(|_| is_own_name)
+    }
+
     #[inline]
     fn select_client(&self, sender_id: u64) -> Option<ClientKey> {
         (self.receives_own_messages || self.connection_id != sender_id).then_some(self.client as ClientKey)
@@ -140,9 +147,7 @@ impl Groups {
                 }
                 let recipients = group.iterate_open_recipients(&self.closed_counts);
                 selected.extend(recipients.filter_map(|recipient| recipient.select_client(route.sender_id)));
-            } else if let Some(recipient) =
-                parse_direct_name(name).and_then(|(connection_id, _)| Recipient::new(clients, connection_id))
-            {
+            } else if let Some(recipient) = Recipient::from_address(clients, name) {
                 selected.extend(recipient.select_client(route.sender_id));
             } else {
                 continue;
@@ -263,6 +268,11 @@ impl Groups {
     #[inline]
     pub fn count_daemons(&self) -> usize {
         self.daemon_count
+    }
+
+    pub fn has_member(&self, name: &str, connection_id: u64) -> bool {
+        let group = self.groups.find_group(name.as_bytes());
+        group.is_some_and(|group| self.memberships.contains(&(connection_id, group.membership.index)))
     }
 
     pub fn count_local_members(&self, name: &str) -> usize {

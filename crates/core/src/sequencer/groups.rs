@@ -19,8 +19,9 @@ use crate::item::{ClusterItem, Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, Member
 use crate::member_list::{MemberList, locate_members};
 use crate::routing::{Route, parse_direct_name};
 
-/// The memory of a group with one member besides its names, just after the hash table has grown.
-const MEMBERSHIP_OVERHEAD_BYTES: usize = 384;
+/// The memory of a group with one member besides its names, just after the hash tables have grown: in the sequencer's
+/// table, and in that of the member's daemon.
+const MEMBERSHIP_OVERHEAD_BYTES: usize = 384 + 320;
 /// What a membership with the longest names counts against `max_group_table_bytes`.
 pub const MAX_MEMBERSHIP_COST_BYTES: u64 =
     get_membership_cost(MAX_GROUP_NAME_BYTES, Member::FIXED_BYTES + MAX_CLIENT_NAME_BYTES + 1 + MAX_DAEMON_NAME_BYTES);
@@ -32,9 +33,9 @@ const SCANNED_MEMBERS_PER_COST_UNIT: usize = 64;
 /// A process counts its connection ids up from a random value, so no other process has an id in a smaller gap.
 const MAX_ID_GAP: u64 = 1 << 32;
 
-/// Both the table and the member's connection store the group's name.
+/// A replica with the member among its clients has both tables. Each stores the member, and the group's name twice.
 const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
-    (MEMBERSHIP_OVERHEAD_BYTES + 2 * name_bytes + member_bytes) as u64
+    (MEMBERSHIP_OVERHEAD_BYTES + 4 * name_bytes + 2 * member_bytes) as u64
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::item::{ClusterItem, GroupSize};
 use crate::routing::GroupName;
 
 /// From this many members on one daemon, a group's events take longer to deliver than to order.
-const DENSE_MEMBER_COUNT: usize = 32;
+pub(super) const DENSE_MEMBER_COUNT: usize = 32;
 /// From this many members on all daemons, a group is large even if it is not dense.
 pub(crate) const WIDE_MEMBER_COUNT: usize = 64;
 

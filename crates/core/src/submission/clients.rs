@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
+use super::pending_changes::PendingChanges;
 use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::context::Context;
@@ -70,13 +71,22 @@ pub(crate) struct Connection {
     /// Present while the first of `held` waits for `work_window`.
     paced_until: Option<Time>,
     name: Box<str>,
-    /// Its unordered joins and leaves.
-    change_count: u32,
+    /// Present while it has unordered joins or leaves.
+    changes: Option<Box<PendingChanges>>,
     has_submitted: bool,
     disconnect_cause: Option<ViewCause>,
 }
 
 impl Connection {
+    pub fn get_daemon_name(&self) -> &[u8] {
+        &self.member[Member::FIXED_BYTES + self.name.len() + 1..]
+    }
+
+    fn is_joined(&self, connection_id: u64, group: &str, delivery: Option<&Delivery>) -> bool {
+        (self.changes.as_ref().and_then(|changes| changes.find_outcome(group)))
+            .unwrap_or_else(|| delivery.is_some_and(|delivery| delivery.groups.has_member(group, connection_id)))
+    }
+
     #[inline]
     fn submit_record(&mut self, origin: &mut Origin, header: RequestHeader, [first, second, third]: [&[u8]; 3]) {
         let origin_seq = origin.push_record(header.record_type, &[&self.member, first, second, third]);
@@ -203,6 +213,12 @@ impl Clients {
         self.connections.get(&connection_id)
     }
 
+    /// See [`Node::is_joined`](crate::Node::is_joined).
+    pub fn is_joined(&self, client: ClientKey, group: &str, delivery: Option<&Delivery>) -> bool {
+        let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return false };
+        self.connections[&connection_id].is_joined(connection_id, group, delivery)
+    }
+
     pub fn connect_client(
         &mut self,
         config: &Config,
@@ -230,7 +246,7 @@ impl Clients {
             work_window: WorkWindow::default(),
             paced_until: None,
             name: name.into(),
-            change_count: 0,
+            changes: None,
             has_submitted: false,
             disconnect_cause: None,
         };
@@ -262,7 +278,9 @@ impl Clients {
                     return Err(JoinError::InvalidGroupName);
                 }
                 let membership_count = delivery.map_or(0, |delivery| delivery.groups.membership_count);
-                if membership_count + self.pending_join_count >= config.tuning.max_membership_count {
+                if membership_count + self.pending_join_count >= config.tuning.max_membership_count
+                    && !connection.is_joined(connection_id, group, delivery)
+                {
                     return Err(JoinError::MembershipLimit(config.tuning.max_membership_count));
                 }
                 self.pending_join_count += 1;
@@ -280,12 +298,15 @@ impl Clients {
             record_type == RecordType::Join && config.tuning.max_group_table_bytes != DEFAULT_GROUP_TABLE_BYTES;
         let parts = [name_length.as_slice(), content, if has_limit { &limit } else { &[] }];
         let large_groups = delivery.map(|delivery| &delivery.large_groups);
-        let charge = self.windows.groups.compute_charge(request, connection.change_count, large_groups);
+        let change_count = connection.changes.as_ref().map_or(0, |changes| changes.count_changes());
+        let charge = self.windows.groups.compute_charge(request, connection_id, change_count, large_groups);
         let work = match (request, delivery) {
             (Request::Send(content), Some(delivery)) => estimate_work(content, delivery),
             _ => 0,
         };
-        connection.change_count += u32::from(record_type != RecordType::Message);
+        if let Some(group) = group {
+            connection.changes.get_or_insert_default().add_change(group, record_type == RecordType::Join);
+        }
         self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader {
             record_type,
@@ -398,7 +419,10 @@ impl Clients {
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());
         shrink_if_sparse(&mut connection.submitted);
-        connection.change_count -= u32::from(request.record_type != RecordType::Message);
+        if request.record_type != RecordType::Message {
+            connection.changes.as_mut().expect("the request is a change").remove_oldest_change();
+            connection.changes.take_if(|changes| changes.count_changes() == 0);
+        }
         self.pending_join_count -= usize::from(request.record_type == RecordType::Join);
         assert!(self.pending_join_count <= self.pending_request_count);
         assert!(self.sender_count <= self.pending_request_count);

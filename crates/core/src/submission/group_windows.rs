@@ -1,10 +1,10 @@
-//! Limits each group's unordered requests that cause many deliveries: joins, leaves, and messages to a dense group.
+//! Limits each group's unordered requests that cause many deliveries: joins, leaves, and messages to a dense group or to many groups.
 //!
 //! A daemon's records have one order, so without this limit all other local clients would wait behind a burst of those.
 //! See `journal/group-windows.md`.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::num::NonZeroU32;
 
 use hashbrown::HashMap;
@@ -24,6 +24,10 @@ const EXCLUSIVE_DELIVERY_COUNT: usize = 3 * WINDOW_DELIVERY_COUNT as usize;
 const GROUP_CHANGE_COUNT: u32 = 32;
 /// A connection's unordered changes beyond that number, usually of different groups, share one window of this many.
 const SERIES_CHANGE_COUNT: u32 = 1024;
+/// From this many groups, a message can be dense although none of its groups is. Its connection then has a window.
+const MANY_GROUPS_COUNT: usize = 3;
+/// What each of those groups counts at least. The origin knows only that it has under 32 members on each daemon.
+const ASSUMED_LOCAL_COUNT: usize = 16;
 /// A message counts once more for this many bytes.
 const BYTES_PER_DELIVERY: usize = 1024;
 /// The capacity that remains after a burst.
@@ -59,14 +63,18 @@ impl GroupWindows {
     pub fn compute_charge(
         &self,
         request: Request,
+        connection_id: u64,
         change_count: u32,
         large_groups: Option<&LargeGroups>,
     ) -> Option<Charge> {
         match request {
             Request::Send(Content { service, groups, payload, .. }) => {
-                let large_groups = large_groups.filter(|large_groups| large_groups.has_dense_groups())?;
-                let (local_count, group) =
-                    groups.map(|group| (large_groups.get_size(group.as_bytes()).local_count, group)).max()?;
+                let has_many_groups = groups.clone().nth(MANY_GROUPS_COUNT - 1).is_some();
+                let large_groups = large_groups.filter(|groups| has_many_groups || groups.has_dense_groups())?;
+                let sizes = groups.map(|group| (large_groups.get_size(group.as_bytes()).local_count, group));
+                let (densest_count, densest_group) = sizes.clone().max()?;
+                let min_count = if has_many_groups { ASSUMED_LOCAL_COUNT } else { 0 };
+                let local_count: usize = sizes.map(|(local_count, _)| local_count.max(min_count)).sum();
                 let delivery_count = local_count.saturating_mul(1 + payload.len() / BYTES_PER_DELIVERY);
                 let delivery_count = if delivery_count >= EXCLUSIVE_DELIVERY_COUNT {
                     WINDOW_DELIVERY_COUNT
@@ -74,7 +82,10 @@ impl GroupWindows {
                     // Two requests fit, so that one is ordered while the other is delivered.
                     (delivery_count as u32).min(WINDOW_DELIVERY_COUNT / 2)
                 };
-                self.create_charge(group, service, delivery_count)
+                match densest_count {
+                    0 => self.create_charge(connection_id, service, delivery_count),
+                    _ => self.create_charge(densest_group, service, delivery_count),
+                }
             }
             Request::Join(group) | Request::Leave(group) if change_count < GROUP_CHANGE_COUNT => {
                 self.create_charge(group, Service::Agreed, WINDOW_DELIVERY_COUNT / GROUP_CHANGE_COUNT)
@@ -84,9 +95,9 @@ impl GroupWindows {
     }
 
     /// Safe messages have their own window, because they also wait for a daemon that has paused.
-    fn create_charge(&self, group: &str, service: Service, delivery_count: u32) -> Option<Charge> {
+    fn create_charge(&self, owner: impl Hash, service: Service, delivery_count: u32) -> Option<Charge> {
         let delivery_count = NonZeroU32::new(delivery_count)?;
-        Some(Charge { window_key: self.windows.hasher().hash_one((group, service as u8)), delivery_count })
+        Some(Charge { window_key: self.windows.hasher().hash_one((owner, service as u8)), delivery_count })
     }
 
     /// Returns whether the request can be submitted. If not, [`Self::take_waiting_id`] later returns `connection_id`.

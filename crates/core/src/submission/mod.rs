@@ -4,6 +4,7 @@ mod clients;
 mod fair_share;
 mod group_windows;
 mod origin;
+mod pending_changes;
 mod send_buffer_limit;
 mod work_window;
 

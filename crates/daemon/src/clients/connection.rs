@@ -3,7 +3,6 @@
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -14,6 +13,7 @@ use ordercast_wire::session::Credit;
 use rustix::io::ioctl_fionread;
 
 use super::catch_up::BacklogAllowance;
+use super::client_socket::ClientSocket;
 use super::credit::RequestCredit;
 use super::deferred::MIN_RETRY_INTERVAL;
 use super::denials::AccessState;
@@ -86,7 +86,7 @@ pub struct Connection {
     /// Whether other requests waited outside the send buffer, or shares applied, when the connection began.
     pub is_opened_in_backlog: bool,
     pub phase: Phase,
-    pub stream: UnixStream,
+    pub stream: ClientSocket,
     /// When any phase but `Session` times out.
     pub deadline: Time,
     /// The connection's entry in the schedule's timers.
@@ -99,7 +99,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: UnixStream, now: Time, deadline: Time) -> Self {
+    pub fn new(stream: ClientSocket, now: Time, deadline: Time) -> Self {
         Self {
             output: Output::Socket(Box::default()),
             receive_limit_bytes: 0,
@@ -173,16 +173,24 @@ impl Connection {
     #[cold]
     pub fn measure_closed_input(&mut self) -> usize {
         match &mut self.input {
-            Input::Socket(input) => input.buffer.get_size() + ioctl_fionread(&self.stream).unwrap_or(0) as usize,
+            Input::Socket(_) => self.count_accepted_bytes(),
             Input::Queue(requests) => requests.queue.release_read_pages(),
+        }
+    }
+
+    /// Returns the bytes that the client has written and that are not yet submitted.
+    pub fn count_accepted_bytes(&mut self) -> usize {
+        match &mut self.input {
+            Input::Socket(input) => input.buffer.get_size() + ioctl_fionread(&self.stream).unwrap_or(0) as usize,
+            Input::Queue(requests) => requests.queue.count_unread_bytes(),
         }
     }
 
     /// Reads the socket once, and returns whether it has reached the end of the stream.
     pub fn read_socket(&mut self, max_bytes: usize) -> Result<bool, InputError> {
         let outcome = match &mut self.input {
-            Input::Socket(input) => input.buffer.read_from(&self.stream, max_bytes),
-            Input::Queue(_) => match (&self.stream).read(&mut [0]) {
+            Input::Socket(input) => input.buffer.read_from(&mut self.stream, max_bytes),
+            Input::Queue(_) => match self.stream.read(&mut [0]) {
                 Ok(1) => return Err(InputError::UnexpectedSocketData),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => ReadOutcome::WouldBlock,
                 _ => ReadOutcome::Ended,

@@ -46,7 +46,9 @@ impl Clients {
     pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
         let (prefers_shared_frames, is_large) = (self.prefers_shared_frames(), frame.len() > SMALL_FRAME_BYTES);
         let connection = &mut self.connections[key];
-        if connection.deferred.get_byte_count() > 0
+        if connection.output.is_closed() {
+            return Ok(true);
+        } else if connection.deferred.get_byte_count() > 0
             || connection.deferred.is_blocked()
             || (is_large && self.copied_bytes >= COPY_BUDGET_BYTES)
         {
@@ -59,7 +61,7 @@ impl Clients {
             Output::Socket(output) => {
                 if output.has_backlog() && output.get_backlog_bytes() + frame.len() > limit_bytes.min(MAX_BACKLOG_BYTES)
                 {
-                    self.write_socket(key).map_err(|_| QueueError::Closed)?;
+                    self.write_socket(key).unwrap_or_else(|error| self.handle_socket_error(key, error));
                     return self.copy_frame_now(key, frame);
                 }
                 output.push_event_part(frame, 0);
@@ -136,7 +138,10 @@ impl Clients {
     pub(super) fn copy_frames(&mut self, key: ClientKey) -> usize {
         let initial_bytes = self.connections[key].deferred.get_byte_count();
         let result = match self.connections[key].output {
-            Output::Socket(_) => self.copy_to_socket(key).map_err(|_| QueueError::Closed),
+            Output::Socket(_) => {
+                self.copy_to_socket(key).unwrap_or_else(|error| self.handle_socket_error(key, error));
+                Ok(())
+            }
             Output::Queue(_) => self.copy_to_queue(key),
             Output::Closed(_) => return 0,
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 use ordercast_core::ClientKey;
 use ordercast_shm::queue::QueueError;
@@ -137,7 +138,7 @@ impl Clients {
                     is_wakeup_due |= requests.confirm(connection.credit.confirmed_bytes);
                 }
                 if is_wakeup_due {
-                    events.wakeup.signal();
+                    events.wakeup.signal_client();
                     self.counters.wakeup_count += 1;
                 }
                 if connection.deferred.get_byte_count() > 0 {
@@ -166,7 +167,9 @@ impl Clients {
             let flags = if output.has_backlog() { SOCKET_INTEREST | EpollFlags::EPOLLOUT } else { SOCKET_INTEREST };
             result = self.epoll.modify(&connection.stream, &mut EpollEvent::new(flags, key as u64));
         }
-        if result.is_err() || (connection.phase == Phase::Ended && connection.get_queued_bytes() == 0) {
+        if let Err(error) = result {
+            return self.handle_socket_error(key, error);
+        } else if connection.phase == Phase::Ended && connection.get_queued_bytes() == 0 {
             connection.handle_hangup();
             self.schedule.mark_runnable(key, connection);
         }
@@ -198,24 +201,32 @@ impl Clients {
 
     #[cold]
     pub(super) fn handle_queue_error(&mut self, key: ClientKey, error: QueueError) {
-        let connection = &mut self.connections[key];
-        match (error, &connection.output) {
-            (QueueError::Full, _) => self.evict_slow_reader(key, "receive_limit_bytes"),
-            (QueueError::Mapping(_), _) => self.evict_slow_reader(key, "the daemon's address space"),
-            (_, Output::Queue(_)) => self.report_violation(key, &error.into()),
-            _ => {
-                connection.handle_hangup();
-                self.schedule.mark_runnable(key, connection);
-            }
+        match error {
+            QueueError::Full => self.evict_slow_reader(key, "receive_limit_bytes"),
+            QueueError::Mapping(_) => self.evict_slow_reader(key, "the daemon's address space"),
+            _ => self.report_violation(key, &error.into()),
         }
     }
 
+    #[cold]
+    pub(super) fn handle_socket_error(&mut self, key: ClientKey, error: Errno) {
+        let connection = &mut self.connections[key];
+        if !matches!(error, Errno::EPIPE | Errno::ECONNRESET) {
+            // The client has not closed its socket. See `evict_client`.
+            connection.disconnect_cause.get_or_insert(ViewCause::SlowReader);
+        }
+        connection.handle_hangup();
+        self.schedule.mark_runnable(key, connection);
+    }
+
     /// Ends a connection's event stream at once. Its accepted requests are still submitted.
-    pub(super) fn evict_client(&mut self, key: ClientKey, reason: NoticeReason, cause: ViewCause) {
+    ///
+    /// The view's cause is never `Disconnect`, from which an election concludes that the member knows of its end.
+    pub(super) fn evict_client(&mut self, key: ClientKey, reason: NoticeReason) {
         let connection = &mut self.connections[key];
         connection.send_notice(reason);
         connection.close_output();
-        connection.disconnect_cause.get_or_insert(cause);
+        connection.disconnect_cause.get_or_insert(ViewCause::SlowReader);
         connection.update_charge(&mut self.receive_charge);
         self.schedule.mark_runnable(key, connection);
     }
@@ -225,6 +236,6 @@ impl Clients {
         let queued_bytes = connection.get_queued_bytes();
         tracing::warn!(client = ?connection.name, queued_bytes, exceeded_limit, "disconnected a slow reader");
         self.counters.slow_reader_count += 1;
-        self.evict_client(key, NoticeReason::SlowReader, ViewCause::SlowReader);
+        self.evict_client(key, NoticeReason::SlowReader);
     }
 }

@@ -1,7 +1,8 @@
 //! Applies the access rules to requests, and tells clients of the requests that had no effect.
 
+use std::collections::VecDeque;
 use std::os::unix::net::UnixStream;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 
 use ordercast_core::ClientKey;
 use ordercast_wire::request::Request;
@@ -15,31 +16,65 @@ use super::output::Output;
 
 #[derive(Default)]
 pub struct AccessState {
-    /// The policy owns them, so they expire with it.
-    permissions: Weak<Permissions>,
+    /// Those of the present policy, once they are evaluated.
+    permissions: Option<Rc<Permissions>>,
     /// Whether the client has announced the capability `DENIALS`.
     pub accepts_denials: bool,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
     pub denied_send_count: u64,
+    /// The size of the frames that were taken from the input.
+    taken_bytes: u64,
+    /// For each reload that found accepted requests in the input: the value of `taken_bytes` at their end, and the
+    /// permissions under which they were accepted. The values ascend, so the input's size bounds their number.
+    earlier_permissions: VecDeque<(u64, Option<Rc<Permissions>>)>,
 }
 
 impl AccessState {
+    /// Returns the permissions that applied when the next frame, of `frame_bytes`, was accepted. `None` allows everything.
+    #[inline]
+    pub fn take_permissions(
+        &mut self,
+        frame_bytes: usize,
+        policy: Option<&mut AccessPolicy>,
+        stream: &UnixStream,
+    ) -> Option<Rc<Permissions>> {
+        self.taken_bytes += frame_bytes as u64;
+        while let Some((end_bytes, permissions)) = self.earlier_permissions.front() {
+            if self.taken_bytes <= *end_bytes {
+                return permissions.clone();
+            }
+            self.earlier_permissions.pop_front();
+        }
+        policy.map(|policy| self.load_permissions(policy, stream))
+    }
+
     /// Evaluates `policy` at a connection's first request under it. Allows nothing if the credentials cannot be read.
     #[inline]
-    pub fn load_permissions(&mut self, policy: &mut AccessPolicy, stream: &UnixStream) -> Rc<Permissions> {
-        self.permissions.upgrade().unwrap_or_else(|| {
+    fn load_permissions(&mut self, policy: &mut AccessPolicy, stream: &UnixStream) -> Rc<Permissions> {
+        self.permissions.clone().unwrap_or_else(|| {
             let Ok(credentials) = read_credentials(stream) else { return Rc::default() };
             let permissions = policy.get_permissions(&credentials);
-            (self.permissions, self.has_logged_denial) = (Rc::downgrade(&permissions), false);
+            (self.permissions, self.has_logged_denial) = (Some(permissions.clone()), false);
             permissions
         })
     }
 }
 
 impl Clients {
-    /// Applies to each request that is submitted from now on. `None` allows everything.
+    /// Applies to each request that is accepted from now on. `None` allows everything.
     pub fn set_access_rules(&mut self, rules: Option<Vec<AccessRule>>) {
+        for &key in self.sessions.values() {
+            let connection = &mut self.connections[key];
+            let end_bytes = connection.access.taken_bytes + connection.count_accepted_bytes() as u64;
+            let access = &mut connection.access;
+            if end_bytes > access.earlier_permissions.back().map_or(0, |entry| entry.0).max(access.taken_bytes) {
+                let permissions =
+                    self.access_policy.as_mut().map(|policy| access.load_permissions(policy, &connection.stream));
+                access.earlier_permissions.push_back((end_bytes, permissions));
+            }
+            access.permissions = None;
+        }
         self.access_policy = rules.map(AccessPolicy::new);
     }
 

@@ -17,6 +17,7 @@ use ordercast_wire::handshake::{
     encode_reply_header,
 };
 
+use super::client_socket::ClientSocket;
 use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
 use super::output::Output;
@@ -97,7 +98,7 @@ impl Clients {
         }
     }
 
-    fn add_connection(&mut self, stream: UnixStream) {
+    fn add_connection(&mut self, stream: ClientSocket) {
         let (deadline, max_count) = (self.now + HANDSHAKE_TIMEOUT, self.options.limits.get_max_connection_count());
         let key = self.connections.insert(Connection::new(stream, self.now, deadline));
         let connection = &mut self.connections[key];
@@ -135,6 +136,9 @@ impl Clients {
         let max_bytes = if has_space { MAX_OPENING_FRAME_BYTES } else { SMALL_FRAME_BYTES };
         let read_bytes = max_bytes.saturating_sub(input.buffer.get_size());
         let is_ended = connection.is_socket_readable && read_bytes > 0 && connection.read_socket(read_bytes)?;
+        if connection.stream.has_descriptors {
+            return Err(InputError::UnexpectedDescriptors.into());
+        }
         // The session has to read the end again.
         connection.is_socket_readable |= is_ended;
         let Input::Socket(input) = &connection.input else { unreachable!("a handshake uses the socket") };

@@ -16,6 +16,10 @@ pub enum InputError {
     FrameTooLong { frame_bytes: usize, max_frame_bytes: usize },
     #[error("a shared-memory client wrote to its socket after the hello frame")]
     UnexpectedSocketData,
+    #[error("the client attached descriptors to its bytes")]
+    UnexpectedDescriptors,
+    #[error("the client published {unwritten_bytes} bytes of unwritten pages while request_budget_bytes was exceeded")]
+    UnwrittenPages { unwritten_bytes: usize },
     #[error("a frame stayed incomplete for {timeout:?} while request_budget_bytes was exceeded")]
     FrameStalled { timeout: Duration },
     #[error("the access rules deny a send to {group:?}, and the client has not announced the capability `denials`")]

@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use ordercast_core::Time;
 use ordercast_shm::DaemonChannel;
 use ordercast_wire::handshake::{Answer, RejectReason};
 
+use super::client_socket::ClientSocket;
 use super::{Clients, LISTENER_TOKEN};
 
 /// How long the listener is ignored after `accept` has failed.
@@ -100,9 +101,9 @@ impl Listener {
     }
 
     /// Returns a non-blocking stream, or `None` if no connection is waiting.
-    pub fn accept_stream(&self) -> io::Result<Option<UnixStream>> {
+    pub fn accept_stream(&self) -> io::Result<Option<ClientSocket>> {
         match self.socket.accept() {
-            Ok((stream, _)) => stream.set_nonblocking(true).map(|()| Some(stream)),
+            Ok((stream, _)) => ClientSocket::new(stream).map(Some),
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::ConnectionAborted) => Ok(None),
             Err(error) => Err(error),
         }

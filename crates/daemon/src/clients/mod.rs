@@ -5,6 +5,7 @@
 
 mod access;
 mod catch_up;
+mod client_socket;
 mod connection;
 mod credentials;
 mod credit;
@@ -34,7 +35,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use hashbrown::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use ordercast_core::{ClientKey, CopyBacklog, Node, Time};
-use ordercast_shm::{StatusPage, prefetch_value};
+use ordercast_shm::{StatusPage, check_aio_support, prefetch_value};
 use slab::Slab;
 
 use access::AccessPolicy;
@@ -112,6 +113,9 @@ pub struct Clients {
 impl Clients {
     /// Listens at `options.socket_path`. It replaces the socket file of a daemon that no longer runs.
     pub fn bind(mut options: ClientOptions, now: Time) -> io::Result<Self> {
+        if let Err(error) = check_aio_support() {
+            tracing::warn!(%error, "io_setup failed, so a hostile shared-memory client can block the daemon; check fs.aio-max-nr");
+        }
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         Ok(Self {
             listener: Listener::bind(&options.socket_path, options.socket_mode, &epoll)?,

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use ordercast_core::Time;
 use ordercast_shm::ClosedEventQueue;
 
+use super::client_socket::ClientSocket;
 use super::socket_buffer::has_unread_bytes;
 
 /// The time between two checks of a remnant doubles from the first value to the second.
@@ -23,7 +23,7 @@ const MAX_CHECK_COUNT: usize = super::MAX_REMOVAL_COUNT;
 enum Remnant {
     Queue(ClosedEventQueue),
     /// With the bytes by which its buffer was enlarged.
-    Socket(UnixStream, usize),
+    Socket(ClientSocket, usize),
 }
 
 impl Remnant {
@@ -67,7 +67,7 @@ impl Remnants {
 
     /// Closes `stream` if the client has read everything. Otherwise the client only sees it as closed, and
     /// `extra_bytes` is added to `charged_bytes`.
-    pub fn add_socket(&mut self, now: Time, stream: UnixStream, extra_bytes: usize, charged_bytes: &mut usize) {
+    pub fn add_socket(&mut self, now: Time, stream: ClientSocket, extra_bytes: usize, charged_bytes: &mut usize) {
         // With the smallest send buffer, under about 1 KiB counts as read.
         if setsockopt(&stream, sockopt::SndBuf, &0).is_ok() && has_unread_bytes(&stream) {
             // It cannot fail on a connected Unix socket.

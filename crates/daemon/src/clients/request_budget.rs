@@ -27,6 +27,8 @@ pub struct RequestCharge {
     /// The part of `closed_bytes` from connections that were opened in a backlog. It counts against the send buffer, because
     /// each new connection gets a share. The rest does not, so that the exit of a busy sender causes no refusal.
     pub short_lived_bytes: usize,
+    /// The pages of request queues that the daemon has allocated, because their clients had not written them.
+    pub unwritten_bytes: usize,
 }
 
 #[derive(Default)]
@@ -81,6 +83,9 @@ impl Clients {
             charge.buffer_bytes = input.buffer.get_capacity().saturating_sub(FIXED_BUFFER_BYTES);
             has_large_frame = peek_frame_size(input.buffer.get_bytes()).is_some_and(|size| size > SMALL_FRAME_BYTES);
         }
+        if let Input::Queue(requests) = &connection.input {
+            charge.unwritten_bytes = requests.queue.get_unwritten_bytes();
+        }
         if connection.is_input_closed {
             charge.closed_bytes = connection.measure_closed_input();
             charge.short_lived_bytes = if connection.is_opened_in_backlog { charge.closed_bytes } else { 0 };
@@ -96,6 +101,7 @@ impl Clients {
         total.buffer_bytes = total.buffer_bytes + charge.buffer_bytes - previous.buffer_bytes;
         total.closed_bytes = total.closed_bytes + charge.closed_bytes - previous.closed_bytes;
         total.short_lived_bytes = total.short_lived_bytes + charge.short_lived_bytes - previous.short_lived_bytes;
+        total.unwritten_bytes = total.unwritten_bytes + charge.unwritten_bytes - previous.unwritten_bytes;
         let Some((exempt_key, _)) = self.request_budget.exemption else { return };
         if self.has_request_space() {
             self.request_budget.exemption = None;
@@ -104,6 +110,20 @@ impl Clients {
             let next_key = self.schedule.end_read_wait(&mut self.connections);
             self.request_budget.exemption = next_key.map(|next_key| (next_key, Duration::ZERO));
         }
+    }
+
+    /// Fails if the connection has made the daemon allocate further request pages, and all those exceed the budget.
+    #[inline]
+    pub(super) fn check_unwritten_pages(&self, key: ClientKey) -> Result<(), InputError> {
+        let connection = &self.connections[key];
+        let Input::Queue(requests) = &connection.input else { return Ok(()) };
+        let unwritten_bytes = requests.queue.get_unwritten_bytes();
+        let new_bytes = unwritten_bytes - connection.request_charge.unwritten_bytes;
+        let total_bytes = self.request_budget.total.unwritten_bytes + new_bytes;
+        if new_bytes > 0 && total_bytes > self.options.limits.request_budget_bytes {
+            return Err(InputError::UnwrittenPages { unwritten_bytes });
+        }
+        Ok(())
     }
 
     /// Disconnects a client that does not complete its frame while others wait for that. The frame was not accepted.

@@ -1,7 +1,7 @@
 //! The submission of registered clients' requests to the node.
 
 use ordercast_core::{ClientKey, JoinError, Node};
-use ordercast_wire::event::{NoticeReason, ViewCause};
+use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Request;
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
@@ -65,7 +65,7 @@ impl Clients {
     pub(super) fn report_violation(&mut self, key: ClientKey, error: &InputError) {
         tracing::warn!(client = ?self.connections[key].name, %error, "disconnected a client for a protocol violation");
         self.counters.protocol_violation_count += 1;
-        self.evict_client(key, NoticeReason::ProtocolViolation, ViewCause::Disconnect);
+        self.evict_client(key, NoticeReason::ProtocolViolation);
     }
 
     /// Submits some requests, and schedules the rest. Returns whether the input is closed and has none left.
@@ -79,7 +79,10 @@ impl Clients {
         let window_bytes = self.options.limits.send_window_bytes;
         let read_bytes = self.get_read_allowance(key, ignores_limits);
         let connection = &mut self.connections[key];
-        if read_bytes > 0 && connection.read_socket(read_bytes)? && !connection.is_input_closed {
+        let is_ended = read_bytes > 0 && connection.read_socket(read_bytes)?;
+        if connection.stream.has_descriptors && !connection.output.is_closed() {
+            self.report_violation(key, &InputError::UnexpectedDescriptors);
+        } else if is_ended && !connection.is_input_closed {
             connection.handle_hangup();
         }
         let slice_end = loop {
@@ -100,6 +103,7 @@ impl Clients {
                 break SliceEnd::SliceUsed;
             }
             *cost_bytes += self.submit_request(key, node)?;
+            self.check_unwritten_pages(key)?;
         };
         let can_read = self.get_read_allowance(key, ignores_limits) > 0;
         let connection = &mut self.connections[key];
@@ -149,6 +153,7 @@ impl Clients {
     fn submit_request(&mut self, key: ClientKey, node: &mut Node) -> Result<usize, InputError> {
         let Connection { input, access, stream, credit, sent_count, .. } = &mut self.connections[key];
         let frame = input.take_frame(&mut self.request_frame)?;
+        let permissions = access.take_permissions(frame.len(), self.access_policy.as_mut(), stream);
         let request = match ClientFrame::decode(frame)? {
             ClientFrame::Request(request) => request,
             ClientFrame::Flush { refused_count } => {
@@ -157,12 +162,15 @@ impl Clients {
             }
         };
         let cost_bytes = request.get_cost_bytes();
-        if let Some(policy) = &mut self.access_policy
-            && let Some(group) = access.load_permissions(policy, stream).find_denied_group(request)
-        {
+        if let Some(group) = permissions.and_then(|permissions| permissions.find_denied_group(request)) {
             let group = group.to_owned();
             match request {
                 Request::Send(_) => self.deny_send(key, group, cost_bytes)?,
+                // A reload ends no membership, and a repeated join has no effect.
+                _ if node.is_joined(key, &group) => {
+                    credit.add_refusal(cost_bytes);
+                    self.report_confirmation(key);
+                }
                 _ => self.deny_join(key, &group),
             }
             return Ok(cost_bytes);

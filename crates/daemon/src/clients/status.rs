@@ -35,7 +35,7 @@ pub struct ClientCounters {
     pub queued_bytes: u64,
     /// What counts against `receive_budget_bytes`.
     pub receive_memory_bytes: u64,
-    /// What counts against `request_budget_bytes`: read buffers, or the requests of closed connections if those are more.
+    /// What counts against `request_budget_bytes`: the most of read buffers, closed connections' requests and unwritten pages.
     pub request_memory_bytes: u64,
     /// Ended connections whose client still holds events.
     pub remnant_count: u64,
@@ -85,7 +85,10 @@ impl Clients {
         let mut counters = ClientCounters {
             client_count: self.sessions.len() as u64,
             receive_memory_bytes: self.get_receive_memory_bytes() as u64,
-            request_memory_bytes: request_charge.buffer_bytes.max(request_charge.closed_bytes) as u64,
+            request_memory_bytes: request_charge
+                .buffer_bytes
+                .max(request_charge.closed_bytes)
+                .max(request_charge.unwritten_bytes) as u64,
             remnant_count: self.remnants.get_count() as u64,
             ..self.counters.clone()
         };

@@ -98,3 +98,25 @@ fn flood_to_a_wide_group_at_most_doubles_the_p99() {
 fn flood_of_1_mib_messages_at_most_doubles_the_p99() {
     assert_flood_is_isolated(Flood { payload_bytes: 1 << 20, min_ordered_count: 5, ..SMALL_FLOOD });
 }
+
+/// The simulator's deliveries take no time, so this checks the rate at which they are admitted.
+#[test]
+fn flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its_sender() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(4, 3));
+    let groups = Vec::from_iter((0..15).map(|index| format!("depot/{index}")));
+    for index in 0..31 * groups.len() {
+        let member = simulation.cluster.connect_client(0, &format!("member{index}")).unwrap();
+        simulation.cluster.join_group(member, &groups[index % groups.len()]);
+    }
+    let groups = Vec::from_iter(groups.iter().map(String::as_str));
+    let [sender, neighbor] = ["flooder", "neighbor"].map(|name| simulation.cluster.connect_client(1, name).unwrap());
+    simulation.run_for(SECOND);
+    (0..2000).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &groups, 200)));
+    assert!(simulation.cluster.send_message(neighbor, Service::Agreed, &["truck/1"], 200));
+    simulation.run_for(100 * MILLISECOND);
+    // At 150 ns per delivery, that time admits at most 1,434 messages.
+    let ordered_count = 2000 - simulation.cluster.get_unconfirmed_count(sender);
+    assert!((200..1500).contains(&ordered_count), "{ordered_count} messages were ordered");
+    assert_eq!(simulation.cluster.get_unconfirmed_count(neighbor), 0);
+    simulation.finish_run();
+}

@@ -1,0 +1,20 @@
+# 212: a flood to several medium groups delayed the whole cluster
+
+**Found by** an independent test of the limits (a model), on 1f108d6.
+
+**Symptom.** One client sent to 15 groups of 31 members on one daemon. An unrelated client's round trip rose from 3 ms to 1.8 s.
+
+**Cause.** Only a group with 32 members on one daemon was dense, so nothing paced these messages until the recipients' daemon lagged and the ring stopped admitting.
+
+**Fix.** The upstream adds up the members that a message's groups have on each daemon, and paces it if one has 32. The origin does not know these sizes, so a connection's messages to three or more groups share a window in which each group counts as 16 members. The origin's other clients pass the rest.
+
+| Option | Result |
+| --- | --- |
+| Count each unknown group as 31 members | Rejected on paper. Every message to two groups would be paced |
+| Announce groups from 8 members on a daemon | Rejected on paper. 64 groups of 7 would still be missed |
+
+**Cost.** The upstream looks up the groups of each message that has several. A connection has at most 1,366 unordered small messages to three groups, and 64 to 64 groups.
+
+**Left open.** A flood of safe 1 MiB messages still raises the others' p99 about tenfold. See [floods](floods.md).
+
+**Test.** `flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its_sender`.
