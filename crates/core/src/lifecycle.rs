@@ -124,6 +124,9 @@ impl Lifecycle {
                 }
                 self.phase = Phase::Participating(Box::new(participant));
             }
+            (Control::Origin(message), Phase::Participating(participant)) => {
+                participant.handle_origin_message(context, &mut self.clients, source, message)
+            }
             (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
             _ => {}
         }

@@ -372,6 +372,7 @@ impl Participant {
             uplink.send_data(context);
             uplink.poll_timers(context);
         }
+        self.poll_origin_requests(context, clients);
         self.poll_requests(context);
         Ok(())
     }

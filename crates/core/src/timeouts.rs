@@ -231,6 +231,11 @@ impl Timeouts {
     /// From the loss of a holder until the search for the payloads that need another.
     pub const HOLDER_SCAN_DELAY: Timeout = Timeout::from_millis(200);
     pub const PAYLOAD_SWEEP_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// Between the passes in which an origin frees its copies, with and without a large growth of those.
+    pub const MIN_RELEASE_INTERVAL: Timeout = Timeout::from_millis(20);
+    pub const MAX_RELEASE_INTERVAL: Timeout = Timeout::from_millis(1000);
+    /// Between the repetitions of a request about those copies.
+    pub const ORIGIN_RETRY_INTERVAL: Timeout = Timeout::from_millis(100);
 }
 
 /// Reformation.

@@ -9,6 +9,7 @@ use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::dynamic_settings::SettingsProposal;
 use crate::failure_detector::{LatenessReport, Ping};
+use crate::origin_exchange::OriginMessage;
 use crate::placement::CheckMessage;
 use crate::record::StopReport;
 use crate::reformation::{ReformationMessage, WitnessRequest};
@@ -164,6 +165,7 @@ pub(crate) enum Control {
     },
     PromotionCheck(CheckMessage),
     Witness(Box<WitnessRequest>),
+    Origin(OriginMessage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Names and descriptions of datagrams, for the simulator's faults and traces.
 
 use super::{Control, Datagram, Kind, Malformed, RingMessage};
+use crate::origin_exchange::OriginMessage;
 use crate::reformation::ReformationMessage;
 use crate::version::{VersionRange, decode_versioned};
 
@@ -44,6 +45,9 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",
         Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
+        Control::Origin(OriginMessage::Query { .. } | OriginMessage::OverLimit { .. }) => "StreamUp",
+        Control::Origin(OriginMessage::Page(_)) => "StreamDown",
+        Control::Origin(_) => "Link",
         Control::Ping(_) => "Ping",
         Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",

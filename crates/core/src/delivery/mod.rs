@@ -211,7 +211,7 @@ impl Delivery {
         if position <= self.position {
             return Ok(0);
         }
-        (self.position, clients.position) = (position, position);
+        (self.position, clients.position, clients.origin.position) = (position, position, position);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame),
             VIEW_FRAME => return self.groups.deliver_view(context.output, clients, frame),
@@ -270,7 +270,10 @@ impl Delivery {
                 self.ring = Some(ring);
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
-            ClusterItem::Followers(followers) => self.followers = followers,
+            ClusterItem::Followers(followers) => {
+                clients.origin.retained.is_enabled |= !followers.is_empty();
+                self.followers = followers;
+            }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Stop(state) => self.stop_state = Some(state),

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 
+use super::downloads::Downloads;
 use super::links::{Link, LinkMessage, Links, get_max_transfer_time};
-use super::search::Search;
+use super::search::{Candidate, Search};
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::descriptor::{PayloadId, PayloadRef};
+use crate::origin_exchange::Chunk;
 use crate::sequencer::Sequencer;
 use crate::timeouts::Timeouts;
 
@@ -22,6 +24,13 @@ const MAX_REQUESTED_COUNT: usize = 1024;
 /// The delay between two searches for one payload doubles this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
+/// Who has been asked for a payload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Peer {
+    Replica(SocketAddr),
+    Origin,
+}
+
 struct Awaited {
     payload: PayloadRef,
     is_duty: bool,
@@ -29,8 +38,8 @@ struct Awaited {
     failed_search_count: u32,
     /// Whether the last search has shown that no daemon of the generation has a copy.
     is_lost: bool,
-    /// The replica that has been asked and has not answered, and when it was asked.
-    request: Option<(SocketAddr, Time)>,
+    /// The daemon that has been asked and has not answered, and when it was asked.
+    request: Option<(Peer, Time)>,
 }
 
 #[derive(Default)]
@@ -43,6 +52,7 @@ pub(super) struct Fetcher {
     requested: Vec<PayloadId>,
     requested_bytes: usize,
     check_at: Time,
+    pub downloads: Downloads,
     /// The fetches that have ended, of the payloads for which this replica is to be a holder.
     pub copied_count: u64,
 }
@@ -99,6 +109,7 @@ impl Fetcher {
     pub fn finish_fetch(&mut self, id: PayloadId) -> Option<bool> {
         let awaited = self.awaited.remove(&id)?;
         if awaited.request.is_some() {
+            self.downloads.cancel_download(id);
             self.requested_bytes -= awaited.payload.byte_count as usize;
         }
         self.copied_count += u64::from(awaited.is_duty);
@@ -112,10 +123,11 @@ impl Fetcher {
     }
 
     /// Ends the request for `id` that `peer` has not fulfilled. `is_absent` is whether it has stated that it has no copy.
-    pub fn handle_refusal(&mut self, context: &mut Context, peer: SocketAddr, id: PayloadId, is_absent: bool) {
+    pub fn handle_refusal(&mut self, context: &mut Context, peer: Peer, id: PayloadId, is_absent: bool) {
         if let Some(Awaited { payload, search: Some(search), request, .. }) = self.awaited.get_mut(&id)
             && request.take_if(|(asked, _)| *asked == peer).is_some()
         {
+            self.downloads.cancel_download(id);
             search.is_conclusive &= is_absent;
             self.requested_bytes -= payload.byte_count as usize;
             self.ready.push_front(id);
@@ -146,6 +158,14 @@ impl Fetcher {
         }
     }
 
+    /// Ends the fetches from silent origins, and returns the requests to send to the others.
+    pub fn poll_downloads(&mut self, context: &mut Context) -> Vec<(SocketAddr, Chunk)> {
+        for id in self.downloads.take_failed_ids(context) {
+            self.handle_refusal(context, Peer::Origin, id, false);
+        }
+        self.downloads.take_requests(context)
+    }
+
     /// A link is reliable, so a request is answered unless its peer has failed, or the link was replaced. The answers
     /// come in order, and asking another holder while they do would only add to the load of slow links.
     fn end_unanswered_requests(&mut self, context: &mut Context, links: &Links) {
@@ -153,10 +173,14 @@ impl Fetcher {
         let timeout = 8 * get_fetch_delay(context) + get_max_transfer_time(self.requested_bytes);
         for id in std::mem::take(&mut self.requested) {
             let Some((peer, asked_at)) = self.awaited[&id].request else { continue };
+            let Peer::Replica(address) = peer else {
+                self.requested.push(id);
+                continue;
+            };
             let is_unanswered = |link: &Link| {
                 link.measure_silence(now, asked_at) > timeout / 8 || now - asked_at.max(link.answered_at) > timeout
             };
-            if links.find_link(peer).is_none_or(is_unanswered) {
+            if links.find_link(address).is_none_or(is_unanswered) {
                 self.handle_refusal(context, peer, id, false);
             } else {
                 self.requested.push(id);
@@ -175,15 +199,26 @@ impl Fetcher {
     ) {
         let Some(awaited) = self.awaited.get_mut(&id).filter(|awaited| awaited.request.is_none()) else { return };
         let search = awaited.search.get_or_insert_with(|| Search::new(sequencer, &awaited.payload, own_slot));
-        while let Some(slot) = search.take_candidate(sequencer, &awaited.payload) {
-            let link = links.get_link(sequencer, slot);
-            // The link repeats its earlier data. Further requests would only make a paused peer send many copies later.
-            if link.measure_unanswered_time(context.now) > get_fetch_delay(context) {
-                search.is_conclusive = false;
-                continue;
-            }
-            link.send_now(&LinkMessage::Fetch(id));
-            awaited.request = Some((link.get_peer(), context.now));
+        while let Some(candidate) = search.take_candidate(sequencer, &awaited.payload) {
+            let peer = match candidate {
+                Candidate::Origin(slot) => {
+                    let address = sequencer.get_daemon(slot).identity.address;
+                    self.downloads.begin_download(context, address, &awaited.payload);
+                    Peer::Origin
+                }
+                Candidate::Replica(slot) => {
+                    let link = links.get_link(sequencer, slot);
+                    // The link repeats its earlier data. Further requests would only make a paused peer send many
+                    // copies later.
+                    if link.measure_unanswered_time(context.now) > get_fetch_delay(context) {
+                        search.is_conclusive = false;
+                        continue;
+                    }
+                    link.send_now(&LinkMessage::Fetch(id));
+                    Peer::Replica(link.get_peer())
+                }
+            };
+            awaited.request = Some((peer, context.now));
             self.requested.push(id);
             self.requested_bytes += awaited.payload.byte_count as usize;
             context.counters.payload_fetch_count += 1;

@@ -2,10 +2,11 @@
 //!
 //! An upstream's `intake` splits each agreed message into a descriptor and a payload. It submits the descriptor once
 //! its `backups` hold the payload, and have shared its `pushes` over `links` to the upstreams of the likely recipients.
-//! Each replica keeps what it gets in its `store`, and its `fetcher` asks the holders for what it lacks.
+//! Each replica keeps what it gets in its `store`, and its `fetcher` asks the holders and the origin for what it lacks.
 
 mod backups;
 mod batch;
+mod downloads;
 mod fetcher;
 mod intake;
 mod links;
@@ -26,12 +27,13 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{ChannelHeader, Malformed};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::Item;
+use crate::origin_exchange::Chunk;
 use crate::record::HandoverReport;
 use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::stream::{ItemStore, PayloadSource, Streams};
 use crate::timeouts::Timeouts;
-use fetcher::Fetcher;
+use fetcher::{Fetcher, Peer};
 pub(crate) use intake::Intake;
 pub(crate) use links::LinkMessage;
 use links::{Links, Recipients};
@@ -182,8 +184,8 @@ impl PayloadExchange {
                 }
                 None => link.send_now(&LinkMessage::Absent(id)),
             },
-            LinkMessage::Absent(id) => fetcher.handle_refusal(context, link.get_peer(), id, true),
-            LinkMessage::Deferred(id) => fetcher.handle_refusal(context, link.get_peer(), id, false),
+            LinkMessage::Absent(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, true),
+            LinkMessage::Deferred(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, false),
         });
         for (id, position, recipients) in forwarded.drain(..) {
             if let (Some(sequencer), Some(bytes)) = (sequencer, store.get_payload(id)) {
@@ -196,6 +198,24 @@ impl PayloadExchange {
             self.backup_pushes.add_wait(upstream, number, wait);
         }
         self.backup_pushes.send_acks(context, links);
+    }
+
+    pub fn handle_origin_data(&mut self, context: &mut Context, chunk: Chunk, bytes: &[u8]) {
+        if let Some(payload) = self.fetcher.downloads.add_chunk(context.now, chunk, bytes)
+            && let Some(is_duty) = self.fetcher.finish_fetch(chunk.id)
+        {
+            self.store.insert_ordered(chunk.id, &payload, is_duty);
+        }
+        context.wake_now();
+    }
+
+    pub fn handle_origin_denial(&mut self, context: &mut Context, id: PayloadId) {
+        self.fetcher.handle_refusal(context, Peer::Origin, id, true);
+    }
+
+    /// Returns the chunks to request now, each with its origin.
+    pub fn poll_origin_fetches(&mut self, context: &mut Context) -> Vec<(SocketAddr, Chunk)> {
+        self.fetcher.poll_downloads(context)
     }
 
     /// Precedes the calls of [`Self::handle_item`] for `items`.

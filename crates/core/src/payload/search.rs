@@ -4,11 +4,24 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::PayloadRef;
 use crate::sequencer::Sequencer;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Candidate {
+    /// A present or former replica.
+    Replica(Slot),
+    Origin(Slot),
+}
+
+impl Candidate {
+    fn get_slot(self) -> Slot {
+        let (Self::Replica(slot) | Self::Origin(slot)) = self;
+        slot
+    }
+}
+
 pub(super) struct Search {
     /// The daemons that it has yet to ask, the likeliest first.
-    candidates: Vec<Slot>,
+    candidates: Vec<Candidate>,
     /// Whether each daemon so far has answered that it has no copy, and the replicas have not changed meanwhile.
-    /// A silent origin can still have its record.
     pub is_conclusive: bool,
 }
 
@@ -21,24 +34,31 @@ impl Search {
             backups.rotate_left(usize::from(own_slot) % backups.len().max(1));
         }
         candidates.reverse();
-        // A new upstream of the origin recovers the payload from the origin's resubmission.
         let origin = sequencer.find_slot(payload.id.incarnation);
         candidates.extend(origin.map(|slot| sequencer.get_daemon(slot).upstream_slot));
-        candidates.extend(sequencer.list_replacements(holders));
-        candidates.extend(sequencer.iterate_daemons().map(|(slot, _)| slot));
+        let mut candidates = Vec::from_iter(candidates.into_iter().map(Candidate::Replica));
+        // It is certain to have a copy, but one link serves all of its fetches.
+        candidates.extend(origin.map(Candidate::Origin));
+        let other_slots = sequencer.iterate_daemons().map(|(slot, _)| slot);
+        candidates.extend(sequencer.list_replacements(holders).into_iter().chain(other_slots).map(Candidate::Replica));
         let mut listed = DaemonSet::from_slot(own_slot);
-        candidates.retain(|&slot| {
+        candidates.retain(|&candidate| {
+            let Candidate::Replica(slot) = candidate else { return true };
             let is_new = !listed.contains(slot);
             listed.insert(slot);
             is_new && sequencer.was_replica_since(slot, holders.position)
         });
-        Self { candidates, is_conclusive: origin.is_none_or(|slot| sequencer.is_responsive(slot)) }
+        Self { candidates, is_conclusive: true }
     }
 
     /// Returns the next daemon to ask. Those that have stopped answering their upstreams come last.
-    pub fn take_candidate(&mut self, sequencer: &Sequencer, payload: &PayloadRef) -> Option<Slot> {
-        self.candidates.retain(|&slot| sequencer.was_replica_since(slot, payload.holders.position));
-        let index = self.candidates.iter().position(|&slot| sequencer.is_responsive(slot)).unwrap_or(0);
+    pub fn take_candidate(&mut self, sequencer: &Sequencer, payload: &PayloadRef) -> Option<Candidate> {
+        self.candidates.retain(|&candidate| match candidate {
+            Candidate::Replica(slot) => sequencer.was_replica_since(slot, payload.holders.position),
+            Candidate::Origin(slot) => sequencer.find_slot(payload.id.incarnation) == Some(slot),
+        });
+        let is_responsive = |candidate: &Candidate| sequencer.is_responsive(candidate.get_slot());
+        let index = self.candidates.iter().position(is_responsive).unwrap_or(0);
         (index < self.candidates.len()).then(|| self.candidates.remove(index))
     }
 }

@@ -33,7 +33,7 @@ pub(crate) struct Upstream {
     pub leaf_detector: LeafFailureDetector,
     pub(super) digest_check: DigestCheck,
     pub feeds: Feeds,
-    pub(super) exchange: PayloadExchange,
+    pub exchange: PayloadExchange,
     submitted: SubmittedRecords,
     /// The last two lease rounds that this replica has learned, the latest first.
     lease_rounds: [u64; 2],

@@ -109,7 +109,7 @@ impl Archive {
     pub fn continue_compaction(&mut self, sequencer: &Sequencer) {
         for _ in 0..STEP_ITEM_COUNT {
             let Some(item) = self.items.pop_item() else { break };
-            if is_needed(&item, sequencer) {
+            if item.is_needed(sequencer) {
                 self.kept_items.push_item(item);
             } else {
                 self.byte_count -= item.get_memory_bytes();
@@ -122,8 +122,11 @@ impl Archive {
     }
 }
 
-pub(super) fn is_needed(item: &Item, sequencer: &Sequencer) -> bool {
-    let is_unacknowledged =
-        |slot| sequencer.acked_positions.get(usize::from(slot)).is_some_and(|&acked| acked < item.position);
-    item.destinations.iterate_slots().any(is_unacknowledged)
+impl Item {
+    /// Whether some destination has not acknowledged it.
+    pub fn is_needed(&self, sequencer: &Sequencer) -> bool {
+        let is_unacknowledged =
+            |slot| sequencer.acked_positions.get(usize::from(slot)).is_some_and(|&acked| acked < self.position);
+        self.destinations.iterate_slots().any(is_unacknowledged)
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::archive::{Archive, is_needed};
+use super::archive::Archive;
 use crate::item::Item;
 use crate::sequencer::Sequencer;
 
@@ -56,7 +56,7 @@ impl ItemStore {
             if has_suspended {
                 item.destinations.retain_all(&sequencer.suspended_daemons);
             }
-            if has_suspended && is_needed(item, sequencer) {
+            if has_suspended && item.is_needed(sequencer) {
                 item.detach_from_entry();
                 self.archive.push_item(item.clone());
             } else {

@@ -4,13 +4,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::frame::peek_frame;
+use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, write_origin_record};
+use crate::datagram::Malformed;
+use crate::descriptor::PayloadId;
+use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, split_origin_record, write_origin_record};
+use crate::retained_messages::RetainedMessages;
 use crate::rollback::Watermark;
+use crate::routing::Route;
 
 /// The capacity that `Origin::checksums` keeps after a burst.
 const MAX_IDLE_CHECKSUM_COUNT: usize = 1024;
@@ -28,6 +32,25 @@ pub(crate) struct Origin {
     requests_end_seq: u64,
     /// `(origin_seq, time)`: the records before that number existed at that time. At most one for each record.
     creation_times: VecDeque<(u64, Time)>,
+    pub retained: RetainedMessages,
+    /// The position of the item that is being handled.
+    pub position: u64,
+}
+
+/// Appends the body of `record` to the `body` of its fragments, and returns the result if that is an agreed message.
+fn join_payload(body: &mut Vec<u8>, record: &[u8]) -> Result<Option<Box<[u8]>>, Malformed> {
+    let (record_type, fields) = split_frame(record)?;
+    let (record_type, (_, _, part)) = (RecordType::decode(record_type)?, split_origin_record(fields)?);
+    if record_type.is_fragment() {
+        body.extend_from_slice(part);
+        return Ok(None);
+    }
+    let fragments = std::mem::take(body);
+    if record_type != RecordType::Message {
+        return Ok(None);
+    }
+    let payload = [&fragments, part].concat();
+    Ok((!Route::decode(&payload)?.is_safe).then(|| payload.into()))
 }
 
 impl Origin {
@@ -40,6 +63,8 @@ impl Origin {
             submitted_bytes: 0,
             requests_end_seq: first_seq,
             creation_times: VecDeque::new(),
+            retained: RetainedMessages::default(),
+            position: 0,
         }
     }
 
@@ -65,12 +90,26 @@ impl Origin {
         self.next_seq - 1
     }
 
-    /// Frees the records up to `origin_seq`. The sequencer accepts records in order, so it has accepted all of them.
+    /// Notes that the item at `position` confirms the request with `origin_seq`.
     pub fn release_records(&mut self, origin_seq: u64) {
+        self.free_records(origin_seq);
+        self.retained.set_position(origin_seq, self.position);
+    }
+
+    /// Frees the records up to `origin_seq`, and retains their payloads. The sequencer accepts records in order, so it has
+    /// accepted all of them.
+    fn free_records(&mut self, origin_seq: u64) {
         assert!(origin_seq < self.next_seq);
+        let mut fragments = Vec::new();
         while self.first_seq <= origin_seq
-            && let Some(record_bytes) = peek_frame(self.records.get_bytes()).map(<[u8]>::len)
+            && let Some(record) = peek_frame(self.records.get_bytes())
         {
+            if self.retained.is_enabled
+                && let Ok(Some(payload)) = join_payload(&mut fragments, record)
+            {
+                self.retained.add_message(self.first_seq, self.checksums[1], payload);
+            }
+            let record_bytes = record.len();
             self.records.discard(record_bytes);
             self.submitted_bytes = self.submitted_bytes.saturating_sub(record_bytes);
             self.first_seq += 1;
@@ -81,6 +120,20 @@ impl Origin {
         if self.checksums.len() == 1 {
             self.checksums.shrink_to(MAX_IDLE_CHECKSUM_COUNT);
         }
+    }
+
+    fn has_record(&self, id: PayloadId) -> bool {
+        let index = id.origin_seq.checked_sub(self.first_seq);
+        index.and_then(|index| self.checksums.get((index as usize).checked_add(1)?)) == Some(&id.checksum)
+    }
+
+    /// Returns the payload of a message that the sequencer has accepted, which this daemon may not have learned yet.
+    pub fn find_ordered_payload(&mut self, id: PayloadId) -> Option<&[u8]> {
+        if self.has_record(id) {
+            self.retained.is_enabled = true;
+            self.free_records(id.origin_seq);
+        }
+        self.retained.get_payload(id)
     }
 
     /// Whether this process has created the records that the sequencer has accepted according to `watermark`.

@@ -6,6 +6,7 @@ mod followers;
 mod handover;
 mod holders;
 mod intake_window;
+mod origins;
 mod payload_loss;
 mod pushes;
 mod resubmission;

@@ -1,0 +1,135 @@
+//! The origin's copies of its agreed messages, from their acceptance by the sequencer until no daemon needs them.
+//!
+//! In a *pass*, the origin asks its upstream page by page which of them still have an item, and frees the others.
+
+use std::collections::VecDeque;
+
+use crate::Time;
+use crate::context::Context;
+use crate::descriptor::PayloadId;
+use crate::origin_exchange::{NeededPage, OriginMessage};
+use crate::timeouts::Timeouts;
+
+/// A pass starts once the copies have grown by this much, and by an eighth.
+const MIN_GROWTH_BYTES: usize = 256 << 10;
+/// What the copies may take beyond `retention_bytes`. The leader's own limit usually applies first.
+const MAX_EXCESS_BYTES: usize = 8 << 20;
+/// The bookkeeping of one allocation.
+const ALLOCATION_BYTES: usize = 16;
+
+struct RetainedMessage {
+    origin_seq: u64,
+    checksum: u32,
+    /// That of the item that has confirmed it: the message itself, or the next item.
+    position: Option<u64>,
+    /// `None` once it is freed. The end of the pass removes the entry.
+    payload: Option<Box<[u8]>>,
+}
+
+struct Pass {
+    /// Where the requested page starts.
+    start_position: u64,
+    /// The first message that no page has covered.
+    index: usize,
+    request_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct RetainedMessages {
+    /// Whether the generation has had followers. Until then, every payload is in the log.
+    pub is_enabled: bool,
+    /// Ascending in `origin_seq`.
+    messages: VecDeque<RetainedMessage>,
+    pub byte_count: usize,
+    pass: Option<Pass>,
+    /// `byte_count` and the time at the end of the last pass.
+    last_pass: (usize, Time),
+}
+
+fn get_memory_bytes(payload: &[u8]) -> usize {
+    size_of::<RetainedMessage>() + ALLOCATION_BYTES + payload.len()
+}
+
+impl RetainedMessages {
+    pub fn add_message(&mut self, origin_seq: u64, checksum: u32, payload: Box<[u8]>) {
+        self.byte_count += get_memory_bytes(&payload);
+        self.messages.push_back(RetainedMessage { origin_seq, checksum, position: None, payload: Some(payload) });
+    }
+
+    #[inline]
+    fn find_index(&self, origin_seq: u64) -> Option<usize> {
+        match self.messages.back() {
+            Some(last) if last.origin_seq == origin_seq => Some(self.messages.len() - 1),
+            Some(last) if last.origin_seq > origin_seq => {
+                self.messages.binary_search_by_key(&origin_seq, |message| message.origin_seq).ok()
+            }
+            _ => None,
+        }
+    }
+
+    /// Notes that the item at `position` has confirmed the request with `origin_seq`.
+    #[inline]
+    pub fn set_position(&mut self, origin_seq: u64, position: u64) {
+        if let Some(index) = self.find_index(origin_seq) {
+            self.messages[index].position = Some(position);
+        }
+    }
+
+    pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
+        let message = &self.messages[self.find_index(id.origin_seq)?];
+        message.payload.as_deref().filter(|_| message.checksum == id.checksum)
+    }
+
+    fn find_first_position(&self) -> Option<u64> {
+        self.messages.iter().filter_map(|message| message.position).min()
+    }
+
+    /// Returns the request for the next page, if it is due.
+    pub fn poll_query(&mut self, context: &mut Context, incarnation: u64) -> Option<OriginMessage> {
+        if self.pass.is_none() {
+            let (last_bytes, last_at) = self.last_pass;
+            let has_grown = self.byte_count >= last_bytes + MIN_GROWTH_BYTES.max(last_bytes / 8);
+            let interval = if has_grown { Timeouts::MIN_RELEASE_INTERVAL } else { Timeouts::MAX_RELEASE_INTERVAL };
+            if self.messages.is_empty() || !context.check_deadline(last_at + context.get_duration(interval)) {
+                return None;
+            }
+            self.last_pass.1 = context.now;
+            self.pass = Some(Pass { start_position: self.find_first_position()?, index: 0, request_at: context.now });
+        }
+        let Pass { start_position, request_at, .. } = self.pass.as_mut()?;
+        let is_due = context.check_interval(request_at, context.get_duration(Timeouts::ORIGIN_RETRY_INTERVAL));
+        is_due.then_some(OriginMessage::Query { incarnation, start_position: *start_position })
+    }
+
+    /// Frees the messages that `page` covers and does not list. Returns a report if the pass ends above the limit.
+    pub fn handle_page(&mut self, context: &mut Context, page: &NeededPage) -> Option<OriginMessage> {
+        let pass = self.pass.as_mut().filter(|pass| pass.start_position == page.start_position)?;
+        let needed_seqs = page.list_origin_seqs();
+        for message in self.messages.range_mut(pass.index..) {
+            match message.position {
+                Some(position) if position > page.end_position => break,
+                Some(position) if position >= page.start_position => {
+                    let payload = message.payload.take_if(|_| needed_seqs.binary_search(&message.origin_seq).is_err());
+                    self.byte_count -= payload.as_deref().map_or(0, get_memory_bytes);
+                }
+                // It has waited behind a safe message, or has passed one that did.
+                _ => {}
+            }
+            pass.index += 1;
+        }
+        context.wake_now();
+        if !page.is_last && pass.index < self.messages.len() {
+            (pass.start_position, pass.request_at) = (page.end_position + 1, context.now);
+            return None;
+        }
+        self.messages.retain(|message| message.payload.is_some());
+        if self.messages.capacity() > 4 * self.messages.len() {
+            self.messages.shrink_to(2 * self.messages.len());
+        }
+        (self.pass, self.last_pass) = (None, (self.byte_count, context.now));
+        if self.byte_count <= context.config.tuning.retention_bytes + MAX_EXCESS_BYTES {
+            return None;
+        }
+        Some(OriginMessage::OverLimit { incarnation: page.incarnation, position: self.find_first_position()? })
+    }
+}
