@@ -182,6 +182,12 @@ impl Admission {
 impl Lifecycle {
     /// Handles the messages of the handshake, and returns any other.
     pub fn handle_handshake(&mut self, context: &mut Context, source: SocketAddr, message: Control) -> Option<Control> {
+        let upstream = self.get_participant().and_then(|participant| participant.replica.get_upstream());
+        if matches!(message, Control::Probe { .. } | Control::Join { .. })
+            && upstream.is_some_and(|upstream| upstream.replicated.sequencer.are_all_hosts_stopping())
+        {
+            return None;
+        }
         let admission = &mut self.admission;
         match message {
             Control::Probe { applicant, settings, is_founding_vote, options: Suffix(options) } => {

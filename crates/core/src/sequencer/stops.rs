@@ -36,6 +36,14 @@ impl Sequencer {
         self.find_slot(report.incarnation).is_some_and(|slot| !reported.contains(slot))
     }
 
+    /// Whether every listed daemon that answers is stopping, and needs no quorum any more. A daemon that joined now would lose its
+    /// quorum at once.
+    pub fn are_all_hosts_stopping(&self) -> bool {
+        let is_listed = |&slot: &Slot| self.get_daemon(slot).is_configured && self.is_responsive(slot);
+        let mut hosts = self.all_daemons.iterate_slots().filter(is_listed).peekable();
+        hosts.peek().is_some() && hosts.all(|slot| self.stops.drained.contains(slot))
+    }
+
     pub(super) fn record_stop_report(&mut self, report: StopReport) {
         let Some(slot) = self.find_slot(report.incarnation).filter(|_| self.is_new_stop_report(report)) else { return };
         self.stops.stopping.insert(slot);

@@ -81,6 +81,35 @@ fn restarts_of_one_half_after_the_other_keep_the_generation() {
     loaded.finish_run().assert_only_affected(&leaves);
 }
 
+/// The leaves exit before the ring members do.
+#[test]
+fn daemons_that_restart_during_a_stop_of_all_hosts_join_only_the_next_generation() {
+    let mut simulation = Simulation::form_cluster(build_parameters(12));
+    simulation.run_for(SECOND);
+    let (generation, start) = (simulation.cluster.get_status(0).generation.unwrap(), simulation.cluster.get_time());
+    let stop = simulation.cluster.inject_fault(Fault::Stop((0..12).collect()));
+    simulation.cluster.heal_fault(stop);
+    simulation.wait_until("a new generation has every host", 2 * SECOND, |cluster| {
+        cluster.is_formed() && cluster.get_status(0).generation != Some(generation)
+    });
+    let mut events = simulation.cluster.events.iter().filter(|reported| reported.time > start);
+    assert!(events.all(|reported| reported.event != Event::Admission { generation }));
+}
+
+/// The daemon counts only once the generation has ordered its proposal, which needs the quorum that it would complete.
+#[test]
+#[should_panic(expected = "the cluster does not order")]
+fn daemon_that_restarts_with_another_list_restores_the_quorum() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 1));
+    let (absent_host, restarted_host) = (loaded.leaves[0], loaded.leaves[1]);
+    let cluster = &mut loaded.simulation.cluster;
+    cluster.inject_fault(Fault::Crash(vec![absent_host]));
+    cluster.get_config_mut(restarted_host).hosts.remove(absent_host);
+    cluster.restart_daemons(&[restarted_host]);
+    let senders = send_periodically(&mut loaded.simulation, &loaded.ring, 3 * SECOND);
+    assert!(loaded.simulation.cluster.get_unconfirmed_count(senders[0]) < 10, "the cluster does not order");
+}
+
 /// The sequencer then has the daemon's previous incarnation, or none.
 #[test]
 fn direct_message_before_the_admission_ends_only_its_recipient() {
