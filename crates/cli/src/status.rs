@@ -118,11 +118,18 @@ fn describe_settings(settings: DynamicSettings) -> String {
     )
 }
 
-/// Returns `None` if the cluster uses this daemon's timeouts and protocol version.
+/// Returns `None` if the cluster uses the timeouts and protocol version of every active daemon.
 pub fn describe_settings_change(status: &Status) -> Option<String> {
-    let description = "the cluster has not adopted this daemon's timeouts or protocol_version; \
-                       `ordercast hosts` names the daemons with other values";
-    (!status.has_current_settings && status.state == State::Active).then(|| description.to_owned())
+    let owner = match () {
+        _ if status.state != State::Active => return None,
+        _ if !status.has_current_settings => "this daemon's",
+        _ if status.has_other_proposal => "another daemon's",
+        _ => return None,
+    };
+    Some(format!(
+        "the cluster has not adopted {owner} timeouts or protocol_version; \
+         `ordercast hosts` names the daemons with other values"
+    ))
 }
 
 fn abbreviate_list<T>(elements: &[T], describe_element: impl Fn(&T) -> String) -> impl Iterator<Item = String> {

@@ -15,6 +15,7 @@ use crate::digest::Digest;
 use crate::dynamic_settings::SettingsState;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
+use crate::sequencer::Readiness;
 use crate::status::{Event, ReformationReason};
 
 /// A group's index, its name and its members. It precedes the first join on a daemon.
@@ -114,6 +115,8 @@ pub(crate) enum ClusterItem {
     /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::record::RecordType::SettingsProposal).
     ProposalOrdered,
     MemberStateChange(MemberStateChange),
+    /// After each change, and after an admission.
+    Readiness(Readiness),
     /// To a former holder, at each change of its [`Sequencer::get_handover_progress`](crate::sequencer::Sequencer).
     Handover(Option<u64>),
 }

@@ -336,6 +336,8 @@ impl Node {
             let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
             participant.started_at + self.paused + duration - self.lifecycle.clients.caller_time
         });
+        let readiness = delivery.map(|delivery| delivery.readiness).unwrap_or_default();
+        let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
         let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
         let replica_names = members.iter().chain(followers).map(|(name, _)| name);
         Status {
@@ -353,9 +355,10 @@ impl Node {
                 .map(|(name, _)| name.clone()),
             ring: members.iter().map(|(name, _)| name.clone()).collect(),
             retired_replicas: replica_names.filter(|name| !is_listed(name)).cloned().collect(),
-            is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(active_host_count).max(1),
+            is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(eligible_count).max(1),
+            is_ring_uneven: readiness.is_ring_uneven,
             replica_count: roles.len(),
-            target_replica_count: compute_replica_count(&self.config).min(active_host_count),
+            target_replica_count: compute_replica_count(&self.config).min(eligible_count),
             active_daemon_count,
             active_host_count,
             configured_daemon_count: host_count,
@@ -363,6 +366,7 @@ impl Node {
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
             settings: self.config.settings.get_dynamic_settings(),
             has_current_settings: self.lifecycle.has_current_settings(),
+            has_other_proposal: readiness.has_other_proposal,
             voter_wait_ms: voter_wait.unwrap_or_default().as_millis() as u64,
             daemons,
             refusals: self.list_refusals(),

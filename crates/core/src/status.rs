@@ -58,8 +58,11 @@ pub struct Status {
     /// The ring members and followers that the cluster's host list lacks. Each keeps its role until it is replaced.
     #[serde(default)]
     pub retired_replicas: Vec<String>,
-    /// Whether the ring has `ring_size` members in `hosts`, or else every active daemon in `hosts`.
+    /// Whether the ring has `ring_size` members in `hosts`, or else every active daemon in `hosts` that is not `leaf_only`.
     pub is_ring_complete: bool,
+    /// Whether one failure domain has half of the ring, and the ring can still be spread better.
+    #[serde(default)]
+    pub is_ring_uneven: bool,
     /// The ring members and the other replicas.
     pub replica_count: usize,
     /// What that is once the cluster has recovered from every failure, by this daemon's configuration.
@@ -78,6 +81,9 @@ pub struct Status {
     pub settings: DynamicSettings,
     /// Whether the cluster has completed the change to this daemon's timeouts, and uses at least its protocol version.
     pub has_current_settings: bool,
+    /// Whether some active daemon proposes other timeouts than the cluster's, or a higher protocol version.
+    #[serde(default)]
+    pub has_other_proposal: bool,
     /// An estimate of the time until this daemon, after its admission, counts for quorum.
     pub voter_wait_ms: u64,
     pub daemons: Vec<DaemonStatus>,

@@ -4,7 +4,7 @@ use std::fs;
 use std::thread;
 use std::time::Duration;
 
-use crate::support::{TestCluster, assert_contains, build_command, run_command};
+use crate::support::{TestCluster, assert_contains, build_command, run_command, wait_until};
 
 #[test]
 fn refused_file_is_not_applied_once_it_would_be_acceptable() {
@@ -62,4 +62,20 @@ fn keys_that_need_a_restart_are_named_and_do_not_fail_the_reload() {
     command.arg(cluster.get_config_path(0)).env("ORDERCAST_SOCKET", cluster.get_socket_path(0));
     assert_contains(&run_command(&mut command, b"").expect_success(), &["at a restart", "port", "socket_path"]);
     assert_contains(&cluster.run_command(0, &["status"], b""), &["needs a restart", "socket_path"]);
+}
+
+#[test]
+fn wait_fails_on_a_host_that_has_missed_the_reload_of_a_timeout() {
+    let cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| config.removal_timeout_ms = 20_000);
+        cluster.run_command(index, &["reload"], b"");
+        if index == 1 {
+            wait_until("the failure of wait", || {
+                let outcome = run_command(&mut cluster.build_command(2, &["wait", "--timeout", "0s"]), b"");
+                outcome.stderr.contains("another daemon's timeouts")
+            });
+        }
+    }
+    cluster.run_command(2, &["wait"], b"");
 }

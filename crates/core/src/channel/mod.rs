@@ -17,7 +17,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Time;
 use crate::context::Context;
-use crate::datagram::{ChannelBody, ChannelHeader, Kind, Malformed, MissingRange};
+use crate::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, Malformed, MissingRange};
 use crate::rollback::Watermark;
 pub(crate) use message::{decode_message, write_message};
 use receiver::Receiver;
@@ -49,8 +49,8 @@ pub(crate) struct Channel {
     /// The values of [`ChannelHeader::pacing_us`] to send, and in the peer's last datagram.
     pub pacing_us: u16,
     pub received_pacing_us: u16,
-    /// See [`ChannelHeader::is_delivery_behind`]. A leaf sends this value, and an upstream holds the last received one.
-    pub is_delivery_behind: bool,
+    /// See [`ChannelHeader::delivery_state`]. A leaf sends this value, and an upstream holds the last received one.
+    pub delivery_state: DeliveryState,
     /// See [`ChannelHeader::is_quorum_lost`]. An upstream sends this value, and a leaf holds the last received one.
     pub is_quorum_lost: bool,
     /// The value to send. Its `consumed_position` is at least the highest received one.
@@ -78,7 +78,7 @@ impl Channel {
             echoed_round: None,
             pacing_us: 0,
             received_pacing_us: 0,
-            is_delivery_behind: false,
+            delivery_state: DeliveryState::Current,
             is_quorum_lost: false,
             watermark: Watermark::default(),
             sender: Sender::new(window_bytes, kind),
@@ -123,7 +123,7 @@ impl Channel {
             self.sender.peer_ack_delay = get_ack_delay(self.received_pacing_us);
         }
         if header.kind == Kind::StreamUp {
-            self.is_delivery_behind = header.is_delivery_behind;
+            self.delivery_state = header.delivery_state;
         }
         let data = if header.body == ChannelBody::Data { body } else { &[] };
         let reorder_delay = match self.kind {
@@ -165,8 +165,8 @@ impl Channel {
     }
 
     /// Sets the value, and tells the upstream of a change.
-    pub fn set_delivery_behind(&mut self, now: Time, is_delivery_behind: bool) {
-        if std::mem::replace(&mut self.is_delivery_behind, is_delivery_behind) != is_delivery_behind {
+    pub fn set_delivery_state(&mut self, now: Time, delivery_state: DeliveryState) {
+        if std::mem::replace(&mut self.delivery_state, delivery_state) != delivery_state {
             self.schedule_ack(now);
         }
     }
@@ -236,7 +236,7 @@ impl Channel {
     pub fn exchange_locally(&mut self, now: Time, other: &mut Channel) {
         self.sender.move_to_receiver(&mut other.receiver);
         other.sender.move_to_receiver(&mut self.receiver);
-        (other.is_delivery_behind, self.is_quorum_lost) = (self.is_delivery_behind, other.is_quorum_lost);
+        (other.delivery_state, self.is_quorum_lost) = (self.delivery_state, other.is_quorum_lost);
         other.watermark.raise_consumed_position(self.watermark.consumed_position.get());
         (self.heard_at, other.heard_at) = (Some(now), Some(now));
     }
@@ -297,7 +297,7 @@ impl Channel {
             received_offset: self.receiver.received_offset.into(),
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),
             pacing_us: self.pacing_us.into(),
-            is_delivery_behind: self.is_delivery_behind,
+            delivery_state: self.delivery_state,
             is_quorum_lost: self.is_quorum_lost,
             watermark: self.watermark,
         }

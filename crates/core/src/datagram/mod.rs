@@ -92,10 +92,26 @@ pub(crate) struct ChannelHeader {
     /// From a leaf: how long datagrams wait until it reads them.
     pub pacing_us: U16,
     /// From a leaf: whether it gets items faster than it can deliver them to its clients.
-    pub is_delivery_behind: bool,
+    pub delivery_state: DeliveryState,
     /// From an upstream: whether the generation has no quorum. The item that says so can wait behind a missing payload.
     pub is_quorum_lost: bool,
     pub watermark: Watermark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(u8)]
+pub(crate) enum DeliveryState {
+    Current = 0,
+    /// Large messages or the events of dense groups cause the backlog, so the records of such items must wait.
+    BehindWithBulk = 1,
+    /// Other items cause it. Only the general backpressure applies.
+    Behind = 2,
+}
+
+impl DeliveryState {
+    pub fn is_behind(self) -> bool {
+        self != Self::Current
+    }
 }
 
 /// What follows a [`ChannelHeader`].

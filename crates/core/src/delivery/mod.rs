@@ -1,5 +1,6 @@
 //! Every daemon's end of its stream: it turns items into client events.
 
+mod bulk_share;
 mod groups;
 mod safe_payloads;
 mod state_views;
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::channel::Channel;
 use crate::context::Context;
-use crate::datagram::Malformed;
+use crate::datagram::{DeliveryState, Malformed};
 use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::item::StopState;
@@ -25,13 +26,14 @@ use crate::item::{
 };
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::LargeGroups;
+use crate::sequencer::{LargeGroups, Readiness};
 use crate::settings_change::SettingsExchange;
 use crate::status::Event;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 use crate::version::decode_versioned;
 use crate::{CopyBacklog, Time};
+use bulk_share::BulkShare;
 use groups::Groups;
 use safe_payloads::SafePayloads;
 pub(crate) use traffic::Traffic;
@@ -70,6 +72,7 @@ pub(crate) struct Delivery {
     pub stop_state: Option<StopState>,
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
+    pub readiness: Readiness,
     pub large_groups: LargeGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
@@ -80,6 +83,7 @@ pub(crate) struct Delivery {
     deferred_position: u64,
     /// Since when every poll has left complete items.
     backlog_since: Option<Time>,
+    bulk_share: BulkShare,
 }
 
 impl Delivery {
@@ -133,7 +137,12 @@ impl Delivery {
             work += ITEM_WORK
                 + match frame {
                     Some(frame) => {
-                        (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT)
+                        let item_work =
+                            (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
+                        let is_release = split_frame(frame)?.0 == SAFE_RELEASE_ITEM;
+                        let frame = if is_release { &self.frame_buffer } else { frame };
+                        self.bulk_share.record_item(&self.large_groups, frame, ITEM_WORK + item_work);
+                        item_work
                     }
                     None => self.groups.deliver_state_view(context.output, &mut self.frame_buffer)?,
                 };
@@ -175,7 +184,15 @@ impl Delivery {
             // The caller polls again only while it has copies left.
             context.wake_at(context.now + context.get_duration(Timeouts::COPY_BACKLOG_POLL_INTERVAL));
         }
-        uplink.set_delivery_behind(context.now, is_late || has_copy_backlog);
+        if self.backlog_since.is_none() && !has_copy_backlog {
+            self.bulk_share = BulkShare::default();
+        }
+        let state = match () {
+            _ if !is_late && !has_copy_backlog => DeliveryState::Current,
+            _ if self.bulk_share.is_bulk_the_cause() => DeliveryState::BehindWithBulk,
+            _ => DeliveryState::Behind,
+        };
+        uplink.set_delivery_state(context.now, state);
         Ok(())
     }
 
@@ -255,6 +272,7 @@ impl Delivery {
             }
             ClusterItem::Settings(state) => self.settings.handle_state(context, state),
             ClusterItem::ProposalOrdered => self.settings.is_unconfirmed = false,
+            ClusterItem::Readiness(readiness) => self.readiness = readiness,
             ClusterItem::Hosts(hosts) => self.hosts = hosts,
             ClusterItem::Ring(ring) => {
                 if let Some(previous) = &self.ring {

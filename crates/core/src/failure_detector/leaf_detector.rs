@@ -13,7 +13,7 @@ use super::progress_tracker::ProgressTracker;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
-use crate::datagram::Identity;
+use crate::datagram::{DeliveryState, Identity};
 use crate::record::{ControlRecord, StateChange, StopReport};
 use crate::replica::ReplicatedState;
 use crate::ring::{ChangeRequests, Load, RingConditions};
@@ -155,7 +155,7 @@ impl LeafFailureDetector {
         }
         for stream in streams.as_mut_slice().iter_mut().filter(|stream| !stream.is_local) {
             // A daemon that works through a backlog is never silent, but must still hear that its upstream works.
-            if stream.channel.is_delivery_behind
+            if stream.channel.delivery_state.is_behind()
                 || stream.channel.heard_at.is_none()
                 || stream.get_silence(now) >= context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY)
             {
@@ -329,7 +329,7 @@ impl LeafFailureDetector {
     fn is_busy_catching_up(&self, context: &Context, sequencer: &Sequencer, stream: &DaemonStream) -> bool {
         let slot = stream.attachment.slot;
         sequencer.suspended_daemons.contains(slot)
-            && stream.channel.is_delivery_behind
+            && stream.channel.delivery_state.is_behind()
             && stream.get_silence(context.now) < context.get_duration(Timeouts::NORMAL_LAG)
             && self.progress_tracker.get_stall_time(context, slot) < context.get_duration(Timeouts::MAX_SILENCE_LIMIT)
     }
@@ -349,7 +349,7 @@ impl LeafFailureDetector {
             let total_peak_delay_us =
                 stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY)).as_micros() as u32;
             load.merge(Load {
-                is_delivery_behind: stream.channel.is_delivery_behind
+                is_delivery_behind: stream.channel.delivery_state == DeliveryState::BehindWithBulk
                     && stream.get_silence(now) < context.get_duration(Timeouts::NORMAL_LAG),
                 daemon_count: 1,
                 lagging_count: (lag > normal_lag).into(),

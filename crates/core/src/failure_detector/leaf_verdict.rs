@@ -60,7 +60,7 @@ fn is_suspension_useful(sequencer: &Sequencer, stream: &DaemonStream, congestion
     // Backpressure helps a daemon that is busy with its clients. A stop needs its daemons active, and so does the quorum.
     sequencer.safe.get_awaited_positions().is_some_and(|awaited| stream.acked_position < *awaited.end())
         && !congestion.is_cause_shared
-        && !stream.channel.is_delivery_behind
+        && !stream.channel.delivery_state.is_behind()
         && !sequencer.stops.is_stopping(stream.attachment.slot)
         && 3 * sequencer.suspended_daemons.count_slots() as usize <= sequencer.voter_count
 }

@@ -22,6 +22,7 @@ mod large_groups;
 mod payload_waits;
 mod prefetch;
 mod quorum;
+mod readiness;
 mod replicas;
 mod safe;
 mod settings;
@@ -64,6 +65,7 @@ pub use groups::MAX_MEMBERSHIP_COST_BYTES;
 use groups::{Connections, GroupIndexes};
 pub(crate) use large_groups::{LargeGroups, WIDE_MEMBER_COUNT};
 pub(crate) use quorum::NonVotingMembers;
+pub(crate) use readiness::Readiness;
 pub(crate) use replicas::Feed;
 use replicas::Replicas;
 use safe::SafeMessages;
@@ -115,6 +117,7 @@ pub(crate) struct Sequencer {
     /// The active daemons that count for quorum.
     pub voter_count: usize,
     pub non_voting_members: NonVotingMembers,
+    readiness: Readiness,
     pub ring: RingState,
     /// The incarnations of `ring.members`.
     ring_members: Vec<u64>,
@@ -172,6 +175,7 @@ impl Sequencer {
             continuity: Continuity::default(),
             voter_count: 0,
             non_voting_members: NonVotingMembers::default(),
+            readiness: Readiness::default(),
             ring: RingState { epoch: 0, reason: ReformationReason::Founding, members: Vec::new() },
             ring_members: Vec::new(),
             daemons: Vec::new(),

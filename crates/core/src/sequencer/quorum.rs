@@ -167,6 +167,7 @@ impl Sequencer {
         }
         self.refresh_holders();
         self.adopt_agreed_settings(false);
+        self.update_readiness();
         self.host_list_users = self.list_host_list_users();
         self.non_voting_members = self.count_non_voting_members();
         if self.get_quorum_state() != previous_state {

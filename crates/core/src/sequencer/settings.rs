@@ -33,6 +33,7 @@ impl Sequencer {
 
     /// A new daemon assumes its own target until it gets this item.
     pub(super) fn send_settings(&mut self, slot: Slot) {
+        self.send_readiness(slot);
         if self.settings.state != SettingsState::new(self.get_daemon(slot).identity.proposal.target) {
             self.emit_cluster_item(ClusterItem::Settings(self.settings.state), Some(slot));
         }
@@ -47,6 +48,7 @@ impl Sequencer {
         }
         // The daemon must learn of an adoption before it considers its proposal confirmed.
         self.adopt_agreed_settings(record.elapsed_timeout == Some(self.get_settings().suspicion_timeout));
+        self.update_readiness();
         self.emit_cluster_item(ClusterItem::ProposalOrdered, Some(slot));
     }
 

@@ -23,6 +23,7 @@ struct SequencerFormat {
     continuity: Continuity,
     voter_count: usize,
     non_voting_members: NonVotingMembers,
+    readiness: Readiness,
     ring: RingState,
     ring_members: Vec<u64>,
     daemons: Vec<Option<Daemon>>,

@@ -87,3 +87,18 @@ fn busy_daemon_slows_its_senders_also_after_a_suspension() {
     assert!(events.iter().any(|each| matches!(each.event, Event::Suspension { .. })));
     assert!(!events.iter().any(|each| matches!(each.event, Event::Removal { .. })));
 }
+
+#[test]
+fn backlog_of_small_messages_does_not_block_a_large_one() {
+    let mut busy = BusyLeaf::start();
+    let host = busy.simulation.cluster.list_ring_members()[1];
+    let sender = busy.simulation.cluster.connect_client(host, "sender").unwrap();
+    busy.simulation.cluster.copy_backlogs[busy.leaf] = CopyBacklog::High;
+    busy.run_producer(300);
+    assert!(busy.simulation.cluster.send_message(sender, Service::Agreed, &["other"], 20_000));
+    busy.run_producer(1500);
+    assert!(busy.simulation.cluster.get_status(host).daemons.iter().all(|daemon| !daemon.is_suspended));
+    assert_eq!(busy.simulation.cluster.get_unconfirmed_count(sender), 0);
+    busy.simulation.cluster.copy_backlogs[busy.leaf] = CopyBacklog::Low;
+    busy.simulation.finish_run();
+}

@@ -285,3 +285,30 @@ fn daemon_that_has_never_seen_a_quorum_accepts_any_list() {
     simulation.run_for(SECOND);
     assert_eq!(simulation.cluster.change_hosts(0, &list_hosts(0..7), &[]), Ok(()));
 }
+
+#[test]
+fn ring_is_complete_without_a_leaf_only_host() {
+    let mut simulation = Simulation::new(build_parameters(5));
+    simulation.cluster.get_config_mut(4).tuning.is_leaf_only = true;
+    (0..5).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until("every daemon reports a complete ring of four", 10 * SECOND, |cluster| {
+        (0..5)
+            .map(|host| cluster.get_status(host))
+            .all(|status| (status.active_host_count, status.ring.len(), status.is_ring_complete) == (5, 4, true))
+    });
+}
+
+#[test]
+fn ring_is_uneven_until_a_returned_failure_domain_has_a_member() {
+    let mut simulation = Simulation::form_cluster(Parameters { failure_domain_count: 3, ..build_parameters(15) });
+    let rack = Vec::from_iter((0..15).filter(|host| host % 3 == 2));
+    let fault = simulation.cluster.inject_fault(Fault::Stop(rack.clone()));
+    simulation.run_for(5 * SECOND);
+    simulation.cluster.heal_fault(fault);
+    simulation.wait_until("the status allows the next step", 20 * SECOND, |cluster| {
+        let status = cluster.get_status(0);
+        status.active_host_count == 15 && status.is_ring_complete && !status.is_ring_uneven
+    });
+    let ring = simulation.cluster.list_ring_members();
+    assert!((0..3).all(|domain| 2 * ring.iter().filter(|&host| host % 3 == domain).count() < ring.len()), "{ring:?}");
+}

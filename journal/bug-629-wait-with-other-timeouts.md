@@ -1,0 +1,13 @@
+# 629: `wait` succeeded on a host that had missed the reload of a timeout
+
+**Found by** an independent test of the operator's tools (a model), with the script `wait_ignores_other_timeouts`.
+
+**Symptom.** `wait` exited with 0 on the very host that blocked a decrease. The procedure's next step deletes `previous_suspicion_timeout_ms`, which is unsafe then.
+
+**Cause.** A daemon compared only its own proposal with the cluster's values.
+
+**Fix.** The sequencer states whether any active daemon proposes other timeouts or a higher protocol version. `wait` and `status` report that.
+
+**Cost.** One daemon with other timeouts now makes `wait` fail on every host, as the manual said.
+
+**Test.** `reloads::wait_fails_on_a_host_that_has_missed_the_reload_of_a_timeout`.
