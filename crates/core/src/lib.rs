@@ -31,6 +31,7 @@ mod group_table;
 mod host_change;
 mod host_list;
 mod item;
+mod item_recovery;
 mod lifecycle;
 mod member_list;
 mod node;

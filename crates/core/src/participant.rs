@@ -12,6 +12,7 @@ use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::Delivery;
 use crate::discovery::send_probe;
 use crate::host_list::HostList;
+use crate::item_recovery::ItemRecovery;
 use crate::placement::CheckMessage;
 use crate::replica::Replica;
 use crate::sequencer::Sequencer;
@@ -32,6 +33,7 @@ pub(crate) struct Participant {
     applicant: Applicant,
     pub replica: Replica,
     pub delivery: Delivery,
+    item_recovery: ItemRecovery,
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
@@ -89,6 +91,7 @@ impl Participant {
             identity,
             applicant: applicant.clone(),
             delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),
+            item_recovery: ItemRecovery::default(),
             uplink: None,
             is_uplink_local: false,
             is_reported_suspended: false,
@@ -237,6 +240,19 @@ impl Participant {
             {
                 self.replica.witness.handle_request(context, source, self.generation, *request)
             }
+            (Control::ItemRequest(request), _) if !self.is_rolled_back && !self.is_removed => {
+                self.replica.handle_item_request(context, source, request)
+            }
+            (Control::ItemChunk(chunk), _) if !self.is_rolled_back => {
+                let result = self.item_recovery.handle_chunk(
+                    context,
+                    &mut self.delivery,
+                    self.identity.incarnation,
+                    (source, chunk),
+                );
+                context.counters.malformed_datagram_count += u64::from(result.is_err());
+                self.is_removed |= result.is_err();
+            }
             (Control::Ping(ping), _) => self.replica.lateness_meter.handle_ping(context, source, ping),
             (Control::LatenessReport { incarnation, lateness }, Some(member)) => {
                 member.handle_lateness_report(incarnation, lateness)
@@ -351,6 +367,8 @@ impl Participant {
         if let Some(uplink) = &mut self.uplink {
             let position = self.delivery.position;
             self.delivery.consume_items(context, clients, uplink)?;
+            let contact_at = self.replica.get_member().map_or(self.heard_at, |member| member.ring.progress_at);
+            self.delivery.poll_founding(context, contact_at);
             if self.delivery.position > position {
                 self.progress_at = context.now;
                 // A member's stream is ahead of its log only if another member serves it, as a leaf.
@@ -374,11 +392,20 @@ impl Participant {
         }
         self.poll_origin_requests(context, clients);
         self.poll_requests(context);
+        let member_epoch = self.replica.get_member().map(|member| member.ring.config.epoch);
+        self.item_recovery.poll_requests(
+            context,
+            &self.delivery,
+            self.heard_at,
+            (self.identity.incarnation, member_epoch),
+        );
         Ok(())
     }
 
     fn submit_records(&mut self, context: &mut Context, clients: &mut Clients) {
-        if let Some(uplink) = self.uplink.as_mut().filter(|_| self.delivery.has_quorum()) {
+        if let Some(uplink) =
+            self.uplink.as_mut().filter(|_| self.delivery.has_quorum() && self.delivery.has_seen_quorum)
+        {
             clients.origin.submit_records(uplink);
         }
         self.exchange_locally(context, clients);

@@ -252,6 +252,8 @@ pub enum DemotionReason {
     Lagging,
     /// `hosts` has ceased to list it.
     Retired,
+    /// The cluster has more than `replica_count` replicas.
+    Surplus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

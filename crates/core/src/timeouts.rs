@@ -163,6 +163,8 @@ impl Timeouts {
     pub const JOIN_INTERVAL: Timeout = Timeout::from_millis(50);
     /// After this silence of its contact, a joining daemon probes other hosts, and an admitted one refers nobody.
     pub const CONTACT_SILENCE: Timeout = Timeout::from_millis(100);
+    /// How long a daemon that a founder admits submits nothing, unless the ring grows.
+    pub const FOUNDING_HOLD: Timeout = Timeout::from_millis(150);
     /// How long an incarnation waits for its first quorum.
     pub const FIRST_QUORUM_WAIT: Timeout = Timeout::from_millis(3000);
     /// The range of the time for which a generation that is being founded may admit nobody.
@@ -172,6 +174,9 @@ impl Timeouts {
     pub const UPSTREAM_SILENCE: Timeout = Timeout::from_millis(200);
     pub const MAX_STREAM_GAP_AGE: Timeout = Timeout::from_millis(500);
     pub const REATTACHMENT_REQUEST_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// After this silence of its upstream, a daemon asks other replicas for its last committed items, at this interval.
+    pub const ITEM_RECOVERY_DELAY: Timeout = Timeout::from_millis(1000);
+    pub const ITEM_RECOVERY_INTERVAL: Timeout = Timeout::from_millis(100);
     /// While its oldest request has this age, a leaf reads new requests only once per interval.
     pub const REQUEST_BACKLOG_AGE: Timeout = Timeout::from_millis(25);
     pub const REQUEST_BACKLOG_READ_INTERVAL: Timeout = Timeout::from_millis(10);
@@ -328,6 +333,7 @@ assert_shorter!(REDUCED_LEASE => BASE_LEASE);
 // A suspended daemon is not moved before its upstream has noticed that it only waits for a payload.
 assert_shorter!(SUSPENDED_PAYLOAD_WAIT => MIN_SILENCE_LIMIT);
 assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
+assert_shorter!(FOUNDING_HOLD => REDUCED_LEASE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
 // No daemon leaves without knowing of the next stop, even after a reformation and the loss of several reports.
 assert_shorter!(MAX_SIGNAL_GAP, MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => MIN_STOP_WAIT);

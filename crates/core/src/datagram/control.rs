@@ -9,6 +9,7 @@ use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::dynamic_settings::SettingsProposal;
 use crate::failure_detector::{LatenessReport, Ping};
+use crate::item_recovery::{ItemChunk, ItemRequest};
 use crate::origin_exchange::OriginMessage;
 use crate::placement::CheckMessage;
 use crate::record::StopReport;
@@ -166,6 +167,9 @@ pub(crate) enum Control {
     PromotionCheck(CheckMessage),
     Witness(Box<WitnessRequest>),
     Origin(OriginMessage),
+    /// To a replica without a working ring, from a daemon without a working upstream.
+    ItemRequest(ItemRequest),
+    ItemChunk(ItemChunk),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

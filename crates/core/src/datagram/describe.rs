@@ -51,6 +51,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Ping(_) => "Ping",
         Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
+        Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",
         Control::PromotionCheck(_) => "Offer",
         Control::Witness(request) => get_reformation_kind(&request.message),
         Control::Ring { message, .. } => match message {

@@ -24,11 +24,12 @@ use crate::item::{
     CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
     SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
+use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
 use crate::sequencer::{LargeGroups, Readiness};
 use crate::settings_change::SettingsExchange;
-use crate::status::Event;
+use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 use crate::version::decode_versioned;
@@ -65,6 +66,8 @@ pub(crate) struct Delivery {
     pub presence_position: Option<u64>,
     /// When an item has stated that the generation has ended.
     pub ended_at: Option<Time>,
+    /// Present while `has_seen_quorum` waits for a new generation's ring to tolerate a failure.
+    founding_deadline: Option<Time>,
     pub is_suspended: bool,
     pub settings: SettingsExchange,
     pub ring: Option<RingState>,
@@ -101,8 +104,15 @@ impl Delivery {
             || !clients.origin.has_created_records(watermark)
     }
 
-    fn get_consumed_position(&self) -> u64 {
+    pub fn get_consumed_position(&self) -> u64 {
         self.position.max(self.deferred_position)
+    }
+
+    /// Queues `frame`, which must not skip an item, for [`Self::consume_items`].
+    pub fn defer_item(&mut self, frame: &[u8]) -> Result<(), Malformed> {
+        self.deferred_position = self.deferred_position.max(Reader(split_frame(frame)?.1).read_u64()?);
+        self.deferred_items.get_tail().extend_from_slice(frame);
+        Ok(())
     }
 
     /// Moves the complete items in `uplink` to `deferred_items`.
@@ -111,8 +121,7 @@ impl Delivery {
         while let Some(frame) = peek_frame(&uplink.receiver.get_readable()[offset..])
             && self.deferred_items.get_size() < MAX_DEFERRED_BYTES
         {
-            self.deferred_position = self.deferred_position.max(Reader(split_frame(frame)?.1).read_u64()?);
-            self.deferred_items.get_tail().extend_from_slice(frame);
+            self.defer_item(frame)?;
             offset += frame.len();
         }
         uplink.consume(now, offset);
@@ -196,6 +205,17 @@ impl Delivery {
         Ok(())
     }
 
+    /// A founder's crash ends its generation. Until the ring has grown, the other daemons therefore submit nothing, so
+    /// that their clients can continue in the next one. A new generation orders nothing before the deadline anyway.
+    /// `contact_at` is when the ring was last known to work.
+    pub fn poll_founding(&mut self, context: &Context, contact_at: Time) {
+        let min_count = MIN_FAULT_TOLERANT_COUNT.min(context.config.settings.ring_size);
+        let has_grown = self.ring.as_ref().is_some_and(|ring| ring.members.len() >= min_count);
+        if self.founding_deadline.take_if(|deadline| has_grown || contact_at >= *deadline).is_some() {
+            self.has_seen_quorum |= self.has_quorum();
+        }
+    }
+
     fn prefetch_recipients(&self, context: &mut Context, items: &[u8]) {
         let mut names = SmallVec::<[_; MAX_PREFETCH_COUNT]>::new();
         let mut safe_bodies = self.safe_payloads.iterate_bodies();
@@ -229,6 +249,7 @@ impl Delivery {
             return Ok(0);
         }
         (self.position, clients.position, clients.origin.position) = (position, position, position);
+        self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame),
             VIEW_FRAME => return self.groups.deliver_view(context.output, clients, frame),
@@ -267,7 +288,7 @@ impl Delivery {
                 if self.quorum.as_ref().is_some_and(|previous| previous.hosts_digest != quorum.hosts_digest) {
                     context.output.report_event(Event::HostListChange { host_count: quorum.host_count });
                 }
-                self.has_seen_quorum |= quorum.has_quorum;
+                self.has_seen_quorum |= quorum.has_quorum && self.ring.is_some() && self.founding_deadline.is_none();
                 self.quorum = Some(quorum);
             }
             ClusterItem::Settings(state) => self.settings.handle_state(context, state),
@@ -284,8 +305,15 @@ impl Delivery {
                         added,
                         removed,
                     });
+                } else if ring.reason == ReformationReason::Founding
+                    && self.hosts.len() >= MIN_FAULT_TOLERANT_COUNT
+                    && !context.config.tuning.is_leaf_only
+                {
+                    self.founding_deadline = Some(context.now + context.get_duration(Timeouts::FOUNDING_HOLD));
                 }
                 self.ring = Some(ring);
+                // An admission states the quorum before the ring.
+                self.has_seen_quorum |= self.has_quorum() && self.founding_deadline.is_none();
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
             ClusterItem::Followers(followers) => {

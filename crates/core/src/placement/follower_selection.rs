@@ -6,6 +6,7 @@ use super::demotions::Demotions;
 use crate::Config;
 use crate::context::Context;
 use crate::daemon_set::Slot;
+use crate::failure_domains::count_by_domain;
 use crate::sequencer::Sequencer;
 
 /// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
@@ -22,9 +23,12 @@ fn count_hosts(config: &Config) -> usize {
 /// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
 /// host, because daemons on one host share its link.
 pub(crate) fn compute_replica_count(config: &Config) -> usize {
-    let ring_size = config.settings.ring_size;
+    compute_count_for_hosts(config, || count_hosts(config))
+}
 
-    let get_automatic_count = || match count_hosts(config) {
+fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usize) -> usize {
+    let ring_size = config.settings.ring_size;
+    let get_automatic_count = || match get_host_count() {
         host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
         host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
     };
@@ -35,6 +39,30 @@ pub(crate) fn compute_replica_count(config: &Config) -> usize {
 pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
     sequencer.replicas.all.count_slots() as usize > replica_count - replica_count.div_ceil(6)
+}
+
+/// Returns the followers beyond the replica count, from the failure domains with the most replicas.
+pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -> Vec<Slot> {
+    let mut followers = Vec::from_iter(sequencer.replicas.followers.iterate_slots());
+    if followers.is_empty() {
+        return followers;
+    }
+    followers.retain(|&slot| sequencer.is_eligible(slot));
+    let replicas = Vec::from_iter(sequencer.replicas.all.iterate_slots().filter(|&slot| sequencer.is_eligible(slot)));
+    // An unresolved name can be a further host.
+    let get_host_count = || count_hosts(config) + config.hosts.iter().filter(|host| host.address.is_none()).count();
+    let surplus_count = replicas.len().saturating_sub(compute_count_for_hosts(config, get_host_count));
+    if surplus_count == 0 {
+        return Vec::new();
+    }
+    let get_domain = |slot| sequencer.get_daemon(slot).identity.failure_domain.as_str();
+    let mut counts = count_by_domain(&replicas, get_domain);
+    let select_next = || {
+        let index = (0..followers.len()).max_by_key(|&index| counts[get_domain(followers[index])])?;
+        *counts.get_mut(get_domain(followers[index]))? -= 1;
+        Some(followers.remove(index))
+    };
+    std::iter::from_fn(select_next).take(surplus_count).collect()
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.

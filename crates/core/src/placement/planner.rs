@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::demotions::Demotions;
-use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers};
+use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use crate::Time;
@@ -159,11 +159,18 @@ impl Planner {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
         let retired = self.retirements.list_due_slots(context, sequencer);
-        let retired_followers = retired.iter().filter(|&&slot| sequencer.replicas.followers.contains(slot));
-        let attachments = Vec::from_iter(retired_followers.map(|&slot| sequencer.get_attachment(slot)));
-        if !attachments.is_empty() {
-            let change = StateChange::Demote(DemotionReason::Retired);
-            upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, attachments));
+        let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
+        // A former follower keeps its payloads until the other replicas have copied them.
+        for (reason, slots) in [
+            (DemotionReason::Retired, retired_followers.collect()),
+            (DemotionReason::Surplus, select_surplus_followers(context.config, sequencer)),
+        ] {
+            if !slots.is_empty() {
+                let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
+                upstream
+                    .leaf_detector
+                    .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
+            }
         }
         let is_retired =
             |peer: &Peer| sequencer.find_slot(peer.incarnation).is_some_and(|slot| retired.contains(&slot));
@@ -196,7 +203,7 @@ impl Planner {
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
         let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
         let candidates =
-            if can_promote { self.select_learners(context, sequencer, &members, faulty.is_some()) } else { Vec::new() };
+            if can_promote { self.select_learners(context, sequencer, &members, faulty) } else { Vec::new() };
         let is_follower = |peer: &Peer| {
             sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
         };
@@ -246,7 +253,19 @@ impl Planner {
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
         restore_members(&mut members, faulty.and_then(add_index), min_member_count);
         let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
-        if (can_replace && !is_stop_overdue) || members.is_empty() {
+        // Removed daemons join again, and can then replace the other members.
+        let is_removed = |peer: &Peer| {
+            sequencer
+                .find_slot(peer.incarnation)
+                .is_some_and(|slot| sequencer.get_daemon(slot).pending_removal.is_some())
+        };
+        if members.is_empty()
+            && (!can_replace || is_stop_overdue)
+            && leaving.len() > 1
+            && leaving.iter().all(is_removed)
+        {
+            members.extend(&leaving[..leaving.len().div_ceil(2)]);
+        } else if (can_replace && !is_stop_overdue) || members.is_empty() {
             if ready.is_empty() && members.len() < min_member_count {
                 return None;
             }
@@ -418,17 +437,16 @@ impl Planner {
     }
 
     /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.
-    /// `has_faulty_member` is whether a further member stays until it is replaced.
+    /// `faulty` is a further member, which stays until it is replaced.
     fn select_learners(
         &self,
         context: &Context,
         sequencer: &Sequencer,
         members: &[Peer],
-        has_faulty_member: bool,
+        faulty: Option<Peer>,
     ) -> Vec<Peer> {
         let ring_size = context.config.settings.ring_size;
-        let min_count =
-            get_min_member_count(&context.config.settings, ring_size, true) - usize::from(has_faulty_member);
+        let min_count = get_min_member_count(&context.config.settings, ring_size, true) - usize::from(faulty.is_some());
         let mut chosen: Vec<_> =
             members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
         let member_count = chosen.len() - self.transfers.len();
@@ -444,7 +462,8 @@ impl Planner {
             })
             .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
             .collect();
-        let affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
+        let mut affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
+        affected_domains.extend(faulty.map(|peer| get_domain(sequencer, peer)));
         let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
         while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
             // A backoff never keeps the ring below its minimum.

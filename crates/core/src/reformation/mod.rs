@@ -23,7 +23,7 @@ pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
 use heartbeats::Heartbeats;
-pub(crate) use redundancy::{get_min_member_count, restore_members};
+pub(crate) use redundancy::{MIN_FAULT_TOLERANT_COUNT, get_min_member_count, restore_members};
 pub(crate) use witness::{WITNESS_INDEX, Witness, WitnessRequest, needs_witness};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.

@@ -6,7 +6,7 @@ use crate::Settings;
 use crate::ring::Peer;
 
 /// The smallest ring that tolerates a failure.
-const MIN_FAULT_TOLERANT_COUNT: usize = 3;
+pub(crate) const MIN_FAULT_TOLERANT_COUNT: usize = 3;
 
 /// Returns how many members must follow a ring of `member_count`. `is_committing` is whether that ring still commits
 /// entries. If it does not, a member has failed although it answers, and a minority may be removed as if it had crashed.

@@ -7,6 +7,7 @@ use super::upstream::Upstream;
 use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
 use crate::failure_detector::{LatenessReport, StateChangeBatcher};
+use crate::item_recovery::ItemRequest;
 use crate::placement::Planner;
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation};
@@ -36,6 +37,8 @@ pub(crate) struct Member {
     visit_count: u64,
     /// When the token last stated that a learner's snapshot is advancing.
     pub(super) transfer_progress_at: Time,
+    /// The highest position of this epoch that a daemon has reported as delivered, while the ring did not work.
+    delivered_position: u64,
 }
 
 impl Member {
@@ -51,6 +54,7 @@ impl Member {
             pinned_seq: None,
             visit_count: 0,
             transfer_progress_at: Time(0),
+            delivered_position: 0,
             ring,
             upstream,
         }
@@ -61,6 +65,7 @@ impl Member {
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
         self.forwarding = Forwarding::default();
+        self.delivered_position = 0;
         self.planner.begin_epoch();
         self.lease.begin_epoch();
         self.upstream.replicated.sequencer.end_export();
@@ -117,6 +122,23 @@ impl Member {
         }
     }
 
+    pub(super) fn record_delivered_item(&mut self, request: &ItemRequest) {
+        // The sequencer's table shows that the daemon is in this generation.
+        let slot = self.upstream.replicated.sequencer.find_slot(request.cursor.incarnation);
+        if request.item_epoch == self.ring.config.epoch && slot.is_some() {
+            self.delivered_position = self.delivered_position.max(request.cursor.position);
+        }
+    }
+
+    /// An epoch has one entry for each `seq`. If a daemon has an item beyond the applied entries, the next is committed.
+    fn infer_commit(&mut self, context: &mut Context) {
+        let replicated = &self.upstream.replicated;
+        if replicated.sequencer.position < self.delivered_position && replicated.applied_seq == self.ring.commit_seq {
+            self.ring.handle_progress(context.now, 0, replicated.applied_seq + 1);
+            context.wake_now();
+        }
+    }
+
     /// Returns the next ring if this member has just decided it.
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
         self.ring.report_own_stall(context);
@@ -133,6 +155,7 @@ impl Member {
             return Some(decision);
         }
         self.apply_entries(context);
+        self.infer_commit(context);
         let conditions = self.circulation.get_conditions(context);
         self.upstream.poll_intake(context, &conditions);
         self.forward_records(context);

@@ -22,6 +22,7 @@ use crate::descriptor::PayloadId;
 use crate::failure_detector::LatenessMeter;
 use crate::host_list::HostList;
 use crate::item::Item;
+use crate::item_recovery::{ItemRequest, read_chunk};
 use crate::payload::PayloadExchange;
 use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation, Witness};
@@ -324,6 +325,26 @@ impl Replica {
             && let RingMessage::Reformation(message) = message
         {
             voter.reformation.handle_message(context, ring, &voter.circulation, sender_index, message);
+        }
+    }
+
+    pub fn handle_item_request(&mut self, context: &mut Context, source: SocketAddr, request: ItemRequest) {
+        if self.is_working(context) || self.is_rolled_back() {
+            return;
+        }
+        let (ring, upstream) = match &mut self.stage {
+            Stage::Follower(follower) => (&follower.ring, &mut follower.upstream),
+            Stage::Member(member) => {
+                member.record_delivered_item(&request);
+                (&member.ring, &mut member.upstream)
+            }
+            _ => return,
+        };
+        // A member that found a later ring in its stream would conclude that this ring has excluded it.
+        if request.member_epoch.is_some_and(|epoch| epoch < ring.config.epoch) {
+            context.send_control(source, &Control::Decided(ring.config.clone()));
+        } else if let Some(chunk) = read_chunk(&upstream.replicated, &mut upstream.exchange, request.cursor) {
+            context.send_control(source, &Control::ItemChunk(chunk));
         }
     }
 

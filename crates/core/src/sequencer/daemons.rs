@@ -35,8 +35,8 @@ pub(crate) struct Daemon {
     /// Whether it has had the generation's host list, or the generation has ordered its proposal of another.
     pub(super) is_host_list_checked: bool,
     pub is_stopping: bool,
-    /// Whether that is the reason for `is_stopping`. Only a ring member remains in the table with it.
-    pub(super) needs_lost_payload: bool,
+    /// The removal for which a ring member `is_stopping`, unless it has asked for that itself.
+    pub pending_removal: Option<RemovalReason>,
     /// The incarnation and the slot of the replica that serves it. A replica serves itself.
     pub upstream: u64,
     pub upstream_slot: Slot,
@@ -174,7 +174,7 @@ impl Sequencer {
             is_configured: self.hosts.contains(&identity.name),
             is_host_list_checked: identity.hosts_digest == self.hosts.digest,
             is_stopping: false,
-            needs_lost_payload: false,
+            pending_removal: None,
             upstream: incarnation,
             upstream_slot: slot,
             replica_position: 0,
@@ -262,6 +262,7 @@ impl Sequencer {
         let is_suspension = matches!(change, StateChange::Suspend(_));
         let slots: DaemonSet =
             slots.iterate_slots().filter(|&slot| !(is_suspension && self.suspended_daemons.contains(slot))).collect();
+        let slots: DaemonSet = slots.iterate_slots().filter(|&slot| !self.defer_removal(change, slot)).collect();
         let mut events = Vec::new();
         for slot in slots.iterate_slots() {
             let daemon = self.get_daemon(slot).identity.name.clone();
@@ -306,6 +307,19 @@ impl Sequencer {
         self.update_acked_floor();
         self.update_quorum();
         self.update_topology();
+    }
+
+    /// Returns whether `change` is a removal that waits until a planned reformation has taken `slot` off the ring, as a
+    /// stop does. The removal of most members would end the generation. One that has restarted or diverged votes no more.
+    fn defer_removal(&mut self, change: StateChange, slot: Slot) -> bool {
+        let StateChange::Remove(reason) = change else { return false };
+        let is_deferred = self.ring_members.contains(&self.get_daemon(slot).identity.incarnation)
+            && !matches!(reason, RemovalReason::Restart | RemovalReason::Diverged);
+        if is_deferred {
+            let daemon = self.get_daemon_mut(slot);
+            (daemon.is_stopping, daemon.pending_removal) = (true, daemon.pending_removal.or(Some(reason)));
+        }
+        is_deferred
     }
 
     pub(super) fn demote_daemon(&mut self, slot: Slot, is_slow: bool) {

@@ -36,18 +36,9 @@ impl Sequencer {
         }
     }
 
-    /// Removes daemons that need a lost payload. A ring member first leaves the ring in a planned reformation, as one
-    /// that stops does, because the removal of most members would end the generation.
+    /// Removes those of `slots` that still need a lost payload.
     pub(super) fn remove_waiting_daemons(&mut self, slots: &DaemonSet) {
-        let mut leaves = DaemonSet::default();
-        for slot in Vec::from_iter(slots.iterate_intersection(&self.waiting_daemons)) {
-            if self.replicas.all.contains(slot) {
-                let daemon = self.get_daemon_mut(slot);
-                (daemon.is_stopping, daemon.needs_lost_payload) = (true, true);
-            } else {
-                leaves.insert(slot);
-            }
-        }
-        self.change_state(StateChange::Remove(RemovalReason::PayloadLost), &leaves);
+        let slots = slots.iterate_intersection(&self.waiting_daemons).collect();
+        self.change_state(StateChange::Remove(RemovalReason::PayloadLost), &slots);
     }
 }

@@ -71,7 +71,7 @@ struct DaemonFormat {
     is_configured: bool,
     is_host_list_checked: bool,
     is_stopping: bool,
-    needs_lost_payload: bool,
+    pending_removal: Option<RemovalReason>,
     upstream: u64,
     upstream_slot: Slot,
     replica_position: u64,

@@ -160,14 +160,15 @@ impl Sequencer {
         let members = members.map(|identity| (identity.name.clone(), identity.address)).collect();
         self.ring = RingState { epoch: change.epoch, reason: change.reason, members };
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), None);
-        let [mut stopped, mut blocked, mut silent, mut demoted] = <[DaemonSet; 4]>::default();
+        let [mut stopped, mut silent, mut demoted] = <[DaemonSet; 3]>::default();
+        let mut removals = Vec::new();
         for incarnation in previous_members {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
                 continue;
             };
             self.end_replication(slot);
-            if self.get_daemon(slot).needs_lost_payload {
-                blocked.insert(slot);
+            if let Some(reason) = self.get_daemon(slot).pending_removal {
+                removals.push((reason, slot));
             } else if self.get_daemon(slot).is_stopping {
                 stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
@@ -178,7 +179,9 @@ impl Sequencer {
             }
         }
         self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
-        self.change_state(StateChange::Remove(RemovalReason::PayloadLost), &blocked);
+        for removals in removals.chunk_by(|first, second| first.0 == second.0) {
+            self.change_state(StateChange::Remove(removals[0].0), &removals.iter().map(|&(_, slot)| slot).collect());
+        }
         self.change_state(StateChange::Suspend(SuspensionReason::ExcludedFromRing), &silent);
         for incarnation in self.ring_members.clone() {
             if let Some(slot) = self.find_slot(incarnation) {

@@ -35,6 +35,7 @@ mod random_delays;
 mod record_forwarding;
 mod replicas;
 mod ring_handover;
+mod ring_loss;
 mod ring_redundancy;
 mod seeds;
 mod slow_catch_up;

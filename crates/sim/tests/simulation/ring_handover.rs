@@ -195,6 +195,46 @@ fn three_hosts_with_a_broken_link_tolerate_the_crash_of_either_end() {
     }
 }
 
+fn list_replicas(cluster: &Cluster) -> Vec<HostIndex> {
+    [Role::RingMember, Role::Replica].into_iter().flat_map(|role| cluster.list_hosts_with_role(role)).collect()
+}
+
+#[test]
+fn listed_hosts_replace_retired_members_and_followers() {
+    let mut parameters = build_ring_parameters(15, 3);
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (3, Some(7));
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let retired = list_replicas(&loaded.simulation.cluster);
+    let listed = Vec::from_iter((0..15).filter(|host| !retired.contains(host)));
+    for host in 0..15 {
+        loaded.simulation.cluster.change_hosts(host, &listed, &Vec::from_iter(0..15)).unwrap();
+    }
+    loaded.simulation.wait_until("7 listed hosts are the replicas", 3 * SECOND, |cluster| {
+        let replicas = list_replicas(cluster);
+        replicas.len() == 7 && replicas.iter().all(|host| listed.contains(host))
+    });
+    loaded.simulation.cluster.inject_fault(Fault::PowerLoss(retired.clone()));
+    assert_generation_survives(loaded, &retired);
+}
+
+#[test]
+fn rolling_restart_with_a_lower_replica_count_demotes_the_followers() {
+    let mut parameters = build_ring_parameters(9, 3);
+    parameters.tuning.replica_count = Some(9);
+    let mut loaded = LoadedCluster::start_default(parameters);
+    // The leader restarts last, so it makes each restarted host a follower again.
+    for host in loaded.leaves.iter().chain(loaded.ring.iter().rev()).copied().collect::<Vec<_>>() {
+        loaded.simulation.cluster.get_config_mut(host).tuning.replica_count = Some(3);
+        let stop = loaded.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+        wait_for_exits(&mut loaded.simulation, &[host], 2 * SECOND);
+        loaded.simulation.cluster.heal_fault(stop);
+        loaded.simulation.wait_until_formed();
+        loaded.simulation.run_for(200 * MILLISECOND);
+    }
+    loaded.simulation.wait_until("no follower remains", SECOND, |cluster| list_replicas(cluster).len() == 3);
+    loaded.finish_run();
+}
+
 #[test]
 fn zones_that_cannot_reach_each_other_cause_few_reformations() {
     let mut loaded = LoadedCluster::start_default(Parameters { failure_domain_count: 3, ..build_parameters(30) });

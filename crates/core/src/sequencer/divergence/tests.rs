@@ -2,7 +2,7 @@ use super::*;
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::record::{ControlRecord, RingChange};
-use crate::status::ReformationReason;
+use crate::status::{ReformationReason, SuspensionReason};
 
 const LEAF: u64 = 9;
 
@@ -75,5 +75,23 @@ fn sequencer_has_diverged_once_half_of_the_ring_differs_and_removes_no_daemon() 
         run_checkpoint(&mut sequencer, &[], &[1]);
         assert!(sequencer.find_divergence(1) == Some(Divergence::Reported));
         assert_eq!(list_incarnations(&sequencer).len() as u64, member_count + 1);
+    }
+}
+
+#[test]
+fn ring_member_is_removed_only_once_it_has_left_the_ring_whatever_the_reason() {
+    use RemovalReason::{PayloadLost, RemovalTimeout, RetentionLimit, UpstreamDiverged};
+    for reason in [RetentionLimit, RemovalTimeout, PayloadLost, UpstreamDiverged] {
+        let mut sequencer = build_sequencer(5);
+        let slots = [2, 3, 4, LEAF].map(|incarnation| sequencer.find_slot(incarnation).unwrap());
+        let attachments = Vec::from(slots.map(|slot| sequencer.get_attachment(slot)));
+        for change in [StateChange::Suspend(SuspensionReason::PayloadUnavailable), StateChange::Remove(reason)] {
+            sequencer.apply_control(ControlRecord::ChangeState(change, attachments.clone()));
+        }
+        assert_eq!(list_incarnations(&sequencer), [1, 2, 3, 4, 5], "{reason:?}");
+        assert!(slots[..3].iter().all(|&slot| sequencer.get_daemon(slot).is_stopping), "{reason:?}");
+        let (members, retired, reason) = (vec![1, 5], vec![2, 3, 4], ReformationReason::GracefulStop);
+        sequencer.apply_control(ControlRecord::RingChange(RingChange { epoch: 2, reason, members, retired }));
+        assert_eq!(list_incarnations(&sequencer), [1, 5]);
     }
 }

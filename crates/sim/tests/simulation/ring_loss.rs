@@ -1,0 +1,112 @@
+//! The survivors of a lost ring deliver the same messages before their notices.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{
+    Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
+};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, has_all_replicas};
+
+fn build_loss_parameters(seed: u64, replica_count: usize) -> Parameters {
+    let mut parameters = Parameters { seed, ..build_parameters(20) };
+    (parameters.tuning.replica_count, parameters.settings.removal_timeout) = (Some(replica_count), 3 * SECOND);
+    parameters
+}
+
+/// Returns how many messages each client named `client_name` has received, by host.
+fn count_deliveries(outcome: &Outcome, client_name: &str) -> BTreeMap<HostIndex, usize> {
+    let connections = outcome.report.analysis.get_connections();
+    let selected = connections.iter().filter(|connection| connection.client_name == client_name);
+    let mut counts = BTreeMap::from_iter(selected.map(|connection| (parse_host_name(&connection.daemon_name), 0)));
+    for (sample, [_, host]) in outcome.list_deliveries() {
+        if connections[sample.recipient_index].client_name == client_name {
+            *counts.get_mut(&host).unwrap() += 1;
+        }
+    }
+    counts
+}
+
+/// Crashes 5 of the 9 members while every daemon sends to one group, after `build_loss` has been in effect for 3 ms.
+fn assert_survivors_agree(parameters: Parameters, message_bytes: usize, build_loss: impl Fn(&[HostIndex]) -> LinkRule) {
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+    let (start, ring) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members());
+    let clients = Vec::from_iter((0..20).map(|host| simulation.cluster.connect_client(host, "member").unwrap()));
+    clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+    simulation.run_for(SECOND);
+    let (crashed, others) = ring.split_at(5);
+    let mut loss = None;
+    for index in 0..100 {
+        if index == 70 {
+            loss = Some(simulation.cluster.inject_fault(Fault::Noise(vec![build_loss(others)])));
+        }
+        let byte_count = if index % 25 == 0 { message_bytes } else { 100 };
+        assert!(simulation.cluster.send_message(clients[index % 20], Service::Safe, &["g0"], byte_count));
+        simulation.run_for(MILLISECOND / 10);
+    }
+    simulation.cluster.inject_fault(Fault::PowerLoss(crashed.to_vec()));
+    simulation.cluster.heal_fault(loss.unwrap());
+    simulation.run_for(5 * SECOND);
+    let outcome = Outcome { report: simulation.finish_without_healing(), start };
+    let mut counts = count_deliveries(&outcome, "member");
+    counts.retain(|host, _| !crashed.contains(host));
+    let distinct_counts = BTreeSet::from_iter(counts.values().copied());
+    assert!(distinct_counts.len() == 1 && !distinct_counts.contains(&0), "deliveries by host = {counts:?}");
+}
+
+#[test]
+fn survivors_deliver_the_same_safe_messages() {
+    for (seed, replica_count) in [(0, 9), (1, 14), (2, 20)] {
+        let build_loss = |_: &[HostIndex]| LinkRule::impair_inbound(&[3, 11, 17], Filter::Kind("StreamDown"), BLOCKED);
+        assert_survivors_agree(build_loss_parameters(seed, replica_count), 30_000, build_loss);
+    }
+}
+
+#[test]
+fn surviving_members_learn_of_commits_from_the_leaves() {
+    for seed in 0..3 {
+        let build_loss = |others: &[HostIndex]| LinkRule::impair_inbound(others, Filter::Kind("Progress"), BLOCKED);
+        assert_survivors_agree(build_loss_parameters(seed, 9), 100, build_loss);
+    }
+}
+
+#[test]
+fn daemon_that_recovers_items_continues_its_stream_if_the_ring_returns() {
+    let mut parameters = build_loss_parameters(0, 14);
+    parameters.settings.removal_timeout = 10 * SECOND;
+    let workload = WorkloadParameters { mean_interval: MILLISECOND / 5, ..WorkloadParameters::new(40) };
+    let mut loaded = LoadedCluster::start_workload(parameters, workload);
+    let (paused, leaves) = (loaded.ring[..5].to_vec(), loaded.simulation.cluster.list_hosts_with_role(Role::Leaf));
+    let rule = LinkRule::impair_inbound(&leaves, Filter::Kind("StreamDown"), BLOCKED);
+    let loss = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    loaded.simulation.run_for(30 * MILLISECOND);
+    let get_position = |loaded: &LoadedCluster| loaded.simulation.cluster.get_status(leaves[0]).position;
+    let position = get_position(&loaded);
+    let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(paused));
+    loaded.simulation.get_workload_mut().mean_interval = 10 * MILLISECOND;
+    loaded.simulation.run_for(3 * SECOND);
+    assert!(get_position(&loaded) > position, "d{} has recovered no item", leaves[0]);
+    [loss, pause].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
+    loaded.finish_run().assert_no_disconnect();
+}
+
+#[test]
+fn crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client() {
+    let mut simulation = Simulation::new(build_parameters(3));
+    (0..3).for_each(|host| simulation.cluster.start_daemon(host));
+    let clients = [1, 2].map(|host| simulation.cluster.connect_client(host, "member").unwrap());
+    clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+    let is_quorum = |event: &Event| matches!(event, Event::QuorumChange { has_quorum: true });
+    simulation.run_until_trigger(Trigger::Event(is_quorum), SECOND).expect("the cluster has a quorum");
+    simulation.run_for(Duration::from_millis(2));
+    assert_eq!(simulation.cluster.get_status(1).ring, ["d0"]);
+    simulation.cluster.inject_fault(Fault::Crash(vec![0]));
+    simulation.wait_until("the joins are ordered", 9 * SECOND, |cluster| {
+        clients.iter().all(|&client| cluster.is_open(client) && cluster.get_unconfirmed_count(client) == 0)
+    });
+    simulation.finish_run();
+}
