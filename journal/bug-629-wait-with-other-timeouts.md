@@ -6,7 +6,9 @@
 
 **Cause.** A daemon compared only its own proposal with the cluster's values.
 
-**Fix.** The sequencer states whether any active daemon proposes other timeouts or a higher protocol version. `wait` and `status` report that.
+**Fix.** The sequencer states whether any active daemon proposes other timeouts. `wait` and `status` report that.
+
+**Failed attempt.** Counting a higher `protocol_version` of another daemon too made `wait` fail after a rollback, and the test of a rolling upgrade timed out. No step depends on that version for its safety, so `wait` still compares only its own.
 
 **Cost.** One daemon with other timeouts now makes `wait` fail on every host, as the manual said.
 

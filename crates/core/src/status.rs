@@ -81,7 +81,7 @@ pub struct Status {
     pub settings: DynamicSettings,
     /// Whether the cluster has completed the change to this daemon's timeouts, and uses at least its protocol version.
     pub has_current_settings: bool,
-    /// Whether some active daemon proposes other timeouts than the cluster's, or a higher protocol version.
+    /// Whether some active daemon proposes other timeouts than the cluster's.
     #[serde(default)]
     pub has_other_proposal: bool,
     /// An estimate of the time until this daemon, after its admission, counts for quorum.

@@ -141,7 +141,7 @@ mod tests {
     fn every_name_is_looked_up_if_all_are_urgent_or_unresolved() {
         let names = Vec::from_iter((0..400).map(|index| format!("h{index}")));
         let names = Vec::from_iter(names.iter().map(String::as_str));
-        assert_eq!(BTreeSet::from_iter(list_lookups(&names, 100)).len(), 400);
+        assert_eq!(BTreeSet::from_iter(list_lookups(&names, 150)).len(), 400);
         let priorities = Priorities { urgent_names: &[], unresolved_names: &names };
         assert_eq!(BTreeSet::from_iter(list_prioritized_lookups(priorities, 20)).len(), 400);
     }

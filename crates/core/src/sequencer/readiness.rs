@@ -13,7 +13,8 @@ pub(crate) struct Readiness {
     pub leaf_only_count: usize,
     /// Whether one failure domain has half of the ring, and a daemon of another could take one of its places.
     pub is_ring_uneven: bool,
-    /// Whether an active daemon proposes other timeouts than the cluster's, or a higher protocol version.
+    /// Whether an active daemon proposes other timeouts than the cluster's. Other protocol versions do not count,
+    /// because a rollback is a valid state.
     pub has_other_proposal: bool,
 }
 
@@ -24,9 +25,8 @@ impl Sequencer {
         let readiness = Readiness {
             leaf_only_count: iterate_active().filter(|each| each.is_configured && each.identity.is_leaf_only).count(),
             is_ring_uneven: self.is_ring_uneven(),
-            has_other_proposal: iterate_active().map(|each| each.identity.proposal.target).any(|target| {
-                target.get_timeouts() != current.get_timeouts() || target.protocol_version > current.protocol_version
-            }),
+            has_other_proposal: iterate_active()
+                .any(|each| each.identity.proposal.target.get_timeouts() != current.get_timeouts()),
         };
         if std::mem::replace(&mut self.readiness, readiness) != readiness {
             self.emit_cluster_item(ClusterItem::Readiness(readiness), None);
