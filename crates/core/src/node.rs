@@ -392,13 +392,17 @@ impl Node {
         }
     }
 
-    /// Whether this daemon stores the payload `id`, or is its origin and still has its record.
+    /// Whether this daemon stores the payload `id`, or is its origin and still has its record or its copy.
     pub fn has_payload(&self, id: PayloadId) -> bool {
         self.lifecycle.get_participant().is_some_and(|participant| {
             participant.replica.has_payload(id)
-                || (participant.identity.incarnation == id.incarnation
-                    && self.lifecycle.clients.origin.first_seq <= id.origin_seq)
+                || (participant.identity.incarnation == id.incarnation && self.lifecycle.clients.origin.has_payload(id))
         })
+    }
+
+    /// The memory of this daemon's copies of its clients' ordered messages.
+    pub fn get_retained_message_bytes(&self) -> usize {
+        self.lifecycle.clients.origin.retained.byte_count
     }
 
     /// Iterates over the names of the daemons whose removal this replica requests, each with the payload that it lacks.

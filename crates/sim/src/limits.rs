@@ -18,6 +18,8 @@ pub(crate) fn check_counters(node: &Node, config: &Config, allows_malformed_inpu
     assert!(send_bytes <= send_limit + 2 * MAX_PAYLOAD_BYTES as u64, "{name} has send_buffer_bytes = {send_bytes}");
     let retention_limit = tuning.retention_bytes as u64 + RETENTION_SLACK_BYTES;
     assert!(counters.retained_bytes <= retention_limit, "{name} has retained_bytes = {}", counters.retained_bytes);
+    let message_bytes = node.get_retained_message_bytes() as u64;
+    assert!(message_bytes <= retention_limit, "{name} retains {message_bytes} bytes of its own messages");
     assert!(counters.log_bytes <= MAX_LOG_BYTES, "{name} has log_bytes = {}", counters.log_bytes);
     assert!(
         counters.malformed_datagram_count == 0 || allows_malformed_input,

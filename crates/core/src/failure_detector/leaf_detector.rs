@@ -181,7 +181,7 @@ impl LeafFailureDetector {
         let retention_bytes = context.config.tuning.retention_bytes;
         let is_over_limit = archive.byte_count > retention_bytes;
         if std::mem::take(&mut self.was_over_limit) && is_over_limit && is_leader {
-            self.remove_slowest_daemons(context, sequencer, conditions, archive.byte_count - retention_bytes);
+            self.remove_slowest_daemons(context, sequencer, conditions, archive);
         }
         if archive.byte_count > 0 && context.now >= self.compaction_at {
             self.compaction_at = context.now + conditions.get_token_timeout() * if self.is_near_limit { 1 } else { 5 };
@@ -196,23 +196,18 @@ impl LeafFailureDetector {
         context: &Context,
         sequencer: &Sequencer,
         conditions: &RingConditions,
-        excess_bytes: usize,
+        archive: &Archive,
     ) {
-        let suspended_slots = sequencer.suspended_daemons.iterate_slots();
-        let Some(slowest) = suspended_slots.min_by_key(|&slot| sequencer.acked_positions[usize::from(slot)]) else {
-            return;
-        };
+        let excess_bytes = archive.byte_count - context.config.tuning.retention_bytes;
+        let mut slots = archive.list_removal_candidates(sequencer, excess_bytes);
+        let Some(&slowest) = slots.first() else { return };
         // It may be healthy, and only have been suspended by an upstream with a bad link.
         let is_progressing =
             self.progress_tracker.get_stall_time(context, slowest) < 4 * conditions.get_token_timeout();
         if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
             return;
         }
-        // Daemons that failed together retain the same items, so removing only one would free little.
-        let mut slots =
-            self.progress_tracker.list_stalled_with(slowest, context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
-        slots.sort_by_key(|&slot| (slot != slowest, slot));
-        slots.truncate(slots.len().div_ceil(4).min(MAX_DAEMONS_PER_RECORD));
+        slots.truncate(MAX_DAEMONS_PER_RECORD);
         let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
         self.requests.push(ControlRecord::ChangeState(StateChange::Remove(RemovalReason::RetentionLimit), attachments));
         // The next check must see the result of this removal.

@@ -93,10 +93,4 @@ impl ProgressTracker {
         // A move just after an advance discards little.
         is_stalled || (is_slow && position_age < timeout)
     }
-
-    /// Lists `slot`, and the daemons whose position last advanced at most `margin` later than that one's.
-    pub fn list_stalled_with(&self, slot: Slot, margin: Duration) -> Vec<Slot> {
-        let latest_since = self.0[&slot].position.since + margin;
-        self.0.iter().filter(|(_, progress)| progress.position.since <= latest_since).map(|(&slot, _)| slot).collect()
-    }
 }

@@ -1,7 +1,7 @@
 //! One batch of an intake: the copies of its payloads on the backups, their pushes, and its descriptors.
 //!
 //! The holders of a group tend to fail together. So a payload that a daemon outside them needs has a further copy before
-//! its descriptor is submitted: on a recipient's upstream, or else on a *witness*.
+//! its descriptor is submitted: on a recipient's upstream, or else on an *extra replica*.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,8 +20,8 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{Holders, write_descriptors};
 use crate::sequencer::Sequencer;
 
-/// A batch is released without a further copy after this many witnesses have been late.
-const MAX_WITNESS_COUNT: usize = 3;
+/// A batch is released without a further copy after this many extra replicas have been late.
+const MAX_EXTRA_REPLICA_COUNT: usize = 3;
 
 /// What a batch uses of its replica.
 pub(super) struct Peers<'a> {
@@ -66,10 +66,10 @@ pub(super) struct Batch {
     push_wait: Option<PushWait>,
     /// The recipients that have received their pushes.
     confirmed_slots: DaemonSet,
-    witnesses: Recipients,
-    witness_wait: Option<PushWait>,
-    confirmed_witnesses: Recipients,
-    /// Whether the wait for pushes and witnesses has ended.
+    extra_slots: Recipients,
+    extra_wait: Option<PushWait>,
+    confirmed_extra_slots: Recipients,
+    /// Whether the wait for pushes and extra replicas has ended.
     is_pushed: bool,
 }
 
@@ -110,9 +110,9 @@ impl Batch {
             acked_at: context.now,
             push_wait: None,
             confirmed_slots: DaemonSet::default(),
-            witnesses: Recipients::new(),
-            witness_wait: None,
-            confirmed_witnesses: Recipients::new(),
+            extra_slots: Recipients::new(),
+            extra_wait: None,
+            confirmed_extra_slots: Recipients::new(),
             is_pushed: false,
         };
         for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
@@ -138,14 +138,14 @@ impl Batch {
         let lacks_recipient = |message: &Message| {
             message.has_leaf_recipient && message.recipients.iter().all(|&slot| holder_slots.contains(slot))
         };
-        batch.push_to_witness(context, peers, backups, lacks_recipient);
+        batch.push_to_extra_replica(context, peers, backups, lacks_recipient);
         let pushed_slots = Recipients::from_iter(pushed_slots.iterate_slots());
         batch.push_wait = Some(PushWait::new(context.now, sequencer, peers.links, &pushed_slots, byte_count));
         batch
     }
 
     /// Pushes the messages that `is_selected` accepts to one further replica, and returns whether it has.
-    fn push_to_witness(
+    fn push_to_extra_replica(
         &mut self,
         context: &Context,
         peers: &mut Peers,
@@ -153,25 +153,30 @@ impl Batch {
         is_selected: impl Fn(&Message) -> bool,
     ) -> bool {
         let sequencer = peers.sequencer;
-        if self.witnesses.len() == MAX_WITNESS_COUNT || !self.iterate_messages().any(&is_selected) {
+        if self.extra_slots.len() == MAX_EXTRA_REPLICA_COUNT || !self.iterate_messages().any(&is_selected) {
             return false;
         }
         let is_usable = |slot| {
-            !self.witnesses.contains(&slot)
+            !self.extra_slots.contains(&slot)
                 && self.copies.iter().all(|copy| copy.slot != slot)
                 && self.iterate_messages().all(|message| !is_selected(message) || !message.recipients.contains(&slot))
                 && !peers.links.get_link(sequencer, slot).is_silent(context)
         };
-        let Some(&Candidate { slot: witness, .. }) = backups.select_backup(context.now, is_usable) else {
+        let Some(&Candidate { slot: extra_slot, .. }) = backups.select_backup(context.now, is_usable) else {
             return false;
         };
-        self.witnesses.push(witness);
+        self.extra_slots.push(extra_slot);
         let messages = self.submissions.iter_mut().filter_map(|submission| submission.message.as_mut());
         for message in messages.filter(|message| is_selected(message)) {
-            peers.links.push_payload(sequencer, (message.id, self.position), &message.payload, [witness].into_iter());
-            message.witness = Some(witness);
+            peers.links.push_payload(
+                sequencer,
+                (message.id, self.position),
+                &message.payload,
+                [extra_slot].into_iter(),
+            );
+            message.extra_slot = Some(extra_slot);
         }
-        self.witness_wait = Some(PushWait::new(context.now, sequencer, peers.links, &[witness], self.byte_count));
+        self.extra_wait = Some(PushWait::new(context.now, sequencer, peers.links, &[extra_slot], self.byte_count));
         true
     }
 
@@ -182,16 +187,16 @@ impl Batch {
         }
     }
 
-    /// Ends the wait for the pushes, or extends it by a witness for the payloads that only the holders have.
+    /// Ends the wait for the pushes, or extends it by an extra replica for the payloads that only the holders have.
     pub fn poll_pushes(&mut self, context: &mut Context, peers: &mut Peers, backups: &mut Backups) {
         if let Some(wait) = self.push_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
             wait.confirmed_slots.into_iter().for_each(|slot| self.confirmed_slots.insert(slot));
         }
-        if let Some(wait) = self.witness_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
-            self.confirmed_witnesses.extend(wait.confirmed_slots);
+        if let Some(wait) = self.extra_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
+            self.confirmed_extra_slots.extend(wait.confirmed_slots);
         }
         let copy_count = context.config.settings.commit_copies;
-        let is_waiting = self.push_wait.is_some() || self.witness_wait.is_some();
+        let is_waiting = self.push_wait.is_some() || self.extra_wait.is_some();
         if self.is_pushed || is_waiting || self.count_copies(|state| state == CopyState::Held) < copy_count {
             return;
         }
@@ -203,17 +208,18 @@ impl Batch {
         }
         let held_copies = self.copies.iter().filter(|copy| copy.state == CopyState::Held);
         let holder_slots = DaemonSet::from_iter(held_copies.map(|copy| copy.slot));
-        let (confirmed_slots, confirmed_witnesses) = (self.confirmed_slots.clone(), self.confirmed_witnesses.clone());
+        let (confirmed_slots, confirmed_extra_slots) =
+            (self.confirmed_slots.clone(), self.confirmed_extra_slots.clone());
         let lacks_further_copy = |message: &Message| {
             let mut other_slots = message.recipients.iter().filter(|&&slot| !holder_slots.contains(slot)).peekable();
             holder_slots.count_slots() as usize == copy_count
                 && (message.has_leaf_recipient || other_slots.peek().is_some())
                 && !other_slots.any(|&slot| confirmed_slots.contains(slot))
                 && !message
-                    .witness
-                    .is_some_and(|slot| confirmed_witnesses.contains(&slot) && !holder_slots.contains(slot))
+                    .extra_slot
+                    .is_some_and(|slot| confirmed_extra_slots.contains(&slot) && !holder_slots.contains(slot))
         };
-        self.is_pushed = !self.push_to_witness(context, peers, backups, lacks_further_copy);
+        self.is_pushed = !self.push_to_extra_replica(context, peers, backups, lacks_further_copy);
         if !self.is_pushed {
             context.wake_now();
         }

@@ -23,7 +23,7 @@ pub(super) struct Message {
     /// Whether it is for a leaf, which can outlive its upstream.
     pub has_leaf_recipient: bool,
     /// The last replica that has been sent it only as a further copy.
-    pub witness: Option<Slot>,
+    pub extra_slot: Option<Slot>,
     /// Without `names`, which are part of `payload`.
     descriptor: Descriptor<'static>,
 }
@@ -121,5 +121,12 @@ fn build_message(sequencer: &Sequencer, origin: Slot, records: &Bytes, last_reco
         names: &[],
     };
     let id = PayloadId { incarnation, origin_seq: first_seq + later_bodies.len() as u64, checksum: checksums[1].get() };
-    Some(Message { id, payload, recipients: Recipients::new(), has_leaf_recipient: false, witness: None, descriptor })
+    Some(Message {
+        id,
+        payload,
+        recipients: Recipients::new(),
+        has_leaf_recipient: false,
+        extra_slot: None,
+        descriptor,
+    })
 }

@@ -1,6 +1,6 @@
 //! The items that every active daemon has acknowledged, but a suspended one has not.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use crate::daemon_set::Slot;
 use crate::descriptor::PayloadId;
@@ -9,6 +9,18 @@ use crate::sequencer::Sequencer;
 
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;
+
+/// The allocator's header for an item's body, and its reference count.
+pub(super) const BODY_OVERHEAD_BYTES: usize = 48;
+/// A holder's entry for one payload, while its hash table doubles and the old table still exists.
+const PAYLOAD_ENTRY_BYTES: usize = 256;
+
+/// What `item` counts against `retention_bytes`.
+fn get_archived_bytes(item: &Item) -> usize {
+    let entry_bytes = if item.get_payload_ref().is_some() { PAYLOAD_ENTRY_BYTES } else { 0 };
+    let word_count = if item.destinations.is_bitmap() { 4 + item.destinations.iterate_words().count() } else { 0 };
+    item.get_memory_bytes() + BODY_OVERHEAD_BYTES + entry_bytes + word_count * size_of::<u64>()
+}
 
 /// The items in one allocation of an [`ItemQueue`].
 const CHUNK_ITEM_COUNT: usize = 256;
@@ -60,6 +72,9 @@ pub(crate) struct Archive {
     is_compacting: bool,
     /// The acknowledged positions that the last compaction began with, of the daemons that could need an item.
     compacted_positions: Vec<(Slot, u64)>,
+    /// Present if the last compaction was forced. For each daemon that needs a kept item, by its acknowledged position:
+    /// the size of the items that no later daemon needs.
+    needed_bytes: Option<BTreeMap<(u64, Slot), usize>>,
     pub byte_count: usize,
     /// The payloads of the items that were freed, here or before archiving. The caller takes them after each poll.
     pub freed_payloads: Vec<PayloadId>,
@@ -67,7 +82,7 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub fn push_item(&mut self, item: Item) {
-        self.byte_count += item.get_memory_bytes();
+        self.byte_count += get_archived_bytes(&item);
         self.items.push_item(item);
     }
 
@@ -104,15 +119,39 @@ impl Archive {
             .collect();
         self.is_compacting |= is_forced || positions.is_empty() || positions != self.compacted_positions;
         self.compacted_positions = positions;
+        self.needed_bytes = is_forced.then(BTreeMap::new);
+    }
+
+    /// Lists the suspended daemons that lag most, until their removal frees `excess_bytes`. Daemons that fail together
+    /// can share all their items. It requires a forced compaction to have ended.
+    pub fn list_removal_candidates(&self, sequencer: &Sequencer, excess_bytes: usize) -> Vec<Slot> {
+        let (mut slots, mut freed_bytes) = (Vec::new(), 0);
+        for (&(_, slot), byte_count) in self.needed_bytes.iter().flatten() {
+            if freed_bytes >= excess_bytes {
+                break;
+            }
+            freed_bytes += byte_count;
+            if sequencer.suspended_daemons.contains(slot) && !slots.contains(&slot) {
+                slots.push(slot);
+            }
+        }
+        slots
     }
 
     pub fn continue_compaction(&mut self, sequencer: &Sequencer) {
         for _ in 0..STEP_ITEM_COUNT {
             let Some(item) = self.items.pop_item() else { break };
             if item.is_needed(sequencer) {
+                if let Some(needed_bytes) = &mut self.needed_bytes {
+                    let keys = item.iterate_needing_daemons(sequencer);
+                    let last_key = keys.inspect(|&key| _ = needed_bytes.entry(key).or_default()).max();
+                    last_key
+                        .into_iter()
+                        .for_each(|key| *needed_bytes.entry(key).or_default() += get_archived_bytes(&item));
+                }
                 self.kept_items.push_item(item);
             } else {
-                self.byte_count -= item.get_memory_bytes();
+                self.byte_count -= get_archived_bytes(&item);
                 self.record_freed_item(&item);
             }
         }
@@ -123,10 +162,14 @@ impl Archive {
 }
 
 impl Item {
-    /// Whether some destination has not acknowledged it.
+    /// Iterates over the destinations that have not acknowledged it, each after its acknowledged position.
+    fn iterate_needing_daemons<'a>(&'a self, sequencer: &'a Sequencer) -> impl Iterator<Item = (u64, Slot)> + 'a {
+        let add_position = |slot| Some((*sequencer.acked_positions.get(usize::from(slot))?, slot));
+        self.destinations.iterate_slots().filter_map(add_position).filter(|&(position, _)| position < self.position)
+    }
+
+    #[inline]
     pub fn is_needed(&self, sequencer: &Sequencer) -> bool {
-        let is_unacknowledged =
-            |slot| sequencer.acked_positions.get(usize::from(slot)).is_some_and(|&acked| acked < self.position);
-        self.destinations.iterate_slots().any(is_unacknowledged)
+        self.iterate_needing_daemons(sequencer).next().is_some()
     }
 }

@@ -127,6 +127,10 @@ impl Origin {
         index.and_then(|index| self.checksums.get((index as usize).checked_add(1)?)) == Some(&id.checksum)
     }
 
+    pub fn has_payload(&self, id: PayloadId) -> bool {
+        self.has_record(id) || self.retained.get_payload(id).is_some()
+    }
+
     /// Returns the payload of a message that the sequencer has accepted, which this daemon may not have learned yet.
     pub fn find_ordered_payload(&mut self, id: PayloadId) -> Option<&[u8]> {
         if self.has_record(id) {

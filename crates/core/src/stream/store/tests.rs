@@ -6,6 +6,7 @@ use crate::host_list::HostList;
 
 const BODY_BYTES: usize = 4000;
 const ITEM_BYTES: usize = size_of::<Item>() + BODY_BYTES;
+const ARCHIVED_BYTES: usize = ITEM_BYTES + crate::stream::archive::BODY_OVERHEAD_BYTES;
 /// About 8 MiB.
 const ITEM_COUNT: u64 = 2000;
 const MAX_STEP_BYTES: usize = (1 << 20) + ITEM_BYTES;
@@ -64,7 +65,7 @@ fn suspension_archives_a_backlog_in_steps() {
         assert_complete_stream(&store, 100);
     }
     assert_complete_stream(&store, 100);
-    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ITEM_BYTES));
+    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES));
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn steps_during_a_compaction_keep_the_order() {
         }
     }
     assert_complete_stream(&store, 100);
-    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ITEM_BYTES));
+    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES));
 }
 
 fn push_items(archive: &mut Archive, positions: impl Iterator<Item = u64>) {

@@ -91,7 +91,7 @@ fn stream_that_awaits_a_payload_acknowledges_no_later_item() {
     cluster.send_message(Service::Safe, 1000);
     cluster.run_for(300 * MILLISECOND);
     assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 1);
-    // A witness has it instead of the recipient's upstream.
+    // An extra replica has it instead of the recipient's upstream.
     assert_eq!(cluster.simulation.cluster.list_payload_hosts().len(), cluster.holders.len() + 1);
     cluster.heal_fault(payload_loss);
     let outcome = cluster.finish_run();

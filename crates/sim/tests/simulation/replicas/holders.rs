@@ -10,7 +10,7 @@ use crate::support::{BLOCKED, MILLISECOND, SECOND};
 pub const MESSAGE_COUNT: usize = 20;
 
 /// Orders messages for a paused leaf of the sender's upstream, and crashes the sender's daemon. Only the holders and
-/// one witness then have their payloads, and `holders` includes that.
+/// one extra replica then have their payloads, and `holders` includes that.
 pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     let mut cluster = ReplicaCluster::start_default();
     let recipient = add_local_recipient(&mut cluster);
@@ -19,11 +19,11 @@ pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     cluster.send_agreed_messages(MESSAGE_COUNT, 5000);
     cluster.wait_until_ordered(cluster.sender);
     cluster.run_for(100 * MILLISECOND);
-    let mut witnesses = cluster.simulation.cluster.list_payload_hosts();
-    assert_eq!(witnesses.len(), cluster.holders.len() + 1);
-    witnesses.retain(|host| !cluster.holders.contains(host));
-    assert_eq!(witnesses.len(), 1);
-    cluster.holders.extend(witnesses);
+    let mut extra_hosts = cluster.simulation.cluster.list_payload_hosts();
+    assert_eq!(extra_hosts.len(), cluster.holders.len() + 1);
+    extra_hosts.retain(|host| !cluster.holders.contains(host));
+    assert_eq!(extra_hosts.len(), 1);
+    cluster.holders.extend(extra_hosts);
     cluster.inject_fault(Fault::Crash(vec![cluster.sender.host]));
     (cluster, recipient, pause)
 }

@@ -10,5 +10,6 @@ mod origins;
 mod payload_loss;
 mod pushes;
 mod resubmission;
+mod retention;
 mod setup;
 mod snapshots;

@@ -37,7 +37,7 @@ fn upstream_of_a_recipient_has_the_payload_before_its_position() {
 }
 
 #[test]
-fn witness_has_the_payload_for_a_leaf_of_a_holder() {
+fn extra_replica_has_the_payload_for_a_leaf_of_a_holder() {
     crash_holders_under_load(|cluster| {
         let recipient = add_local_recipient(cluster);
         let delay = build_delay(2 * MILLISECOND);
@@ -47,7 +47,7 @@ fn witness_has_the_payload_for_a_leaf_of_a_holder() {
 }
 
 #[test]
-fn witness_has_the_payload_that_a_push_has_not_delivered() {
+fn extra_replica_has_the_payload_that_a_push_has_not_delivered() {
     crash_holders_under_load(|cluster| {
         let recipient = cluster.add_remote_recipient();
         for holder in cluster.holders.clone() {
