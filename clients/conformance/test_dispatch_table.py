@@ -3,9 +3,11 @@
 import json
 import signal
 import threading
-from contextlib import contextmanager
+import time
+from contextlib import contextmanager, suppress
 
 import ordercast
+import pytest
 
 from support import TIMEOUT, wait_until
 
@@ -127,3 +129,83 @@ def test_most_recent_table_survives_restart_of_every_daemon(start_cluster, start
         cluster.restart_daemon(index)
     wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
     assert [read_rows(paths[0], replica) for replica in replicas] == [expected_rows] * 3
+
+
+def request_row(connection, command, timeout=TIMEOUT):
+    """Resends `command` until the leader replies, and returns the reply's row."""
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        connection.send(GROUP, command, timeout=TIMEOUT)
+        with suppress(TimeoutError):
+            return connection.receive(0.5).payload.decode().rpartition(" ")[0]
+    raise TimeoutError(f"{command} got no reply within {timeout} s")
+
+
+def test_listener_does_not_count_as_a_replica(start_cluster, start_replica):
+    (socket_path,) = start_cluster().socket_paths
+    with ordercast.connect(socket_path) as listener:
+        listener.join(GROUP)
+        listener.flush(TIMEOUT)
+        wait_until(start_replica(socket_path, 1).is_synchronized)
+
+
+def test_restarted_replica_does_not_count_twice(start_cluster, start_replica):
+    cluster = start_cluster(3, "removal_timeout_ms = 600000")
+    paths = cluster.socket_paths
+    with ordercast.connect(paths[0]) as client:
+        replicas = [start_replica(path, 3) for path in paths]
+        wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+        assert request_row(client, b"set a 1 t1") == "a 1 t1"
+        # The survivor has the only copy, and is not connected. The others wait for it.
+        assert read_rows(paths[0], replicas[2]) == {"a 1 t1"}
+        replicas[2].process.send_signal(signal.SIGSTOP)
+        cluster.restart_daemon(2)
+        cluster.wait_until_formed()
+        for replica in replicas[:2]:
+            replica.kill_process()
+        replicas[:2] = [start_replica(path, 3) for path in paths[:2]]
+        wait_until(lambda: len(list_member_names(paths[0])) == 3)
+        time.sleep(1)
+        cluster.kill_daemon(1)
+        replicas[1].kill_process()
+        replicas[1] = start_replica(paths[0], 3)
+        wait_until(lambda: len(list_member_names(paths[0])) == 4)
+        time.sleep(1.5)
+        assert not any(replica.is_synchronized() for replica in replicas[:2])
+        cluster.restart_daemon(1)
+        replicas[2].process.send_signal(signal.SIGCONT)
+        assert request_row(client, b"set a 0 -") == "a 1 t1"
+
+
+def list_member_names(socket_path):
+    """Includes the connection that asks."""
+    with ordercast.connect(socket_path) as connection:
+        connection.join(GROUP)
+        return [member.name for member in connection.receive(TIMEOUT).snapshot]
+
+
+def test_denied_rows_neither_end_the_donor_nor_give_an_empty_table(start_cluster, start_replica):
+    allowing_rule, denying_rule = 'send = ["dispatch/", "@"]', 'send = ["dispatch/"]'
+    cluster = start_cluster(settings=f'[[access]]\njoin = ["dispatch/"]\n{denying_rule}')
+    (socket_path,) = cluster.socket_paths
+    donor = start_replica(socket_path, 1)
+    wait_until(donor.is_leader)
+    expected_rows = add_rows(socket_path, range(3))
+    joiner = start_replica(socket_path, 1)
+    wait_until(lambda: len(donor.list_values("donating")) > 1 or donor.process.poll() is not None)
+    assert (donor.process.poll(), joiner.is_synchronized()) == (None, False)
+    cluster.replace_settings(0, denying_rule, allowing_rule)
+    assert read_rows(socket_path, joiner) == expected_rows
+
+
+def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_replica):
+    (socket_path,) = start_cluster().socket_paths
+    replicas = [start_replica(socket_path, 2) for _ in range(2)]
+    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    replicas[1].process.send_signal(signal.SIGSTOP)
+    wait_until(replicas[0].is_leader)
+    with ordercast.connect(socket_path) as client:
+        with pytest.raises(TimeoutError):
+            request_row(client, b"set a 1 t1", timeout=0.5)
+        replicas[1].process.send_signal(signal.SIGCONT)
+        assert request_row(client, b"set a 1 t1") == "a 1 t1"

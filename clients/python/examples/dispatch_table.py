@@ -4,10 +4,10 @@ crates/client/examples/dispatch_table.rs shares.
 Usage: python dispatch_table.py REPLICA_COUNT [SOCKET_PATH]
 """
 
-import contextlib
 import itertools
 import json
 import sys
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from time import monotonic
@@ -15,7 +15,11 @@ from time import monotonic
 import ordercast
 
 GROUP = "dispatch/table"
+# Anyone can listen to `GROUP`. Only replicas join this group.
+REPLICA_GROUP = "dispatch/table/replicas"
 MAX_COMMAND_BYTES = 200
+# Beyond this, the leader drops its oldest reply, and the client resends.
+MAX_REPLY_COUNT = 100_000
 ROWS_PER_MESSAGE = 1000
 # A replica requests the table again after this many seconds without rows, as when its donor has crashed.
 TRANSFER_TIMEOUT = 0.5
@@ -50,6 +54,10 @@ class Transfer:
     """The table as of this replica's request, and the updates that follow the request."""
 
     request_position: str
+    replica_ids: set[int]
+    """The replicas at the request's position."""
+    waiting_replicas: dict[int, int] = field(default_factory=dict)
+    """By connection id, the update count of each replica that has answered that it waits too."""
     table: Table = field(default_factory=Table)
     updates: list[tuple[str, str, str]] = field(default_factory=list)
 
@@ -60,28 +68,29 @@ class Replica:
         self.table = Table()
         self.is_synchronized = False
         self.transfer: Transfer | None = None
-        # None while a request is on its way, and while none is needed.
+        # None while a request is on its way, and while nothing has to be repeated.
         self.next_request_time: float | None = None
-        # By connection id, the update count of each replica that waits for the table.
-        self.waiting_replicas: dict[int, int] = {}
+        # The leader's replies that wait for a second replica: the update count, the address and the row.
+        self.replies: deque[tuple[int, str, str]] = deque(maxlen=MAX_REPLY_COUNT)
 
     def run_step(self) -> None:
         timeout = None if self.next_request_time is None else self.next_request_time - monotonic()
         if timeout is not None and timeout <= 0:
             self.transfer = self.next_request_time = timeout = None
-            self.send_text(GROUP, f"request {self.table.update_count}")
+            self.send_requests()
         match event := self.connection.receive(timeout):
             case ordercast.Message():
                 self.handle_message(event)
             case ordercast.View():
-                for member in event.changed if event.cause.is_removal else ():
-                    self.waiting_replicas.pop(member.connection_id, None)
+                self.send_replies(0)
+            case ordercast.JoinRefused():
+                self.schedule_retry(event)
             case ordercast.Connected():
                 self.next_request_time = monotonic()
             case ordercast.ConnectionLost(cause=cause):
                 print(f"disconnected: {cause}", flush=True)
                 self.is_synchronized, self.transfer, self.next_request_time = False, None, None
-                self.waiting_replicas.clear()
+                self.replies.clear()
                 self.connection.leave_election(GROUP)
             case ordercast.Elected(token=token):
                 print("elected", token, flush=True)
@@ -90,6 +99,21 @@ class Replica:
             case _:
                 print(event, file=sys.stderr)
 
+    def schedule_retry(self, cause: object) -> None:
+        """The process must not exit, because it can have the only copy of the table."""
+        print(cause, file=sys.stderr)
+        self.next_request_time = self.next_request_time or monotonic() + TRANSFER_TIMEOUT
+
+    def send_requests(self) -> None:
+        """Only a replica with the current table is a candidate, so the leader can always donate it."""
+        self.connection.join(GROUP)
+        self.connection.join(REPLICA_GROUP)
+        if self.is_synchronized:
+            self.connection.join_election(GROUP)
+            self.send_text(REPLICA_GROUP, f"applied {self.table.update_count}")
+        else:
+            self.send_text(GROUP, f"request {self.table.update_count}")
+
     def handle_message(self, message: ordercast.Message) -> None:
         try:
             command, _, body = message.payload.decode().partition("\n")
@@ -97,44 +121,81 @@ class Replica:
             return
         # The replicas apply only what all of them receive.
         is_shared = message.groups == (GROUP,) and len(command.encode()) <= MAX_COMMAND_BYTES
+        is_own = message.sender == self.connection.member
         match command.split(" "):
             case ["set", load, version, truck] if is_shared and self.is_synchronized:
                 self.table.apply_update(load, version, truck)
-                if (token := self.connection.get_fencing_token(GROUP)) is not None:
-                    row = self.table.get_row(load)
-                    self.send_text(message.sender.direct_address, f"{load} {row[0]} {row[1]} {token}")
+                if self.connection.get_fencing_token(GROUP) is None:
+                    self.send_text(REPLICA_GROUP, f"applied {self.table.update_count}")
+                else:
+                    row = "{} {} {}".format(load, *self.table.get_row(load))
+                    self.replies.append((self.table.update_count, message.sender.direct_address, row))
+                    self.send_replies(0)
             case ["set", load, version, truck] if is_shared and self.transfer:
                 self.transfer.updates.append((load, version, truck))
             case ["print"] if self.is_synchronized:
                 print("table", json.dumps(",".join(sorted(self.table.format_rows()))), flush=True)
-            case ["request", update_count] if is_shared:
-                self.handle_request(message, parse_number(update_count))
+            case ["applied", update_count] if self.replies and not is_own and self.is_from_replica(message):
+                self.send_replies(parse_number(update_count) + 1)
+            case ["request", _] if is_shared:
+                self.handle_request(message, is_own)
+            case ["waiting", request_position, update_count] if self.transfer and self.is_from_replica(message):
+                if request_position == self.transfer.request_position:
+                    self.transfer.waiting_replicas[message.sender.connection_id] = parse_number(update_count)
+                    self.recover_table(self.transfer)
             case ["rows", request_position] if self.transfer:
                 self.next_request_time = monotonic() + TRANSFER_TIMEOUT
                 for line in body.split("\n") if request_position == self.transfer.request_position else ():
                     if len(fields := line.split(" ")) == 3:
                         self.transfer.table.rows[fields[0]] = (parse_number(fields[1]), fields[2])
-            case ["end", request_position, recipient_id, update_count]:
-                self.waiting_replicas.pop(parse_number(recipient_id), None)
-                if self.transfer and request_position == self.transfer.request_position:
+            case ["end", request_position, _, update_count] if self.transfer:
+                # Each update has raised one version by 1, so a lower sum means that rows were denied.
+                if request_position == self.transfer.request_position and parse_number(update_count) == sum(
+                    version for version, _ in self.transfer.table.rows.values()
+                ):
                     self.table = Table(self.transfer.table.rows, parse_number(update_count))
                     for update in self.transfer.updates:
                         self.table.apply_update(*update)
                     self.start_serving()
 
-    def handle_request(self, request: ordercast.Message, update_count: int) -> None:
-        sender_id = request.sender.connection_id
-        self.waiting_replicas[sender_id] = update_count
+    def list_replicas(self) -> list[ordercast.Member]:
+        return self.connection.get_members(REPLICA_GROUP) or []
+
+    def is_from_replica(self, message: ordercast.Message) -> bool:
+        return any(member.connection_id == message.sender.connection_id for member in self.list_replicas())
+
+    def send_replies(self, end_count: int) -> None:
+        """Sends those with an update count below `end_count`, or all if no other replica is connected."""
+        replicas = self.list_replicas()
+        is_alone = bool(replicas) and all(
+            member.is_suspended or member == self.connection.member for member in replicas
+        )
+        while self.replies and (is_alone or self.replies[0][0] < end_count):
+            _, address, row = self.replies.popleft()
+            if (token := self.connection.get_fencing_token(GROUP)) is not None:
+                self.send_text(address, f"{row} {token}")
+
+    def handle_request(self, request: ordercast.Message, is_own: bool) -> None:
         if self.connection.get_fencing_token(GROUP) is not None:
             self.donate_table(request)
-        elif request.sender == self.connection.member:
-            # If every replica waits, as after a cold start or a loss of quorum, the one with most updates continues.
-            member_ids = [member.connection_id for member in self.connection.get_members(GROUP) or ()]
-            ranks = [(self.waiting_replicas[key], key) for key in member_ids if key in self.waiting_replicas]
-            if len(ranks) == len(member_ids) >= self.replica_count and max(ranks) == (update_count, sender_id):
+        elif not self.is_synchronized:
+            if is_own:
+                self.transfer = Transfer(
+                    str(request.position), {member.connection_id for member in self.list_replicas()}
+                )
+                self.next_request_time = monotonic() + TRANSFER_TIMEOUT
+            self.send_text(REPLICA_GROUP, f"waiting {request.position} {self.table.update_count}")
+
+    def recover_table(self, transfer: Transfer) -> None:
+        """If every replica waits, as after a cold start or a loss of quorum, the one with the most updates continues.
+
+        Processes that answer one request ran at the same time, so none of them is the restart of another.
+        """
+        counts, replica_ids = transfer.waiting_replicas, {member.connection_id for member in self.list_replicas()}
+        if len(counts) >= self.replica_count and counts.keys() >= transfer.replica_ids | replica_ids:
+            _, best_id = max((count, connection_id) for connection_id, count in counts.items())
+            if (member := self.connection.member) is not None and member.connection_id == best_id:
                 self.start_serving()
-            else:
-                self.transfer, self.next_request_time = Transfer(str(request.position)), monotonic() + TRANSFER_TIMEOUT
 
     def donate_table(self, request: ordercast.Message) -> None:
         """No update is applied meanwhile, so the rows are those at the request's position."""
@@ -145,10 +206,9 @@ class Replica:
         self.send_text(GROUP, f"end {request.position} {request.sender.connection_id} {self.table.update_count}")
 
     def start_serving(self) -> None:
-        """Only a replica with the current table is a candidate, so the leader can always donate it."""
         print("synchronized", len(self.table.rows), flush=True)
         self.is_synchronized, self.transfer, self.next_request_time = True, None, None
-        self.connection.join_election(GROUP)
+        self.send_requests()
 
     def send_text(self, destination: str, text: str) -> None:
         self.connection.send(destination, text.encode(), timeout=None)
@@ -156,12 +216,15 @@ class Replica:
 
 def run_replica(replica_count: str, socket_path: str | None = None) -> None:
     with ordercast.ReconnectingConnection(socket_path, receive_limit_bytes=64 << 20) as connection:
-        connection.join(GROUP)
         replica = Replica(connection, int(replica_count))
         while True:
-            # A ConnectionLost event follows NotConnectedError.
-            with contextlib.suppress(TimeoutError, ordercast.NotConnectedError):
+            try:
                 replica.run_step()
+            except (TimeoutError, ordercast.NotConnectedError):
+                # A ConnectionLost event follows NotConnectedError.
+                pass
+            except (ordercast.SendDeniedError, ordercast.ReceiveBufferFullError) as error:
+                replica.schedule_retry(error)
 
 
 if __name__ == "__main__":

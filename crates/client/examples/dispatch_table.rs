@@ -3,17 +3,22 @@
 //!
 //! Usage: `cargo run --example dispatch_table REPLICA_COUNT [SOCKET_PATH]`
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::env;
+use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
 use ordercast::{
-    ConnectOptions, DEFAULT_LEASE, Error, Event, Message, ReconnectingConnection, ReconnectingEvent, Result, Service,
-    get_default_socket_path,
+    ConnectOptions, DEFAULT_LEASE, Error, Event, Member, Message, ReconnectingConnection, ReconnectingEvent, Result,
+    Service, get_default_socket_path,
 };
 
 const GROUP: &str = "dispatch/table";
+/// Anyone can listen to `GROUP`. Only replicas join this group.
+const REPLICA_GROUP: &str = "dispatch/table/replicas";
 const MAX_COMMAND_BYTES: usize = 200;
+/// Beyond this, the leader does not reply, and the client resends.
+const MAX_REPLY_COUNT: usize = 100_000;
 const ROWS_PER_MESSAGE: usize = 1000;
 /// A replica requests the table again after this long without rows, as when its donor has crashed.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -44,6 +49,10 @@ impl Table {
 #[derive(Default)]
 struct Transfer {
     request_position: String,
+    /// The replicas at the request's position.
+    replica_ids: Vec<u64>,
+    /// By connection id, the update count of each replica that has answered that it waits too.
+    waiting_replicas: HashMap<u64, u64>,
     table: Table,
     updates: Vec<[String; 3]>,
 }
@@ -54,31 +63,29 @@ struct Replica {
     table: Table,
     is_synchronized: bool,
     transfer: Option<Transfer>,
-    /// `None` while a request is on its way, and while none is needed.
+    /// `None` while a request is on its way, and while nothing has to be repeated.
     next_request_at: Option<Instant>,
-    /// By connection id, the update count of each replica that waits for the table.
-    waiting_replicas: HashMap<u64, u64>,
+    /// The leader's replies that wait for a second replica: the update count, the address and the row.
+    replies: VecDeque<(u64, String, String)>,
 }
 
 impl Replica {
     fn run_step(&mut self) -> Result<()> {
         if self.next_request_at.take_if(|time| *time <= Instant::now()).is_some() {
             self.transfer = None;
-            self.send_text(GROUP, &format!("request {}", self.table.update_count))?;
+            self.send_requests()?;
         }
         match self.connection.receive(self.next_request_at.map(|time| time - Instant::now()))? {
             ReconnectingEvent::Connected { .. } => self.next_request_at = Some(Instant::now()),
             ReconnectingEvent::ConnectionLost { cause, .. } => {
                 println!("disconnected: {cause}");
                 (self.is_synchronized, self.transfer, self.next_request_at) = (false, None, None);
-                self.waiting_replicas.clear();
+                self.replies.clear();
                 self.connection.leave_election(GROUP)?;
             }
             ReconnectingEvent::Received(Event::Message(message)) => self.handle_message(&message)?,
-            ReconnectingEvent::Received(Event::View(view)) if view.cause.is_removal() => {
-                view.changed.iter().for_each(|member| _ = self.waiting_replicas.remove(&member.connection_id));
-            }
-            ReconnectingEvent::Received(Event::View(_)) => {}
+            ReconnectingEvent::Received(Event::View(_)) => self.send_replies(None)?,
+            ReconnectingEvent::Received(refusal @ Event::JoinRefused { .. }) => self.schedule_retry(refusal),
             ReconnectingEvent::Elected { token, .. } => println!("elected {token}"),
             ReconnectingEvent::Deposed { token, .. } => println!("deposed {token}"),
             event => eprintln!("{event:?}"),
@@ -86,18 +93,40 @@ impl Replica {
         Ok(())
     }
 
+    /// The process must not exit, because it can have the only copy of the table.
+    fn schedule_retry(&mut self, cause: impl Debug) {
+        eprintln!("{cause:?}");
+        self.next_request_at.get_or_insert(Instant::now() + TRANSFER_TIMEOUT);
+    }
+
+    /// Only a replica with the current table is a candidate, so the leader can always donate it.
+    fn send_requests(&mut self) -> Result<()> {
+        self.connection.join(GROUP)?;
+        self.connection.join(REPLICA_GROUP)?;
+        if !self.is_synchronized {
+            return self.send_text(GROUP, &format!("request {}", self.table.update_count));
+        }
+        self.connection.join_election(GROUP, DEFAULT_LEASE)?;
+        self.acknowledge_updates()
+    }
+
     fn handle_message(&mut self, message: &Message) -> Result<()> {
         let text = str::from_utf8(&message.payload).unwrap_or_default();
         let (command, body) = text.split_once('\n').unwrap_or((text, ""));
         // The replicas apply only what all of them receive.
         let is_shared = message.groups == [GROUP] && command.len() <= MAX_COMMAND_BYTES;
+        let sender_id = message.sender.connection_id;
+        let is_from_replica = self.iterate_replicas().any(|member| member.connection_id == sender_id);
         match command.split(' ').collect::<Vec<_>>()[..] {
             ["set", load, version, truck] if is_shared && self.is_synchronized => {
                 self.table.apply_update(load, version, truck);
-                if let Some(token) = self.connection.get_fencing_token(GROUP) {
+                if self.connection.get_fencing_token(GROUP).is_none() {
+                    self.acknowledge_updates()?;
+                } else if self.replies.len() < MAX_REPLY_COUNT {
                     let (version, truck) = self.table.rows.get(load).map_or((0, "-"), |row| (row.0, &row.1));
-                    let reply = format!("{load} {version} {truck} {token}");
-                    self.send_text(&message.sender.format_direct_address(), &reply)?;
+                    let row = format!("{load} {version} {truck}");
+                    self.replies.push_back((self.table.update_count, message.sender.format_direct_address(), row));
+                    self.send_replies(None)?;
                 }
             }
             ["set", load, version, truck] if is_shared => {
@@ -108,15 +137,23 @@ impl Replica {
             ["print"] if self.is_synchronized => {
                 println!("table {:?}", self.table.format_rows().collect::<Vec<_>>().join(","));
             }
-            ["request", update_count] if is_shared => {
-                self.handle_request(message, update_count.parse().unwrap_or(0))?
+            ["applied", update_count] if is_from_replica && !self.is_own_id(sender_id) => {
+                self.send_replies(update_count.parse().ok())?
+            }
+            ["request", _] if is_shared => self.handle_request(message)?,
+            ["waiting", request_position, update_count] if is_from_replica => {
+                self.handle_waiting_replica(request_position, sender_id, update_count.parse().unwrap_or(0))?
             }
             ["rows", request_position] => self.handle_rows(request_position, body),
-            ["end", request_position, recipient_id, update_count] => {
-                self.waiting_replicas.remove(&recipient_id.parse().unwrap_or(0));
-                if let Some(transfer) = self.transfer.take_if(|transfer| transfer.request_position == request_position)
-                {
-                    self.table = Table { update_count: update_count.parse().unwrap_or(0), ..transfer.table };
+            ["end", request_position, _, update_count] => {
+                let update_count = update_count.parse().unwrap_or(0);
+                // Each update has raised one version by 1, so a lower sum means that rows were denied.
+                let is_complete = |transfer: &mut Transfer| {
+                    transfer.request_position == request_position
+                        && transfer.table.rows.values().fold(0, |sum, row| row.0.saturating_add(sum)) == update_count
+                };
+                if let Some(transfer) = self.transfer.take_if(is_complete) {
+                    self.table = Table { update_count, ..transfer.table };
                     for [load, version, truck] in &transfer.updates {
                         self.table.apply_update(load, version, truck);
                     }
@@ -128,26 +165,67 @@ impl Replica {
         Ok(())
     }
 
-    fn handle_request(&mut self, request: &Message, update_count: u64) -> Result<()> {
-        let sender_id = request.sender.connection_id;
-        self.waiting_replicas.insert(sender_id, update_count);
+    fn iterate_replicas(&self) -> impl Iterator<Item = &Member> {
+        self.connection
+            .get_connection()
+            .and_then(|connection| connection.get_members(REPLICA_GROUP))
+            .into_iter()
+            .flatten()
+    }
+
+    fn is_own_id(&self, connection_id: u64) -> bool {
+        self.connection.get_connection().is_some_and(|connection| connection.get_connection_id() == connection_id)
+    }
+
+    fn acknowledge_updates(&mut self) -> Result<()> {
+        self.send_text(REPLICA_GROUP, &format!("applied {}", self.table.update_count))
+    }
+
+    /// Sends those up to another replica's `applied_count`, or all if no other replica is connected.
+    fn send_replies(&mut self, applied_count: Option<u64>) -> Result<()> {
+        let is_alone = self.iterate_replicas().next().is_some()
+            && self.iterate_replicas().all(|member| member.is_suspended || self.is_own_id(member.connection_id));
+        while self.replies.front().is_some_and(|reply| is_alone || Some(reply.0) <= applied_count) {
+            if let (Some((_, address, row)), Some(token)) =
+                (self.replies.pop_front(), self.connection.get_fencing_token(GROUP))
+            {
+                self.send_text(&address, &format!("{row} {token}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, request: &Message) -> Result<()> {
         if self.connection.get_fencing_token(GROUP).is_some() {
             return self.donate_table(request);
-        }
-        let connection = self.connection.get_connection().ok_or(Error::NotConnected)?;
-        if sender_id != connection.get_connection_id() {
+        } else if self.is_synchronized {
             return Ok(());
         }
-        // If every replica waits, as after a cold start or a loss of quorum, the one with the most updates continues.
-        let member_ids = connection.get_members(GROUP).into_iter().flatten().map(|member| member.connection_id);
-        let ranks: Option<Vec<_>> = member_ids.map(|id| Some((*self.waiting_replicas.get(&id)?, id))).collect();
-        let ranks = ranks.unwrap_or_default();
-        if ranks.len() >= self.replica_count && ranks.iter().max() == Some(&(update_count, sender_id)) {
-            return self.start_serving();
+        if self.is_own_id(request.sender.connection_id) {
+            let replica_ids = self.iterate_replicas().map(|member| member.connection_id).collect();
+            self.transfer =
+                Some(Transfer { request_position: request.position.to_string(), replica_ids, ..Transfer::default() });
+            self.next_request_at = Some(Instant::now() + TRANSFER_TIMEOUT);
         }
-        self.transfer = Some(Transfer { request_position: request.position.to_string(), ..Transfer::default() });
-        self.next_request_at = Some(Instant::now() + TRANSFER_TIMEOUT);
-        Ok(())
+        self.send_text(REPLICA_GROUP, &format!("waiting {} {}", request.position, self.table.update_count))
+    }
+
+    /// If every replica waits, as after a cold start or a loss of quorum, the one with the most updates continues.
+    /// Processes that answer one request ran at the same time, so none of them is the restart of another.
+    fn handle_waiting_replica(&mut self, request_position: &str, sender_id: u64, update_count: u64) -> Result<()> {
+        let present_ids: Vec<_> = self.iterate_replicas().map(|member| member.connection_id).collect();
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.request_position == request_position)
+        else {
+            return Ok(());
+        };
+        let counts = &mut transfer.waiting_replicas;
+        counts.insert(sender_id, update_count);
+        let is_complete = counts.len() >= self.replica_count
+            && transfer.replica_ids.iter().chain(&present_ids).all(|id| counts.contains_key(id));
+        match counts.iter().map(|(&id, &count)| (count, id)).max() {
+            Some((_, best_id)) if is_complete && self.is_own_id(best_id) => self.start_serving(),
+            _ => Ok(()),
+        }
     }
 
     /// No update is applied meanwhile, so the rows are those at the request's position.
@@ -174,13 +252,10 @@ impl Replica {
         }
     }
 
-    /// Only a replica with the current table is a candidate, so the leader can always donate it.
     fn start_serving(&mut self) -> Result<()> {
         println!("synchronized {}", self.table.rows.len());
-        (self.is_synchronized, self.next_request_at) = (true, None);
-        // The flush frees the send window, which could otherwise refuse the join.
-        self.connection.flush(None)?;
-        self.connection.join_election(GROUP, DEFAULT_LEASE)
+        (self.is_synchronized, self.transfer, self.next_request_at) = (true, None, None);
+        self.send_requests()
     }
 
     fn send_text(&mut self, destination: &str, text: &str) -> Result<()> {
@@ -191,8 +266,7 @@ impl Replica {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let replica_count = env::args().nth(1).ok_or("usage: dispatch_table REPLICA_COUNT [SOCKET_PATH]")?.parse()?;
     let socket_path = env::args_os().nth(2).map_or_else(get_default_socket_path, Into::into);
-    let mut connection = ReconnectingConnection::new(socket_path, ConnectOptions::new().receive_limit_bytes(64 << 20))?;
-    connection.join(GROUP)?;
+    let connection = ReconnectingConnection::new(socket_path, ConnectOptions::new().receive_limit_bytes(64 << 20))?;
     let mut replica = Replica {
         connection,
         replica_count,
@@ -200,12 +274,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         is_synchronized: false,
         transfer: None,
         next_request_at: None,
-        waiting_replicas: HashMap::new(),
+        replies: VecDeque::new(),
     };
     loop {
         match replica.run_step() {
             // A `ConnectionLost` event follows `NotConnected`.
             Ok(()) | Err(Error::Timeout | Error::NotConnected) => {}
+            Err(error @ (Error::SendDenied { .. } | Error::SendsDenied { .. } | Error::Refused(_))) => {
+                replica.schedule_retry(error)
+            }
             Err(error) => return Err(error.into()),
         }
     }
