@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+import ordercast
 import pytest
 
 from support import TIMEOUT, ClientError
@@ -38,6 +39,32 @@ def test_denial_that_was_received_does_not_fail_a_flush(start_cluster, connect_c
     with pytest.raises(ClientError, match="secret"):
         client.receive()
     client.flush()
+
+
+@pytest.mark.parametrize("command", ["connect", "open"])
+def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, connect_client, command):
+    (socket_path,) = start_cluster(settings=RULES).socket_paths
+    client = connect_client(socket_path, command=command, receive_limit_bytes=2 << 20)
+    client.run_command("join", group="open/1")
+    client.receive_type("view")
+    with ordercast.connect(socket_path, receive_own_messages=False) as sender:
+        sender.join("open/1")
+        for index in range(200):
+            if index == 50:
+                sender.flush(TIMEOUT)
+                client.send(["secret"], b"denied")
+                client.send(["open/1"], b"last")
+                while type(sender.receive(TIMEOUT)) is not ordercast.Message:
+                    pass
+            sender.send("open/1", bytes(30_000), timeout=TIMEOUT)
+        while sender.receive(TIMEOUT).cause is not ordercast.ViewCause.SLOW_READER:
+            pass
+    with pytest.raises(ClientError, match="access rules"):
+        client.receive_type("connection_lost")
+    if command == "open":
+        assert client.receive_type("connection_lost")["cause"]["reason"] == "slow_reader"
+    else:
+        assert client.receive_until_error()[1].reason == "slow_reader"
 
 
 def receive_after_denials(client):

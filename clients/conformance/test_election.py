@@ -2,10 +2,12 @@
 
 import struct
 import time
+from contextlib import suppress
 
+import ordercast
 import pytest
 
-from support import Candidate, ClientError, wait_until
+from support import TIMEOUT, Candidate, ClientError, wait_until
 
 LEASE = 0.5
 
@@ -101,3 +103,78 @@ def test_new_candidate_waits_one_lease(start_cluster, connect_client):
     start_time = time.monotonic()
     open_leader(connect_client, socket_path)
     assert time.monotonic() - start_time >= LEASE
+
+
+GROUP = "dispatch#election"
+# About 30 years ahead of every clock.
+FUTURE_TOKEN = time.time_ns() // 1000 + 10**15
+
+
+def open_standby(connect_client, socket_path, holder):
+    """Returns a candidate that has read its own join view, and no later event."""
+    client = connect_client(socket_path, command="open")
+    holder.join(GROUP)
+    holder.flush(TIMEOUT)
+    client.run_command("join_election", name="dispatch", lease=LEASE)
+    client.receive_type("connected")
+    client.run_command("join", group="other")
+    client.receive_type("view")
+    return client
+
+
+def test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster(start_cluster, connect_client):
+    cluster = start_cluster()
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        client = open_standby(connect_client, cluster.socket_paths[0], holder)
+        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50))
+        holder.send("other", b"")
+        client.receive_type("message")
+    client.run_command("leave_election", name="dispatch")
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    client.run_command("join_election", name="dispatch", lease=LEASE)
+    assert client.receive_type("elected")["token"] > FUTURE_TOKEN
+
+
+def test_stray_messages_do_not_delay_a_claim(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    with ordercast.connect(socket_path) as member, ordercast.connect(socket_path) as stranger:
+        client = open_standby(connect_client, socket_path, member)
+        for payload in (b"connectivity", struct.pack("<QI", 1, 3_600_000) + b"!"):
+            member.send(GROUP, payload)
+        stranger.send(GROUP, struct.pack("<QI", 1, 3_600_000))
+        assert client.receive()["type"] == "elected"
+
+
+def test_standby_reads_its_events_before_it_claims(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    with ordercast.connect(socket_path, receive_own_messages=False) as holder:
+        client = open_standby(connect_client, socket_path, holder)
+        holder.send("other", b"")
+        holder.send([GROUP], struct.pack("<QI", 1, 3_600_000))
+        holder.send("other", b"")
+        holder.flush(TIMEOUT)
+        # A slow machine can have made a claim due earlier.
+        client.send([holder.member.direct_address], b"start")
+        time.sleep(LEASE)
+        for _ in range(2):
+            client.receive_type("message")
+        client.send([holder.member.direct_address], b"end")
+        payloads = (getattr(event, "payload", None) for event in holder)
+        assert b"start" in payloads
+        assert next(filter(None, payloads)) == b"end"
+
+
+def test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    lease = 1.8
+    with ordercast.connect(socket_path, receive_own_messages=False) as rival:
+        leader, token = open_leader(connect_client, socket_path, lease)
+        rival.join(GROUP)
+        rival.flush(TIMEOUT)
+        with suppress(ClientError):
+            leader.receive(lease / 12)
+        assert any(type(event) is ordercast.Message for event in iter(lambda: rival.receive(10), None))
+        for _ in range(2):
+            rival.send(GROUP, struct.pack("<QI", token + 1, 300))
+        assert leader.receive(10) == {"type": "deposed", "election": "dispatch", "token": token}

@@ -1,5 +1,8 @@
 """The reconnecting connection of each client."""
 
+from contextlib import ExitStack
+
+import ordercast
 import pytest
 
 from support import TIMEOUT, ClientError
@@ -115,3 +118,64 @@ def test_invalid_arguments_are_errors_without_a_connection(tmp_path, connect_cli
             client.run_command("join_election", name="e", lease=lease)
     with pytest.raises(ClientError, match="invalid_argument"):
         connect_client(str(tmp_path / "s"), command="open", name="a@b").receive()
+
+
+def test_generated_name_outlasts_a_reconnection(start_cluster, connect_client):
+    """Only under the same name does the daemon order the sends of a connection after those of its predecessor."""
+    cluster = start_cluster()
+    clients = [open_member(connect_client, cluster.socket_paths[0], []) for _ in range(2)]
+    cluster.restart_daemon(0)
+    for client in reversed(clients):
+        assert client.receive_type("connected")["member"]["name"] == client.member["name"]
+
+
+def test_repeated_join_at_the_membership_limit_keeps_the_group(start_cluster, connect_client):
+    cluster = start_cluster(settings="[limits]\nmax_membership_count = 1")
+    client = open_member(connect_client, cluster.socket_paths[0], ["g"])
+    client.receive_type("view")
+    client.run_command("join", group="g")
+    client.send(["g"], b"")
+    assert client.receive()["type"] == "message"
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    assert client.receive()["group"] == "g"
+
+
+def test_refusal_of_an_earlier_join_keeps_the_group(start_cluster, connect_client):
+    cluster = start_cluster(settings="[limits]\nmax_membership_count = 1")
+    client = open_member(connect_client, cluster.socket_paths[0], ["a"])
+    for command, group in [("join", "b"), ("leave", "b"), ("leave", "a"), ("join", "b")]:
+        client.run_command(command, group=group)
+        client.flush()
+    assert client.receive_type("join_refused")["group"] == "b"
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    client.send([client.receive(10)["group"]], b"")
+    assert client.receive()["groups"] == ["b"]
+
+
+def test_rejoin_completes_although_its_views_exceed_the_receive_limit(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    groups = [f"g{index:03}" for index in range(400)]
+    with ExitStack() as stack:
+        # The 400 views have 1.7 MB, which also exceeds the kernel's buffer of the socket.
+        for index in range(55):
+            member = stack.enter_context(ordercast.connect(socket_path, name=f"{index:064}"))
+            for group in groups:
+                member.join(group)
+            member.flush(TIMEOUT)
+        client = open_member(connect_client, socket_path, groups, receive_limit_bytes=128 << 10)
+        for _ in range(5):
+            # This request would make the library submit every join at once.
+            try:
+                client.flush()
+            except ClientError as error:
+                if error.name not in ("not_connected", "other"):
+                    raise
+            joined_groups = []
+            while joined_groups != groups and (event := client.receive())["type"] != "connection_lost":
+                joined_groups += [event["group"]] if event["snapshot"] else []
+            if joined_groups == groups:
+                return
+            client.receive_type("connected")
+    pytest.fail("five connections did not complete the rejoin")

@@ -1,11 +1,17 @@
 """Tests against a scripted daemon, for the byte sequences and interleavings that a real one rarely produces."""
 
 import asyncio
+import contextlib
+import errno
+import itertools
+import os
 import pickle
 import random
 import socket
 import struct
+import sys
 import tempfile
+import time
 from concurrent import futures
 
 import pytest
@@ -17,7 +23,7 @@ from ordercast._session import Session
 TIMEOUT = 60
 SENDER = Member(1234, "sender@d0")
 # The frame types of docs/client-protocol.md, independent of the library's constants.
-SEND, JOIN, FLUSH = 0x03, 0x04, 0x06
+SEND, JOIN, LEAVE, FLUSH = 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE = 0x10, 0x11, 0x12, 0x13
 WELCOME, CREDIT, FRAGMENT = 0x20, 0x23, 0x24
 # The cost of an empty message to the group "g".
@@ -262,6 +268,8 @@ def test_tasks_wait_concurrently_and_cancellation_loses_no_event(daemon):
             assert not (await asyncio.wait([cancelled, *tasks], timeout=0.01))[0]
             daemon.socket.sendall(encode_message(1) + encode_credit(SEND_COST_BYTES))
             cancelled.cancel()
+            await asyncio.wait_for(tasks[1], TIMEOUT / 2)
+            daemon.socket.sendall(encode_credit(2 * SEND_COST_BYTES))
             assert (await asyncio.wait_for(asyncio.gather(*tasks), TIMEOUT / 2))[0].position == 1
             waiting = asyncio.create_task(connection.receive())
             await asyncio.wait([waiting], timeout=0.01)
@@ -344,3 +352,235 @@ def test_close_ends_receive_of_another_thread_during_reconnection(tmp_path):
             received = executor.submit(connection.receive, TIMEOUT)
             assert not futures.wait([received], timeout=0.1).done
         assert isinstance(received.exception(TIMEOUT / 2), ordercast.ClosedError)
+
+
+def test_requests_of_tasks_keep_call_order_behind_a_full_socket(daemon, monkeypatch):
+    async def run_client():
+        async with await daemon.connect_async_client() as connection:
+            payloads = [str(index).encode().ljust(1000) for index in range(1000)]
+            tasks = [asyncio.create_task(connection.send("g", payload)) for payload in payloads]
+            await asyncio.sleep(0)
+            accepted_count = sum(task.done() for task in tasks)
+            assert accepted_count < len(tasks)
+            # The socket now has space, and the waiting tasks have not run.
+            frames = [daemon.read_frame() for _ in range(accepted_count)]
+            later_frames = daemon.executor.submit(lambda: [daemon.read_frame() for _ in range(1002 - accepted_count)])
+            await connection.leave("g")
+            await connection.send("g", b"last")
+            await asyncio.gather(*tasks)
+            expected_frames = [encode_frame(SEND, b"\0\1\1g" + payload) for payload in [*payloads, b"last"]]
+            expected_frames.insert(-1, encode_frame(LEAVE, b"g"))
+            assert frames + later_frames.result(TIMEOUT) == expected_frames
+
+    monkeypatch.setattr("ordercast._channel._BLOCKED_WRITE_TIMEOUT", TIMEOUT)
+    asyncio.run(run_client())
+
+
+def test_requests_and_flush_wait_behind_a_send_that_waits_for_the_daemon(daemon):
+    async def run_client():
+        async with await daemon.connect_async_client() as connection:
+            daemon.socket.sendall(encode_frame(CREDIT, struct.pack("<Q?", 0, True)) + encode_message(1))
+            await connection.receive()
+            calls = [connection.send("g", payload, timeout=None) for payload in (b"cancelled", b"")]
+            cancelled, send, flush = map(asyncio.create_task, [*calls, connection.flush()])
+            await asyncio.sleep(0)
+            with pytest.raises(ordercast.RefusedError, match="DAEMON_BUFFER_FULL"):
+                await connection.join("h", timeout=0)
+            cancelled.cancel()
+            assert not (await asyncio.wait([send, flush], timeout=0.01))[0]
+            daemon.socket.sendall(encode_credit(0))
+            await send
+            assert not (await asyncio.wait([flush], timeout=0.01))[0]
+            daemon.socket.sendall(encode_credit(SEND_COST_BYTES))
+            await flush
+            assert daemon.read_frame() == encode_frame(SEND, b"\0\1\1g")
+
+    asyncio.run(run_client())
+
+
+def test_request_of_thread_does_not_overtake_a_waiting_send(daemon):
+    with daemon.connect_client() as connection:
+        daemon.socket.sendall(encode_frame(CREDIT, struct.pack("<Q?", 0, True)) + encode_message(1))
+        connection.receive()
+        sent = daemon.executor.submit(connection.send, "g", b"", timeout=None)
+        while not connection._scheduler._waiting_signals:
+            futures.wait([sent], timeout=0.001)
+        left = daemon.executor.submit(connection.leave, "g")
+        assert not futures.wait([left], timeout=0.05).done
+        daemon.socket.sendall(encode_credit(0))
+        assert [daemon.read_frame()[4] for _ in range(2)] == [SEND, LEAVE]
+
+
+def test_pending_join_is_not_repeated_after_the_leave_of_another_task(daemon):
+    async def run_client():
+        daemon.executor.submit(daemon.accept_client, encode_welcome(send_window_bytes=1))
+        async with ordercast.AsyncReconnectingConnection(daemon.path) as connection:
+            for group in "ab":
+                await connection.join(group)
+            await connection.receive(TIMEOUT)
+            calls = [connection.leave("b"), connection.send("g", b"", timeout=None), connection.leave("end")]
+            tasks = list(map(asyncio.create_task, calls))
+            frames, confirmed_bytes = [], 0
+            while encode_frame(LEAVE, b"end") not in frames:
+                frames.append(await asyncio.wrap_future(daemon.executor.submit(daemon.read_frame)))
+                confirmed_bytes += 123 + len(frames[-1])
+                daemon.socket.sendall(encode_credit(confirmed_bytes))
+            await asyncio.gather(*tasks)
+            assert [frame[4] for frame in frames] == [JOIN, JOIN, LEAVE, SEND, LEAVE]
+
+    asyncio.run(run_client())
+
+
+def test_changes_that_wait_keep_their_order_when_the_connection_ends(daemon):
+    async def run_client():
+        daemon.executor.submit(daemon.accept_client, encode_welcome(send_window_bytes=1))
+        async with ordercast.AsyncReconnectingConnection(daemon.path) as connection:
+            await connection.receive(TIMEOUT)
+            await connection.send("g", b"")
+            join = asyncio.create_task(connection.join("left"))
+            await asyncio.sleep(0)
+            daemon.socket.close()
+            # This call finds the end of the connection before the waiting task runs.
+            await connection.leave("left")
+            await join
+            await connection.join("kept")
+            daemon.executor.submit(daemon.accept_client, encode_welcome())
+            while not isinstance(await connection.receive(TIMEOUT), ordercast.Connected):
+                pass
+            assert daemon.read_frame() == encode_frame(JOIN, b"kept")
+
+    asyncio.run(run_client())
+
+
+def test_send_that_waits_without_a_free_descriptor_succeeds(daemon, monkeypatch):
+    def raise_descriptor_error(*arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    with daemon.connect_client() as connection:
+        received = daemon.executor.submit(connection.receive)
+        while not connection._scheduler._waiting_signals:
+            futures.wait([received], timeout=0.001)
+        monkeypatch.setattr(os, "eventfd", raise_descriptor_error)
+        sent = daemon.executor.submit(connection.send, "g", bytes(ordercast.MAX_PAYLOAD_BYTES))
+        assert not futures.wait([sent], timeout=0.05).done
+        assert len(daemon.read_frame()) > ordercast.MAX_PAYLOAD_BYTES
+        sent.result(TIMEOUT)
+
+
+class Interrupter:
+    """Raises `KeyboardInterrupt` at one of the library's points where Python runs signal handlers."""
+
+    def __init__(self, point_index):
+        self.remaining_count = point_index + 1
+
+    def handle_event(self, frame, event, _argument):
+        if event in ("call", "c_return") and frame.f_globals["__name__"].startswith("ordercast."):
+            self.remaining_count -= 1
+            if self.remaining_count == 0:
+                raise KeyboardInterrupt
+
+    def run_call(self, function, *arguments):
+        """Returns the result, or `None` after the interrupt. A coroutine must need no event loop."""
+        sys.setprofile(self.handle_event)
+        try:
+            result = function(*arguments)
+            while asyncio.iscoroutine(result):
+                result.send(None)
+            return result
+        except StopIteration as stop:
+            return stop.value
+        except KeyboardInterrupt:
+            return None
+        finally:
+            sys.setprofile(None)
+
+
+def iterate_interrupters():
+    """Yields one interrupter for each point that the caller's loop body reaches."""
+    for point_index in itertools.count():
+        yield (interrupter := Interrupter(point_index))
+        if interrupter.remaining_count > 0:
+            assert point_index > 10
+            return
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("method", ["receive", "receive_batch"])
+def test_interrupt_at_any_point_of_a_receive_leaves_no_gap(daemon, method, is_async):
+    async def run_client():
+        for interrupter in iterate_interrupters():
+            connection = await daemon.connect_async_client() if is_async else daemon.connect_client()
+            with daemon.socket, contextlib.closing(connection), contextlib.suppress(ordercast.ClosedError):
+                positions = []
+                for count in (2, 4):
+                    with contextlib.suppress(BrokenPipeError):
+                        daemon.socket.sendall(encode_message(count - 2) + encode_message(count - 1))
+                    while len(positions) < count:
+                        result = interrupter.run_call(getattr(connection, method), 0) or []
+                        positions += [event.position for event in (result if type(result) is list else [result])]
+                        assert positions == list(range(len(positions)))
+
+    asyncio.run(run_client())
+
+
+def test_interrupt_at_any_point_of_a_reconnecting_receive_leaves_no_unreported_gap(daemon):
+    for interrupter in iterate_interrupters():
+        accepted = daemon.executor.submit(daemon.accept_client, encode_welcome())
+        with ordercast.ReconnectingConnection(daemon.path) as connection:
+            connection.receive(TIMEOUT)
+            accepted.result(TIMEOUT)
+            connection.send("g", b"")
+            daemon.socket.sendall(encode_message(0) + encode_message(1))
+            daemon.socket.close()
+            positions = []
+            while type(event := interrupter.run_call(connection.receive, 0)) is not ordercast.ConnectionLost:
+                positions += [] if event is None else [event.position]
+            assert positions == [0, 1][: len(positions) if type(event.cause) is ordercast.ClosedError else 2]
+            assert event.unknown_sends == range(1)
+
+
+def test_interrupted_send_is_not_delivered_on_an_open_connection(daemon):
+    for interrupter in iterate_interrupters():
+        with daemon.connect_client() as connection, daemon.socket, contextlib.suppress(ordercast.ClosedError):
+            is_sent = interrupter.run_call(lambda: connection.send("g", b"") or True)
+            connection.join("g")
+            assert daemon.read_frame()[4] == (SEND if is_sent else JOIN)
+
+
+def test_interrupt_at_any_point_of_a_wait_leaves_other_threads_working(daemon):
+    for interrupter in iterate_interrupters():
+        with daemon.connect_client(send_window_bytes=1) as connection, daemon.socket:
+            connection.send("g", b"")
+            received = daemon.executor.submit(connection.receive, TIMEOUT)
+            with contextlib.suppress(ordercast.RefusedError):
+                interrupter.run_call(lambda: connection.join("g", timeout=0.002))
+            with contextlib.suppress(ordercast.ClosedError, BrokenPipeError):
+                daemon.socket.sendall(encode_credit(SEND_COST_BYTES) + encode_message(1))
+                assert received.result(TIMEOUT / 2).position == 1
+                connection.leave("g", timeout=TIMEOUT / 2)
+
+
+def test_pause_of_the_client_during_a_read_is_not_silence(daemon, monkeypatch):
+    def handle_bytes_after_pause(session, data):
+        monkeypatch.setattr("ordercast._channel.monotonic", lambda: 100)
+        handle_bytes(session, data)
+
+    handle_bytes = Session.handle_bytes
+    with daemon.connect_client(silence_timeout_ms=11_000) as connection:
+        monkeypatch.setattr("ordercast._channel.monotonic", lambda: 1)
+        monkeypatch.setattr(Session, "handle_bytes", handle_bytes_after_pause)
+        daemon.socket.sendall(encode_credit(0))
+        with pytest.raises(TimeoutError):
+            connection.receive(timeout=0)
+
+
+def test_events_of_elections_do_not_extend_the_timeout_of_a_receive(daemon, monkeypatch):
+    daemon.executor.submit(daemon.accept_client, encode_welcome())
+    with ordercast.ReconnectingConnection(daemon.path) as connection:
+        connection.receive(TIMEOUT)
+        daemon.socket.sendall(encode_message(1, ["e#election"]) * 100 + encode_message(2))
+        with monkeypatch.context() as patch:
+            patch.setattr("ordercast._reconnector.monotonic", itertools.count(time.monotonic()).__next__)
+            with pytest.raises(TimeoutError):
+                connection.receive(timeout=0.5)
+        assert connection.receive(TIMEOUT).position == 2

@@ -1,5 +1,7 @@
 """The schedules of an election that real daemons rarely produce, in virtual time."""
 
+import struct
+
 import pytest
 
 from ordercast import Deposed, Elected, Member, Message, Service, View, ViewCause
@@ -31,9 +33,24 @@ def test_claim_after_message_of_rival_fails():
     candidate = Candidate()
     candidate.deliver_message(RIVAL, 1.1)
     candidate.deliver_message(OWN, 1.1)
+    assert candidate.try_send(1.1)
+    assert candidate.payloads[-1] == bytes(12)
+    candidate.deliver_message(OWN, 1.2)
     assert not candidate.try_send(2.05)
     assert candidate.try_send(2.15)
     candidate.deliver_message(OWN, 2.2)
+    assert candidate.events == [Elected("e", 101)]
+
+
+def test_failed_claims_delay_nobody_after_their_release():
+    candidate = Candidate()
+    candidate.deliver_message(RIVAL, 1.1)
+    candidate.deliver_message(OWN, 1.1)
+    assert candidate.try_send(1.1)
+    candidate.deliver_message(OWN, 1.2)
+    candidate.deliver_message(RIVAL, 1.2)
+    assert candidate.try_send(1.2)
+    candidate.deliver_message(OWN, 1.3)
     assert candidate.events == [Elected("e", 101)]
 
 
@@ -79,3 +96,25 @@ def test_only_leave_and_disconnect_end_the_lease_of_a_rival(cause):
     candidate.deliver_message(RIVAL, 3)
     candidate.election.handle_view(View(0, 0, cause, "", (RIVAL,), ()), OWN.connection_id, 3.1)
     assert candidate.try_send(3.1) == (cause in (ViewCause.LEAVE, ViewCause.DISCONNECT))
+
+
+def deliver_payload(candidate, sender, payload, now):
+    candidate.election.handle_message(Message(0, sender, Service.AGREED, (), payload), OWN.connection_id, now)
+
+
+@pytest.mark.parametrize("rival_token", [1, 1000])
+def test_repeated_token_of_a_rival_ends_the_term(rival_token):
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 1.1)
+    for token in (500, rival_token):
+        deliver_payload(candidate, RIVAL, struct.pack("<QI", token, 1000), 1.2)
+    assert candidate.election.get_token(1.2) == 100
+    deliver_payload(candidate, RIVAL, struct.pack("<QI", rival_token, 1000), 1.3)
+    assert candidate.events == [Elected("e", 100), Deposed("e", 100)]
+
+
+def test_candidate_with_unread_events_claims_only_while_it_keeps_receiving():
+    candidate = Candidate()
+    candidate.deliver_message(OWN, 2)
+    deferrals = [candidate.election.defer_claim(now) for now in (2.9, 3, 4.3, 5.6, 5.7, 5.8)]
+    assert deferrals == [False, True, True, True, True, False]

@@ -5,6 +5,8 @@ use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::Path;
 use std::time::Duration;
 
+use crate::fork::ProcessSocket;
+use crate::handshake::register_client;
 use crate::registration::Registration;
 use crate::{ConnectOptions, Connection, Error, Event, EventRef, Result, Service, example};
 
@@ -27,8 +29,14 @@ let connection = AsyncConnection::connect(socket_path, ConnectOptions::new().nam
 "#)]
     pub async fn connect(socket_path: impl AsRef<Path>, options: ConnectOptions) -> Result<Self> {
         let socket_path = socket_path.as_ref().to_owned();
-        let handshake = tokio::task::spawn_blocking(move || options.connect(socket_path));
+        let convert_error = |cause| Error::Connect { path: socket_path.clone(), cause };
+        let socket = ProcessSocket::new().map_err(convert_error)?;
+        // A blocking task cannot be cancelled. The drop of this copy ends its handshake, which would take the name.
+        let mut socket_copy = ProcessSocket::register_socket(|| socket.try_clone()).map_err(convert_error)?;
+        let handshake = tokio::task::spawn_blocking(move || register_client(&socket_path, &options, || Ok(socket)));
         let mut connection = handshake.await.map_err(io::Error::other)??;
+        socket_copy.disconnects_on_drop = false;
+        drop(socket_copy);
         let poller = connection.open_poller()?.as_fd().as_raw_fd();
         #[allow(unsafe_code)]
         // SAFETY: A connection keeps its poller open until it is dropped, and the field order drops it last.
@@ -107,7 +115,8 @@ connection.join("depot/7").await?;
 assert!(matches!(connection.receive().await?, Event::View(_)));
 "#)]
     pub async fn receive(&mut self) -> Result<Event> {
-        Ok(self.receive_ref().await?.try_into()?)
+        self.wait_until(Connection::poll_event).await?;
+        self.connection.take_owned_event()
     }
 
     /// Like [`Connection::receive_ref`].

@@ -14,9 +14,12 @@ use rustix::event::PollFlags;
 use crate::error::Ending;
 use crate::fork::ProcessSocket;
 use crate::liveness::Liveness;
-use crate::socket::{SocketChannel, poll_socket};
+use crate::socket::{SocketChannel, is_writable, poll_socket};
 use crate::views::Views;
 use crate::{Error, RawDescriptors, Refusal, Result, Transport};
+
+/// A request examines the socket for the daemon's exit, unless one has done so this recently.
+const HANGUP_CHECK_INTERVAL: Duration = Duration::from_micros(100);
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to each shared-memory receive")]
@@ -30,6 +33,7 @@ pub struct Channel {
     carrier: Carrier,
     stream: ProcessSocket,
     liveness: Liveness,
+    next_hangup_check_at: Instant,
     /// An ending that the library detected. The events that arrived before it remain readable.
     ending: Option<Ending>,
     /// The error that a receive has returned. No event follows it.
@@ -68,6 +72,7 @@ impl Channel {
             carrier,
             stream,
             liveness,
+            next_hangup_check_at: Instant::now(),
             ending: None,
             final_ending: None,
             has_recent_event: false,
@@ -131,8 +136,10 @@ impl Channel {
         if self.poll_frame() {
             return Ok(true);
         }
-        self.final_ending = Some(ending);
         self.end_connection(ending);
+        // The end of the connection can discard the frames of denials.
+        self.check_denials()?;
+        self.final_ending = Some(ending);
         Err(ending.into())
     }
 
@@ -162,6 +169,14 @@ impl Channel {
         })
     }
 
+    /// Makes the events that were taken cease to count against the receive limit.
+    #[inline]
+    pub fn release_events(&mut self) {
+        if let Carrier::SharedMemory(memory) = &mut self.carrier {
+            memory.release_frames();
+        }
+    }
+
     /// Returns the ending, whether or not events precede it. A notice takes precedence over the hang-up after it.
     #[inline]
     pub fn get_ending(&self) -> Option<Ending> {
@@ -184,6 +199,10 @@ impl Channel {
         let now = Instant::now();
         if let Carrier::Socket(socket) = &mut self.carrier {
             socket.read_credit_if_due(&self.stream, now);
+        } else if now >= self.next_hangup_check_at {
+            // Unlike a socket, a queue accepts a request after its reader has exited.
+            self.next_hangup_check_at = now + HANGUP_CHECK_INTERVAL;
+            self.check_socket();
         }
         self.sample_liveness(now);
         match self.get_ending() {
@@ -214,11 +233,8 @@ impl Channel {
     }
 
     /// Whether the transport itself would refuse a frame.
-    pub fn is_write_blocked(&mut self) -> bool {
-        match &mut self.carrier {
-            Carrier::SharedMemory(_) => false,
-            Carrier::Socket(socket) => socket.is_write_blocked(&self.stream),
-        }
+    pub fn is_write_blocked(&self) -> bool {
+        !self.is_shared_memory() && !is_writable(&self.stream)
     }
 
     /// Asks for an edge once `confirmed_bytes` of `sent_bytes` are confirmed, and updates the credit.
@@ -257,14 +273,13 @@ impl Channel {
         Error::Refused(refusal)
     }
 
-    /// Examines the socket without reading it.
+    /// Examines the socket for the daemon's exit, or for its heartbeats.
     pub fn check_socket(&mut self) {
-        if poll_socket(&self.stream, PollFlags::IN, Duration::ZERO) {
-            match &mut self.carrier {
-                // The daemon writes nothing after the welcome frame.
-                Carrier::SharedMemory(_) => self.end_connection(Ending::Lost),
-                Carrier::Socket(socket) => socket.progress_count += 1,
-            }
+        if let Carrier::Socket(socket) = &mut self.carrier {
+            socket.read_heartbeats(&self.stream);
+        } else if poll_socket(&self.stream, PollFlags::IN, Duration::ZERO) {
+            // The daemon writes nothing after the welcome frame.
+            self.end_connection(Ending::Lost);
         }
     }
 
@@ -289,7 +304,7 @@ impl Channel {
         self.liveness.record_sample(now, self.get_progress_count());
         self.liveness.record_check();
         // With a live daemon, shared memory needs no system call here.
-        if self.liveness.is_heartbeat_late() {
+        if self.liveness.is_heartbeat_late() || !self.is_shared_memory() {
             self.check_socket();
             self.liveness.record_sample(now, self.get_progress_count());
         }

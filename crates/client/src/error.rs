@@ -29,7 +29,8 @@ pub enum Error {
     #[error("the daemon's access rules do not allow a send to {group:?}")]
     SendDenied { send_index: u64, group: String },
     /// From a flush: every other request is ordered. Receiving gives an [`Error::SendDenied`] for each.
-    #[error("the daemon's access rules have denied {count} of the flushed sends")]
+    /// From a receive: the end of the connection has discarded those errors, and the next receive reports the end.
+    #[error("the daemon's access rules have denied {count} of the accepted sends")]
     SendsDenied { count: u64 },
     /// The caller's timeout expired. An established connection stays usable.
     #[error("the timeout expired")]
@@ -37,7 +38,8 @@ pub enum Error {
     /// An argument is outside the [`limits`](crate::limits). Nothing was sent.
     #[error("{0}")]
     InvalidArgument(String),
-    /// On [`Transport::Socket`](crate::Transport), the confirmation is behind unread events. Receive them and retry.
+    /// On [`Transport::Socket`](crate::Transport), the confirmation is behind unread events. On a reconnecting
+    /// connection, the request is behind repeated joins that wait for earlier views. Receive the events and retry.
     #[error("unread events exceed receive_limit_bytes: receive them before waiting for a confirmation")]
     ReceiveBufferFull,
     /// The request was not accepted. Receive the remaining events to obtain the error that ends the connection.

@@ -73,6 +73,8 @@ impl ProcessToken {
 pub struct ProcessSocket {
     stream: UnixStream,
     pub owner: ProcessToken,
+    /// False for a copy whose drop must leave the connection open.
+    pub disconnects_on_drop: bool,
 }
 
 impl ProcessSocket {
@@ -87,7 +89,7 @@ impl ProcessSocket {
         let mut registry = lock_registry();
         let stream = create_stream()?;
         registry.sockets.insert(stream.as_raw_fd());
-        Ok(Self { stream, owner })
+        Ok(Self { stream, owner, disconnects_on_drop: true })
     }
 }
 
@@ -101,7 +103,7 @@ impl Deref for ProcessSocket {
 
 impl Drop for ProcessSocket {
     fn drop(&mut self) {
-        if !self.owner.is_inherited() {
+        if self.disconnects_on_drop && !self.owner.is_inherited() {
             // A child that ran no fork handler still has a copy, so `close` alone would not disconnect.
             let _ = self.stream.shutdown(Shutdown::Both);
         }

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ordercast_shm::DESCRIPTOR_COUNT;
 use ordercast_wire::DecodeError;
@@ -13,7 +13,7 @@ use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, capability, check_client_name,
 };
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix};
 
 use crate::channel::Channel;
@@ -27,14 +27,18 @@ let reply = query_daemon(socket_path, br#""clients""#, std::time::Duration::from
 assert!(reply.starts_with(br#"{"clients":"#));
 "##)]
 pub fn query_daemon(socket_path: impl AsRef<Path>, query_json: &[u8], timeout: Duration) -> Result<Vec<u8>> {
-    let exchange = exchange_frames(socket_path.as_ref(), Opening::Query(query_json), timeout)?;
+    let exchange = exchange_frames(socket_path.as_ref(), Opening::Query(query_json), timeout, ProcessSocket::new)?;
     match decode_answer(&exchange.answer_frame)? {
         Answer::Reply(body) => Ok(body.to_vec()),
         _ => Err(DecodeError::UnexpectedFrame(WELCOME_FRAME).into()),
     }
 }
 
-pub fn register_client(socket_path: &Path, options: &ConnectOptions) -> Result<Connection> {
+pub fn register_client(
+    socket_path: &Path,
+    options: &ConnectOptions,
+    create_socket: impl FnOnce() -> io::Result<ProcessSocket>,
+) -> Result<Connection> {
     options.name.as_deref().map_or(Ok(()), check_client_name).map_err(Error::InvalidArgument)?;
     if options.receive_limit_bytes == Some(0) {
         return Err(Error::InvalidArgument("receive_limit_bytes is 0, expected at least 1".into()));
@@ -45,7 +49,7 @@ pub fn register_client(socket_path: &Path, options: &ConnectOptions) -> Result<C
         receive_limit_bytes: options.receive_limit_bytes.unwrap_or(0).try_into().unwrap_or(u32::MAX),
         name: options.name.as_deref().unwrap_or(""),
     };
-    let exchange = exchange_frames(socket_path, Opening::Hello(hello), options.timeout)?;
+    let exchange = exchange_frames(socket_path, Opening::Hello(hello), options.timeout, create_socket)?;
     let Answer::Welcome(welcome) = decode_answer(&exchange.answer_frame)? else {
         return Err(DecodeError::UnexpectedFrame(REPLY_FRAME).into());
     };
@@ -66,7 +70,12 @@ fn decode_answer(frame: &[u8]) -> Result<Answer<'_>> {
     }
 }
 
-fn exchange_frames(socket_path: &Path, opening: Opening, timeout: Duration) -> Result<Exchange> {
+fn exchange_frames(
+    socket_path: &Path,
+    opening: Opening,
+    timeout: Duration,
+    create_socket: impl FnOnce() -> io::Result<ProcessSocket>,
+) -> Result<Exchange> {
     let mut frame = Vec::new();
     match opening {
         Opening::Hello(hello) => hello.write_with_capabilities(capability::DENIALS, &mut frame),
@@ -76,9 +85,14 @@ fn exchange_frames(socket_path: &Path, opening: Opening, timeout: Duration) -> R
         let message = format!("the query has {} bytes, expected at most {MAX_OPENING_FRAME_BYTES}", frame.len());
         return Err(Error::InvalidArgument(message));
     }
-    let exchange = open_socket(socket_path, timeout).and_then(|stream| {
-        write_opening(&stream, &frame)?;
-        read_answer(stream)
+    let exchange = create_socket().and_then(|stream| {
+        let mut socket = TimedSocket { stream: &stream, start: Instant::now(), timeout };
+        let address = SocketAddrUnix::new(socket_path)?;
+        // The write timeout also bounds `connect`, which blocks while the listener's backlog is full.
+        socket.run_call(|stream| rustix::net::connect(stream, &address))?;
+        write_opening(&socket, &frame)?;
+        let (answer_frame, descriptors) = read_answer(&mut socket)?;
+        Ok(Exchange { stream, answer_frame, descriptors })
     });
     exchange.map_err(|cause| match cause.kind() {
         ErrorKind::WouldBlock => Error::Timeout,
@@ -87,22 +101,41 @@ fn exchange_frames(socket_path: &Path, opening: Opening, timeout: Duration) -> R
     })
 }
 
-fn open_socket(socket_path: &Path, timeout: Duration) -> io::Result<ProcessSocket> {
-    let stream = ProcessSocket::new()?;
-    // The write timeout also bounds `connect`, which blocks while the listener's backlog is full.
-    let timeout = Some(timeout.max(Duration::from_millis(1)));
-    stream.set_write_timeout(timeout)?;
-    stream.set_read_timeout(timeout)?;
-    let address = SocketAddrUnix::new(socket_path)?;
-    retry_on_intr(|| rustix::net::connect(&*stream, &address))?;
-    Ok(stream)
+/// A blocking socket whose system calls share one timeout.
+struct TimedSocket<'a> {
+    stream: &'a UnixStream,
+    start: Instant,
+    timeout: Duration,
 }
 
-fn write_opening(stream: &UnixStream, mut frame: &[u8]) -> io::Result<()> {
+impl TimedSocket<'_> {
+    /// Repeats `call` after a signal, with the remaining time.
+    fn run_call<T>(&self, mut call: impl FnMut(&UnixStream) -> Result<T, Errno>) -> io::Result<T> {
+        loop {
+            let remaining_time = self.timeout.saturating_sub(self.start.elapsed());
+            let timeout = Some(remaining_time.max(Duration::from_millis(1)));
+            self.stream.set_write_timeout(timeout)?;
+            self.stream.set_read_timeout(timeout)?;
+            match call(self.stream) {
+                Err(Errno::INTR) if remaining_time.is_zero() => return Err(ErrorKind::WouldBlock.into()),
+                Err(Errno::INTR) => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+}
+
+impl Read for TimedSocket<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.run_call(|stream| rustix::io::read(stream, &mut *buffer))
+    }
+}
+
+fn write_opening(socket: &TimedSocket, mut frame: &[u8]) -> io::Result<()> {
     while !frame.is_empty() {
-        match retry_on_intr(|| rustix::net::send(stream, frame, SendFlags::NOSIGNAL)) {
+        match socket.run_call(|stream| rustix::net::send(stream, frame, SendFlags::NOSIGNAL)) {
             // A daemon at its descriptor limit rejects and closes without reading. Its answer is still readable.
-            Err(Errno::PIPE | Errno::CONNRESET) => break,
+            Err(error) if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset) => break,
             result => frame = &frame[result?..],
         }
     }
@@ -110,12 +143,11 @@ fn write_opening(stream: &UnixStream, mut frame: &[u8]) -> io::Result<()> {
 }
 
 /// Reads exactly one frame, and the descriptors that accompany its first byte.
-fn read_answer(socket: ProcessSocket) -> io::Result<Exchange> {
-    let mut stream: &UnixStream = &socket;
+fn read_answer(socket: &mut TimedSocket) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
     let mut answer_frame = vec![0; LENGTH_BYTES];
     let mut control_bytes = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT))];
     let mut control = RecvAncillaryBuffer::new(&mut control_bytes);
-    let received = retry_on_intr(|| {
+    let received = socket.run_call(|stream| {
         rustix::net::recvmsg(stream, &mut [IoSliceMut::new(&mut answer_frame)], &mut control, RecvFlags::CMSG_CLOEXEC)
     })?;
     let mut descriptors = Vec::new();
@@ -124,9 +156,9 @@ fn read_answer(socket: ProcessSocket) -> io::Result<Exchange> {
             descriptors.extend(rights);
         }
     }
-    stream.read_exact(&mut answer_frame[received.bytes..])?;
+    socket.read_exact(&mut answer_frame[received.bytes..])?;
     let frame_bytes = peek_frame_size(&answer_frame).expect("the prefix is complete");
-    stream.take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;
+    socket.take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;
     peek_frame(&answer_frame).ok_or(ErrorKind::UnexpectedEof)?;
-    Ok(Exchange { stream: socket, answer_frame, descriptors })
+    Ok((answer_frame, descriptors))
 }

@@ -67,7 +67,9 @@ mod tests {
     use std::os::unix::net::UnixStream;
 
     use ordercast_shm::{DaemonChannel, StatusPage};
+    use ordercast_wire::event::MESSAGE_FRAME;
     use ordercast_wire::handshake::Welcome;
+    use ordercast_wire::session::CREDIT_FRAME;
 
     use super::*;
     use crate::Transport;
@@ -132,14 +134,20 @@ mod tests {
     }
 
     #[test]
-    fn unread_bytes_in_the_socket_are_not_silence() {
+    fn heartbeats_behind_an_unreceived_event_count_only_when_they_are_new() {
         let (stream, mut daemon_stream) = UnixStream::pair().unwrap();
         let mut channel = Channel::new(register_socket(stream), Transport::Socket, Vec::new(), &WELCOME).unwrap();
-        daemon_stream.write_all(&[0]).unwrap();
+        daemon_stream.write_all(&[2, 0, 0, 0, MESSAGE_FRAME, 0]).unwrap();
+        assert!(channel.poll_event().unwrap());
         let start = Instant::now();
-        for seconds in 0..60 {
-            channel.sample_liveness(start + Duration::from_secs(seconds));
-        }
-        assert!(channel.get_ending().is_none());
+        let silent_second = (0..120).find(|&second| {
+            if second <= 60 {
+                daemon_stream.write_all(&[10, 0, 0, 0, CREDIT_FRAME, 0, 0, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+            }
+            channel.sample_liveness(start + Duration::from_secs(second));
+            channel.get_ending().is_some()
+        });
+        assert_eq!(silent_second, Some(71));
+        assert!(matches!(channel.get_ending(), Some(Ending::Silent)));
     }
 }

@@ -4,6 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use crate::fork::ProcessSocket;
 use crate::{Connection, Result, Transport, example, handshake};
 
 /// Returns the socket that a daemon and its clients use unless they are given one. It is the first that applies of
@@ -127,6 +128,6 @@ let connection = options.connect(socket_path)?;
 assert!(matches!(options.connect(socket_path), Err(Error::Rejected { reason: RejectReason::NameInUse, .. })));
 "#)]
     pub fn connect(&self, socket_path: impl AsRef<Path>) -> Result<Connection> {
-        handshake::register_client(socket_path.as_ref(), self)
+        handshake::register_client(socket_path.as_ref(), self, ProcessSocket::new)
     }
 }

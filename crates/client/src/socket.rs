@@ -11,10 +11,11 @@ use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{ClientFrame, ControlFrame, Credit};
 use rustix::event::{PollFd, PollFlags};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags};
 
 use crate::error::Ending;
+use crate::liveness::Liveness;
 use crate::poller::convert_duration;
 use crate::{Error, Refusal, Result};
 
@@ -22,10 +23,13 @@ const READ_BYTES: usize = 64 << 10;
 /// A sender that does not receive reads its credit this often.
 const CREDIT_READ_INTERVAL: Duration = Duration::from_millis(1);
 
-/// Returns whether `stream` has one of `flags`, a hang-up or an error within `timeout`.
+/// Returns whether `stream` has one of `flags`, a hang-up or an error within `timeout`. A signal ends the wait early.
 pub fn poll_socket(stream: &UnixStream, flags: PollFlags, timeout: Duration) -> bool {
-    let timeout = convert_duration(timeout);
-    retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(stream, flags)], Some(&timeout))) == Ok(1)
+    rustix::event::poll(&mut [PollFd::new(stream, flags)], Some(&convert_duration(timeout))) == Ok(1)
+}
+
+pub fn is_writable(stream: &UnixStream) -> bool {
+    poll_socket(stream, PollFlags::OUT, Duration::ZERO)
 }
 
 #[derive(Debug)]
@@ -43,7 +47,8 @@ pub struct SocketChannel {
     credit_read_at: Instant,
     /// The total request cost that the last flush frame covered.
     flush_bytes: u64,
-    is_write_blocked: bool,
+    /// Whether the socket has taken a frame since the last [`SocketChannel::read_heartbeats`].
+    has_written: bool,
     receive_limit_bytes: usize,
     silence_timeout: Duration,
 }
@@ -59,7 +64,7 @@ impl SocketChannel {
             progress_count: 0,
             credit_read_at: Instant::now(),
             flush_bytes: 0,
-            is_write_blocked: false,
+            has_written: false,
             receive_limit_bytes: welcome.receive_limit_bytes as usize,
             silence_timeout: Duration::from_millis(welcome.silence_timeout_ms.into()),
         })
@@ -91,11 +96,19 @@ impl SocketChannel {
 
     /// Lets a sender learn that the daemon is full, without a read for each send.
     pub fn read_credit_if_due(&mut self, stream: &UnixStream, now: Instant) {
-        if now - self.credit_read_at >= CREDIT_READ_INTERVAL && !self.has_frame() {
+        if now - self.credit_read_at >= CREDIT_READ_INTERVAL {
             self.credit_read_at = now;
-            if self.poll_frame(stream) {
-                self.wakeup.signal();
-            }
+            // Only a request that has to wait fails at the receive limit.
+            let _ = self.read_credit(stream);
+        }
+    }
+
+    /// Reads past unreceived events, because unread bytes do not show when the daemon wrote them.
+    pub fn read_heartbeats(&mut self, stream: &UnixStream) {
+        let has_written = std::mem::take(&mut self.has_written);
+        // Beyond the receive limit, only a write that does not progress shows silence.
+        if self.read_credit(stream).is_err() && (has_written || is_writable(stream)) {
+            self.progress_count += 1;
         }
     }
 
@@ -109,29 +122,20 @@ impl SocketChannel {
             match rustix::net::sendmsg(stream, slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
                 Ok(byte_count) => {
                     IoSlice::advance_slices(&mut slices, byte_count);
-                    is_started = true;
+                    (is_started, self.has_written) = (true, true);
                 }
                 Err(Errno::PIPE | Errno::CONNRESET) => return Err(Error::Closing),
-                Err(Errno::AGAIN) if !is_started => {
-                    self.is_write_blocked = true;
-                    return Err(Error::Refused(Refusal::SendWindowFull));
-                }
-                Err(Errno::AGAIN) if poll_socket(stream, PollFlags::OUT, self.silence_timeout) => {}
+                Err(Errno::AGAIN) if !is_started => return Err(Error::Refused(Refusal::SendWindowFull)),
+                Err(Errno::AGAIN) if self.wait_until_writable(stream) => {}
                 Err(error) if !is_started => return Err(Error::Io(error.into())),
                 Err(error) => {
                     // No frame can follow an incomplete one.
                     let ending = if error == Errno::AGAIN { Ending::Silent } else { Ending::Lost };
-                    return Err((*self.ending.insert(ending)).into());
+                    return Err((*self.ending.get_or_insert(ending)).into());
                 }
             }
         }
         Ok(())
-    }
-
-    /// Whether the socket buffer is still full after a refused write.
-    pub fn is_write_blocked(&mut self, stream: &UnixStream) -> bool {
-        self.is_write_blocked = self.is_write_blocked && !poll_socket(stream, PollFlags::OUT, Duration::ZERO);
-        self.is_write_blocked
     }
 
     /// Asks for a credit that covers `sent_bytes`. If the socket is full, its next edge causes another call.
@@ -148,6 +152,19 @@ impl SocketChannel {
     pub fn shrink_buffers(&mut self) {
         self.input.shrink();
         self.events.shrink();
+    }
+
+    /// Returns false if the daemon neither reads nor writes for the silence timeout.
+    fn wait_until_writable(&mut self, stream: &UnixStream) -> bool {
+        let mut liveness = Liveness::new(self.silence_timeout, Instant::now());
+        while !poll_socket(stream, PollFlags::OUT, liveness.get_check_interval()) {
+            let _ = self.read_credit(stream);
+            liveness.record_sample(Instant::now(), self.progress_count);
+            if liveness.is_silent() {
+                return false;
+            }
+        }
+        true
     }
 
     fn has_frame(&self) -> bool {

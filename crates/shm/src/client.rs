@@ -84,6 +84,12 @@ impl ClientChannel {
         self.events.take_frame()
     }
 
+    /// Makes the frames that were returned so far cease to count as unread.
+    #[inline]
+    pub fn release_frames(&mut self) {
+        self.events.queue.release_frames();
+    }
+
     /// Returns the notice. Every event frame is published before it.
     #[inline]
     pub fn get_notice(&self) -> Option<Result<NoticeReason, DecodeError>> {

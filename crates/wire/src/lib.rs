@@ -6,6 +6,7 @@ pub mod buffer;
 pub mod event;
 pub mod frame;
 pub mod handshake;
+pub mod lease;
 pub mod limits;
 pub mod reader;
 pub mod request;

@@ -18,8 +18,8 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
     """
 
     def __init__(self) -> None:
-        super().__init__()
         self._scheduler = TaskScheduler()
+        super().__init__(self._scheduler)
 
     async def send(
         self,
@@ -46,17 +46,13 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
 
     async def receive(self, timeout: float | None = None) -> Event:
         """See `Connection.receive`."""
-        self._socket.require_owner()
-        if not self._session.events:
-            await self._fill_event_queue(timeout)
-        return self._session.take_event()
+        await self._prepare_receive()
+        return await self._scheduler.run_operation(self._receive_events(self._session.take_event, timeout))
 
     async def receive_batch(self, timeout: float | None = None) -> list[Event]:
         """See `Connection.receive_batch`."""
-        self._socket.require_owner()
-        if not self._session.events:
-            await self._fill_event_queue(timeout)
-        return self._session.take_events()
+        await self._prepare_receive()
+        return await self._scheduler.run_operation(self._receive_events(self._session.take_events, timeout))
 
     def get_members(self, group: str) -> list[Member] | None:
         """See `Connection.get_members`."""
@@ -67,17 +63,15 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
         """See `Connection.close`."""
         self._close_connection()
 
-    async def _fill_event_queue(self, timeout: float | None) -> None:
-        # Without this, a socket that always has data would starve the other tasks.
-        await asyncio.sleep(0)
-        await self._run_operation(self._wait_for_event(timeout))
+    async def _prepare_receive(self) -> None:
+        if not self._session.events:
+            # Without this, a socket that always has data would starve the other tasks.
+            await asyncio.sleep(0)
+        self._socket.require_owner()
 
     async def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()
         await self._scheduler.run_operation(operation)
-
-    def _wake_waiters(self) -> None:
-        self._scheduler.wake_waiters()
 
 
 async def connect_async(

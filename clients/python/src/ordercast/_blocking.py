@@ -17,8 +17,8 @@ class Connection(Channel, BlockingMixin[Event]):
     """
 
     def __init__(self) -> None:
-        super().__init__()
         self._scheduler = ThreadScheduler()
+        super().__init__(self._scheduler)
         self._lock = self._scheduler.lock
 
     def send(
@@ -50,17 +50,12 @@ class Connection(Channel, BlockingMixin[Event]):
     def receive(self, timeout: float | None = None) -> Event:
         """Returns the next event. Raises `TimeoutError`, or a `ConnectionEndedError` after the last event."""
         self._socket.require_owner()
-        with self._lock:
-            if not self._session.events:
-                self._scheduler.run_operation(self._wait_for_event(timeout))
-            return self._session.take_event()
+        return self._scheduler.run_operation(self._receive_events(self._session.take_event, timeout))
 
     def receive_batch(self, timeout: float | None = None) -> list[Event]:
         """Like `receive`, but returns all decoded events: at least one."""
         self._socket.require_owner()
-        with self._lock:
-            self._scheduler.run_operation(self._wait_for_event(timeout))
-            return self._session.take_events()
+        return self._scheduler.run_operation(self._receive_events(self._session.take_events, timeout))
 
     def get_members(self, group: str) -> list[Member] | None:
         """Returns the members of `group` by connection id, as of the last received event. A non-member gets `None`."""
@@ -79,11 +74,7 @@ class Connection(Channel, BlockingMixin[Event]):
 
     def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()
-        with self._lock:
-            self._scheduler.run_operation(operation)
-
-    def _wake_waiters(self) -> None:
-        self._scheduler.wake_waiters(is_ended=self._session.end_error is not None)
+        self._scheduler.run_operation(operation)
 
 
 def connect(

@@ -8,20 +8,22 @@ import math
 import os
 import socket
 from collections.abc import Callable, Generator, Iterable
+from functools import partial
 from time import monotonic
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, NamedTuple, TypeAlias, TypeVar
 
 from . import _codec
+from ._calls import Calls
 from ._errors import (
     ClosedError,
     ClosingError,
     ConnectError,
+    ConnectionEndedError,
     DaemonLostError,
     DaemonSilentError,
     OrdercastError,
     ReceiveBufferFullError,
     RefusedError,
-    SendDeniedError,
 )
 from ._events import Member, Refusal, Service
 from ._fork import ProcessSocket
@@ -39,6 +41,7 @@ _MAX_WAIT_DURATION: Final = 3600.0
 
 Payload: TypeAlias = bytes | bytearray | memoryview
 SocketPath: TypeAlias = str | os.PathLike[str]
+_Result = TypeVar("_Result")
 
 
 class Wait(NamedTuple):
@@ -75,7 +78,8 @@ def get_deadline(timeout: float | None) -> float:
 class Channel:
     """The base class of both connection types."""
 
-    def __init__(self) -> None:
+    def __init__(self, calls: Calls) -> None:
+        self._calls = calls
         self._session = Session()
         self._socket = ProcessSocket()
         self._last_read_attempt_time = 0.0
@@ -97,7 +101,7 @@ class Channel:
 
     def _wake_waiters(self) -> None:
         """Resumes every waiting operation, because the state has changed or the socket is about to close."""
-        raise NotImplementedError
+        self._calls.wake_waiters(is_ended=self._session.end_error is not None)
 
     def _connect(self, path: SocketPath | None, hello: bytes, timeout: float | None) -> Operation:
         path = get_default_socket_path() if path is None else os.fspath(path)
@@ -119,9 +123,27 @@ class Channel:
         if not (yield from self._wait_until(lambda: self._session.member is not None, deadline)):
             raise timeout_error
 
-    def _wait_for_event(self, timeout: float | None) -> Operation:
-        if not (yield from self._wait_until(self._session.events.__len__, get_deadline(timeout))):
-            raise TimeoutError(f"no event arrived within timeout={timeout} s")
+    def _receive_events(self, take: Callable[[], _Result], timeout: float | None) -> Generator[Wait, None, _Result]:
+        session = self._session
+        if not session.events:
+            try:
+                has_event = yield from self._wait_until(session.events.__len__, get_deadline(timeout))
+            except ConnectionEndedError:
+                self._check_lost_denials()
+                raise
+            if not has_event:
+                raise TimeoutError(f"no event arrived within timeout={timeout} s")
+        return self._take_events(take)
+
+    def _take_events(self, take: Callable[[], _Result]) -> _Result:
+        """Returns `take()`. From now on, an exception that ends the current call also ends the connection."""
+        self._calls.current.recovery = partial(self._discard_events, self._session.reported_denial_count)
+        return take()
+
+    def _check_lost_denials(self) -> None:
+        """Reports the denials whose frames the end of the connection has discarded. It must have no more events."""
+        self._take_events(partial(self._session.check_denials, self._session.reported_denial_count))
+        self._calls.current.recovery = None
 
     def _submit_message(
         self, groups: str | Iterable[str], payload: Payload, service: Service, timeout: float | None
@@ -129,33 +151,66 @@ class Channel:
         frame = _codec.encode_send(service, groups if isinstance(groups, str) else tuple(groups), payload)
         return self._submit_request(frame, timeout)
 
-    def _submit_request(
-        self, frame: bytes, timeout: float | None, on_write: Callable[[], None] | None = None
-    ) -> Operation:
-        """Calls `on_write` as soon as the socket has taken the first byte, even if the operation is then abandoned."""
-        session, deadline = self._session, get_deadline(timeout)
+    def _submit_request(self, frame: bytes, timeout: float | None) -> Operation:
+        deadline = get_deadline(timeout)
+        if self._calls.request_queue:
+            yield from self._wait_for_earlier_requests(deadline)
+        yield from self._write_request(frame, deadline)
+
+    def _wait_for_earlier_requests(self, deadline: float) -> Operation:
+        """Waits until the current call may write. After `deadline`, it is refused once the first call would be."""
+        calls = self._calls
+        while not calls.is_first_request():
+            remaining_time = deadline - monotonic()
+            if remaining_time <= 0 and calls.refusal is not None:
+                self._refused_count += 1
+                raise RefusedError(calls.refusal)
+            calls.enqueue_request()
+            yield self._create_idle_wait(remaining_time if remaining_time > 0 else math.inf)
+
+    def _write_backlog(self) -> bytes | None:
+        """Writes the library's own requests, which precede the application's. Returns the first that remains."""
+        return None
+
+    def _write_request(self, frame: bytes, deadline: float, on_write: Callable[[], None] | None = None) -> Operation:
+        """Calls `on_write` as soon as the socket has taken the first byte, even if the operation is then abandoned.
+
+        No earlier call may be waiting to write.
+        """
+        session, calls, call = self._session, self._calls, self._calls.current
         if monotonic() - self._last_read_attempt_time > _SENDER_READ_INTERVAL:
             self._poll_socket()
         while True:
             if self._is_write_closed:
                 raise self._get_request_error()
-            refusal = session.get_refusal(frame)
-            if refusal is None and self._write_frame(frame):
-                break
+            earlier_frame = self._write_backlog()
+            refusal = session.get_refusal(earlier_frame or frame)
+            if refusal is None and earlier_frame is None:
+                # A request whose call raises an exception must not take effect on a connection that stays open.
+                call.recovery = self._abort_connection
+                if self._write_frame(frame):
+                    break
+                call.recovery = None
             if self._poll_socket() or self._is_write_closed:
                 continue
             self._require_buffer_space()
-            refusal_time = deadline
+            now, wakeup_time, needs_write = monotonic(), deadline, refusal is None
             if refusal is None:
                 if self._write_blocked_time is None:
-                    self._write_blocked_time = monotonic()
-                refusal_time = max(deadline, self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT)
-            if monotonic() >= refusal_time:
+                    self._write_blocked_time = now
+                if now < self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT:
+                    wakeup_time = self._write_blocked_time + _BLOCKED_WRITE_TIMEOUT
+                else:
+                    refusal = Refusal.SEND_WINDOW_FULL
+            if refusal is not None and now >= deadline:
                 self._refused_count += 1
-                raise RefusedError(refusal or Refusal.SEND_WINDOW_FULL)
-            yield self._create_wait(refusal_time, needs_write=refusal is None)
+                raise RefusedError(refusal)
+            calls.enqueue_request()
+            calls.set_refusal(refusal)
+            yield self._create_wait(wakeup_time, needs_write)
         if on_write is not None:
             on_write()
+        calls.dequeue_request(call)
         # A partly written frame cannot be withdrawn, so only the daemon's silence timeout bounds this wait.
         expected_count = self._written_frame_count + bool(self._unwritten)
         while self._written_frame_count < expected_count:
@@ -168,6 +223,22 @@ class Channel:
         session, deadline = self._session, get_deadline(timeout)
         timeout_error = TimeoutError(f"the requests were not ordered within timeout={timeout} s")
         reported_count = session.reported_denial_count
+        calls = self._calls
+        calls.enqueue_request()
+        while not calls.is_first_request():
+            if monotonic() >= deadline:
+                raise timeout_error
+            yield self._create_idle_wait(deadline - monotonic())
+        while (earlier_frame := self._write_backlog()) is not None and not self._is_write_closed:
+            if not self._poll_socket():
+                self._require_buffer_space()
+                if monotonic() >= deadline:
+                    raise timeout_error
+                calls.set_refusal(Refusal.SEND_WINDOW_FULL)
+                yield self._create_wait(deadline, needs_write=session.get_refusal(earlier_frame) is None)
+        if earlier_frame is not None:
+            raise self._get_request_error()
+        calls.dequeue_request(calls.current)
         partial_count = self._written_frame_count + bool(self._unwritten)
         if not (
             yield from self._wait_until(
@@ -191,9 +262,7 @@ class Channel:
         if not is_requested or not (yield from self._wait_until(is_confirmed, deadline)):
             raise timeout_error
         # Another task can report a denial during the wait, and this one must still learn of it.
-        if session.denied_send_count > reported_count:
-            session.reported_denial_count = max(session.reported_denial_count, session.denied_send_count)
-            raise SendDeniedError
+        session.check_denials(reported_count)
 
     def _wait_until(
         self, condition: Callable[[], object], deadline: float, needs_write: bool = False
@@ -228,6 +297,10 @@ class Channel:
             self._socket, not self._session.is_receive_buffer_full(), needs_write or bool(self._unwritten), timeout
         )
 
+    def _create_idle_wait(self, timeout: float) -> Wait:
+        """Returns a wait for the progress of another call."""
+        return Wait(self._socket, False, False, min(max(timeout, 0.0), _MAX_WAIT_DURATION))
+
     def _poll_socket(self) -> bool:
         """Writes and reads once, without waiting. Returns whether the state changed."""
         session = self._session
@@ -242,7 +315,8 @@ class Channel:
         elif self._read_bytes():
             has_changed = True
         if has_changed:
-            self._last_progress_time = now
+            # This process can have been paused since `now`.
+            self._last_progress_time = monotonic()
             self._wake_waiters()
         elif now - self._last_progress_time >= session.silence_timeout:
             self._end_connection(DaemonSilentError(f"the daemon sent nothing for {session.silence_timeout} s"))
@@ -252,17 +326,18 @@ class Channel:
     def _read_bytes(self) -> bool:
         """Returns whether bytes or the end of the stream were read."""
         try:
-            data = self._socket.recv(_READ_BYTES)
+            try:
+                data = self._socket.recv(_READ_BYTES)
+            except ConnectionResetError:
+                data = b""
             self._session.handle_bytes(data)
+            if not data or self._session.end_error is not None:
+                self._end_connection(DaemonLostError("the daemon closed the connection without a notice"))
         except BlockingIOError:
             return False
-        except ConnectionResetError:
-            data = b""
-        except BaseException as error:
-            self._abort_connection(error)
+        except BaseException:
+            self._calls.current.recovery = self._abort_connection
             raise
-        if not data or self._session.end_error is not None:
-            self._end_connection(DaemonLostError("the daemon closed the connection without a notice"))
         return True
 
     def _write_frame(self, frame: bytes) -> bool:
@@ -288,8 +363,8 @@ class Channel:
             return False
         except (BrokenPipeError, ConnectionResetError):
             self._is_write_closed, self._unwritten = True, memoryview(b"")
-        except BaseException as error:
-            self._abort_connection(error)
+        except BaseException:
+            self._calls.current.recovery = self._abort_connection
             raise
         return True
 
@@ -299,10 +374,19 @@ class Channel:
             ClosedError(f"{type(error).__name__} interrupted a read or write, which closed the connection")
         )
 
-    def _close_connection(self) -> None:
+    def _discard_events(self, reported_denial_count: int, error: BaseException) -> None:
+        """Ends the connection at the events that `error` has dropped. A notice would deny that there is a gap."""
         self._session.events.clear()
+        self._session.reported_denial_count = reported_denial_count
         self._session.end_error = None
-        self._end_connection(ClosedError("the connection is closed"))
+        self._abort_connection(error)
+
+    def _close_connection(self) -> None:
+        error = ClosedError("the connection is closed")
+        self._session.reported_denial_count = self._session.denied_send_count
+        self._session.end_error, self._is_write_closed = error, True
+        self._session.events.clear()
+        self._end_connection(error)
 
     def _end_connection(self, error: OrdercastError) -> None:
         """Closes the socket. `error` applies unless the session already has an end error."""

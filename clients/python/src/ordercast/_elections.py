@@ -7,7 +7,7 @@ from functools import partial
 from typing import Final
 
 from ._election import GROUP_SUFFIX, Election
-from ._events import Deposed, Elected, Event, Message, View
+from ._events import Deposed, Elected, Event, Message, Service, View
 
 # A scan visits every election, so deadlines that are this close share one.
 _MIN_SCAN_INTERVAL: Final = 0.002
@@ -25,13 +25,19 @@ class Elections:
         # No election's deadline is earlier.
         self._deadline = math.inf
         self._scan_time = 0.0
+        # Of the elections that were left, because the application can join them again.
+        self._highest_token = 0
+        self.has_deferred_claim = False
+        """Whether a claim waits for the end of the queued events."""
 
     def add_election(self, name: str, lease: float) -> None:
-        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event))
+        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event, self._highest_token))
 
     def remove_election(self, group: str) -> None:
-        if election := self._by_group.pop(group, None):
+        if election := self._by_group.get(group):
             election.withdraw_candidacy(_read_clock())
+            self._highest_token = max(self._highest_token, election.highest_token)
+            del self._by_group[group]
 
     def withdraw_candidacies(self) -> None:
         for election in self._by_group.values():
@@ -47,11 +53,18 @@ class Elections:
             return math.inf
         return max(self._deadline, self._scan_time + _MIN_SCAN_INTERVAL) - _read_clock()
 
-    def scan_elections(self, send_message: Callable[[str, bytes], bool]) -> None:
-        """Ends the expired terms, and sends the claims and renewals that are due."""
+    def scan_elections(self, send_message: Callable[[str, Service, bytes], bool], is_drained: bool) -> None:
+        """Ends the expired terms, and sends the claims and renewals that are due.
+
+        `is_drained` means that the connection has just had no event.
+        """
         now, wall_clock_us = _read_clock(), time.time_ns() // 1000
+        self.has_deferred_claim = False
         for group, election in self._by_group.items():
-            election.handle_time(now, wall_clock_us, partial(send_message, group))
+            if not is_drained and election.defer_claim(now):
+                self.has_deferred_claim = True
+            else:
+                election.handle_time(now, wall_clock_us, partial(send_message, group, election.get_service(now)))
         self._deadline = min(map(Election.get_deadline, self._by_group.values()), default=math.inf)
         self._scan_time = _read_clock()
 

@@ -1,6 +1,7 @@
 """Iteration and context management, in terms of a connection's `receive` and `close`."""
 
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
+from itertools import repeat, starmap
 from typing import Any, Generic, TypeVar
 
 _Event = TypeVar("_Event")
@@ -16,8 +17,8 @@ class BlockingMixin(Generic[_Event]):
         raise NotImplementedError
 
     def __iter__(self) -> Iterator[_Event]:
-        while True:
-            yield self.receive()
+        # A generator would hold the event in a frame of its own, where a signal handler's exception can drop it.
+        return starmap(self.receive, repeat(()))
 
     def __enter__(self: _Blocking) -> _Blocking:
         return self
@@ -36,8 +37,8 @@ class AsyncMixin(Generic[_Event]):
     def __aiter__(self: _Async) -> _Async:
         return self
 
-    async def __anext__(self) -> _Event:
-        return await self.receive()
+    def __anext__(self) -> Coroutine[Any, Any, _Event]:
+        return self.receive()
 
     async def __aenter__(self: _Async) -> _Async:
         return self

@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Iterable
 from typing import TypeVar
 
 from . import _codec
+from ._calls import Calls
 from ._channel import Payload, SocketPath, Wait
 from ._election import GROUP_SUFFIX
 from ._events import Member, ReconnectingEvent, Service
@@ -45,8 +46,7 @@ class _ReconnectingBase:
         """Returns the fencing token if this connection leads the election `name` now, even before `Deposed` is read."""
         return self._read_state(self._reconnector.get_fencing_token, name)
 
-    def _create_scheduler(self) -> Callable[[], None]:
-        """Returns the function that wakes the waiting operations."""
+    def _create_scheduler(self) -> Calls:
         raise NotImplementedError
 
     def _read_state(self, getter: Callable[[str], _Result], argument: str) -> _Result:
@@ -110,9 +110,9 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
             self._reconnector.close_connection()
             self._scheduler.wake_waiters(is_ended=True)
 
-    def _create_scheduler(self) -> Callable[[], None]:
+    def _create_scheduler(self) -> Calls:
         self._scheduler = ThreadScheduler()
-        return self._scheduler.wake_waiters
+        return self._scheduler
 
     def _read_state(self, getter: Callable[[str], _Result], argument: str) -> _Result:
         self._require_owner()
@@ -121,8 +121,7 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
 
     def _run_operation(self, operation: Generator[Wait, None, _Result]) -> _Result:
         self._require_owner()
-        with self._scheduler.lock:
-            return self._scheduler.run_operation(operation)
+        return self._scheduler.run_operation(operation)
 
 
 class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEvent]):
@@ -172,9 +171,9 @@ class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEven
         """See `ReconnectingConnection.close`."""
         self._reconnector.close_connection()
 
-    def _create_scheduler(self) -> Callable[[], None]:
+    def _create_scheduler(self) -> Calls:
         self._scheduler = TaskScheduler()
-        return self._scheduler.wake_waiters
+        return self._scheduler
 
     async def _run_operation(self, operation: Generator[Wait, None, _Result]) -> _Result:
         self._require_owner()

@@ -1,21 +1,26 @@
 """Every operation of a reconnecting connection, as generators like those of `_channel`."""
 
 import math
+import secrets
 from collections import deque
 from collections.abc import Callable, Generator, Iterable
+from functools import partial
 from time import monotonic
 from typing import Final
 
 from . import _codec
+from ._calls import Calls
 from ._channel import Channel, Operation, Payload, SocketPath, Wait, get_deadline
-from ._election import GROUP_SUFFIX
+from ._election import GROUP_SUFFIX, MAX_LEASE, MIN_LEASE
 from ._elections import Elections
 from ._errors import (
     ClosedError,
     ClosingError,
     ConnectionEndedError,
+    DisconnectedError,
     NotConnectedError,
     OrdercastError,
+    ReceiveBufferFullError,
     RejectedError,
     SendDeniedError,
 )
@@ -23,28 +28,63 @@ from ._events import (
     Connected,
     ConnectFailed,
     ConnectionLost,
-    JoinRefused,
     Member,
+    Message,
+    NoticeReason,
     ReconnectingEvent,
     RejectReason,
     Service,
 )
+from ._memberships import Memberships
 from ._session import get_cost_bytes
 
 DEFAULT_LEASE: Final = 0.3
-_MIN_LEASE, _MAX_LEASE = 0.05, 3600
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.01, 0.5
+# A receive that finds only the events of elections checks its timeout, and lets other calls run, this often.
+_MAX_STEP_DURATION: Final = 0.01
 _PERMANENT_REJECTIONS: Final = (RejectReason.UNSUPPORTED_VERSION, RejectReason.INVALID_NAME)
 _NOT_CONNECTED_MESSAGE: Final = "there is no connection to the daemon; receive until the next Connected event"
 
 
-class _ScheduledChannel(Channel):
-    def __init__(self, wake_waiters: Callable[[], None]) -> None:
-        super().__init__()
-        self._wake_scheduler = wake_waiters
+class _RejoiningChannel(Channel):
+    """Writes the pending joins before any request, so that a send follows the joins that were made before it."""
+
+    def __init__(self, calls: Calls, memberships: Memberships) -> None:
+        super().__init__(calls)
+        self._memberships = memberships
+
+    def try_request(self, frame: bytes) -> bool:
+        return self._session.get_refusal(frame) is None and self._write_frame(frame)
+
+    def write_pending_joins(self, is_before_request: bool = False) -> bytes | None:
+        """Returns the first join that is due but was refused."""
+        memberships = self._memberships
+        # After the end of this connection, the pending joins can belong to its successor.
+        while not self._is_write_closed and memberships.is_join_due(is_before_request):
+            frame = _codec.encode_group_request(_codec.JOIN, memberships.pending_joins[0])
+            call = self._calls.current
+            recovery, call.recovery = call.recovery, call.recovery or self._abort_connection
+            if is_written := self.try_request(frame):
+                memberships.record_join(memberships.pending_joins.popleft())
+            call.recovery = recovery
+            if not is_written:
+                return frame
+        return None
 
     def _wake_waiters(self) -> None:
-        self._wake_scheduler()
+        self._calls.wake_waiters()
+
+    def _write_backlog(self) -> bytes | None:
+        if not self._memberships.pending_joins:
+            return None
+        frame = self.write_pending_joins(is_before_request=True)
+        if self._is_write_closed:
+            raise self._get_request_error()
+        if frame is None and self._memberships.pending_joins:
+            raise ReceiveBufferFullError(
+                "the views of the repeated joins exceed receive_limit_bytes; receive them first"
+            )
+        return frame
 
 
 def check_application_group(group: str) -> str:
@@ -58,28 +98,28 @@ class Reconnector:
 
     def __init__(
         self,
-        wake_waiters: Callable[[], None],
+        calls: Calls,
         socket_path: SocketPath | None,
         name: str | None,
         receive_own_messages: bool,
         receive_limit_bytes: int | None,
         timeout: float | None,
     ) -> None:
+        # The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
+        name = f"client-{secrets.token_hex(8)}" if name is None else name
         hello = _codec.encode_hello(name, receive_own_messages, receive_limit_bytes)
         get_deadline(timeout)
         self._connect_arguments = (socket_path, hello, timeout)
-        self._wake_waiters = wake_waiters
+        self._calls = calls
+        self._memberships = Memberships()
         self._receives_own_messages = receive_own_messages
-        self.channel = _ScheduledChannel(wake_waiters)
+        self.channel = _RejoiningChannel(calls, self._memberships)
         """The current connection, the current attempt, or the last of them."""
         self._handshake: Operation | None = self.channel._connect(*self._connect_arguments)
         self._member: Member | None = None
         self._is_closed = False
         self._retry_time, self._retry_delay = 0.0, _MIN_RETRY_DELAY
         self._reported_failure: str | None = None
-        # The JOIN frame of each group, and those that the current connection has yet to write.
-        self._join_frames: dict[str, bytes] = {}
-        self._pending_joins: deque[bytes] = deque()
         self._next_send_id = 0
         # For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
         # The send window bounds their number.
@@ -103,34 +143,41 @@ class Reconnector:
         self.channel._close_connection()
 
     def receive_event(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
-        deadline = get_deadline(timeout)
+        deadline, call = get_deadline(timeout), self._calls.current
+        step_end_time = math.inf
         while True:
             self._require_open()
             if self._elections.get_scan_delay() <= 0:
-                self._elections.scan_elections(self._send_lease_message)
+                self._scan_elections(is_drained=False)
             if self._events:
+                call.recovery = partial(self._restore_event, self._events[0])
                 return self._events.popleft()
             if self._member is None:
                 wait = self._advance_attempt()
             elif self.channel._session.events:
                 try:
-                    event = self.channel._session.take_event()
+                    event = self.channel._take_events(self.channel._session.take_event)
                 except SendDeniedError as error:
                     if error.group is not None:
                         self._elections.handle_denial(error.group)
                     raise
-                if self._elections.handle_event(event, self._member.connection_id):
-                    continue
-                if type(event) is JoinRefused:
-                    self._join_frames.pop(event.group, None)
-                    self._elections.remove_election(event.group)
-                return event
+                own_id = self._member.connection_id
+                if type(event) is not Message:
+                    if (refused_group := self._memberships.handle_event(event, own_id)) is not None:
+                        self._elections.remove_election(refused_group)
+                    self.channel.write_pending_joins()
+                if not self._elections.handle_event(event, own_id):
+                    return event
+                call.recovery, now = None, monotonic()
+                step_end_time = min(step_end_time, now + _MAX_STEP_DURATION)
+                wait = self.channel._create_idle_wait(0) if now >= step_end_time and not self._events else None
             else:
                 wait = self._poll_connection()
             if wait is not None:
                 if (remaining_time := deadline - monotonic()) <= 0:
                     raise TimeoutError(f"no event arrived within timeout={timeout} s")
                 yield wait._replace(timeout=max(min(wait.timeout, remaining_time, self._elections.get_scan_delay()), 0))
+                step_end_time = math.inf
 
     def send_message(
         self, groups: str | Iterable[str], payload: Payload, service: Service, timeout: float | None
@@ -147,41 +194,62 @@ class Reconnector:
             session, offsets = self.channel._session, self._unconfirmed_offsets
             while offsets and offsets[0] <= session.confirmed_bytes:
                 offsets.popleft()
-            offsets.append(session.sent_bytes + (get_cost_bytes(frame) if self.channel._unwritten else 0))
+            offset = session.sent_bytes + (get_cost_bytes(frame) if self.channel._unwritten else 0)
             send_id, self._next_send_id = self._next_send_id, self._next_send_id + 1
+            offsets.append(offset)
 
-        yield from self._run_request(self.channel._submit_request(frame, timeout, record_send), timeout)
+        deadline, channel = get_deadline(timeout), self._get_open_channel()
+        if self._calls.request_queue:
+            yield from channel._wait_for_earlier_requests(deadline)
+        yield from self._run_request(channel._write_request(frame, deadline, record_send))
         return send_id
 
     def flush_requests(self, timeout: float | None) -> Operation:
-        yield from self._run_request(self.channel._flush(timeout), timeout)
+        yield from self._run_request(self._get_open_channel()._flush(timeout))
 
     def change_membership(
         self, frame_type: int, group: str, timeout: float | None, on_change: Callable[[], None] = lambda: None
     ) -> Operation:
-        frame = _codec.encode_group_request(frame_type, group)
+        frame, deadline = _codec.encode_group_request(frame_type, group), get_deadline(timeout)
+        memberships, call = self._memberships, self._calls.current
+        is_recorded = False
 
         def record_change() -> None:
+            nonlocal is_recorded
+            is_recorded = True
             if frame_type == _codec.JOIN:
-                self._join_frames[group] = frame
+                memberships.groups[group] = None
             else:
-                self._join_frames.pop(group, None)
                 self._elections.remove_election(group)
+                memberships.groups.pop(group, None)
             on_change()
-            self._wake_waiters()
+            self._calls.wake_waiters()
 
-        while True:
+        def record_request() -> None:
+            if frame_type == _codec.JOIN:
+                memberships.record_join(group)
+            record_change()
+
+        # Changes keep their order without a connection too, because the next one starts from their result.
+        yield from self.channel._wait_for_earlier_requests(deadline)
+        self._require_open()
+        # The daemon can refuse a repeated join although the connection stays a member.
+        while self._member is not None and not (frame_type == _codec.JOIN and group in memberships.groups):
             channel = self.channel
             try:
-                return (yield from self._run_request(channel._submit_request(frame, timeout, record_change), timeout))
+                return (yield from self._run_request(channel._write_request(frame, deadline, record_request)))
             except NotConnectedError:
+                if is_recorded:
+                    return
                 # If another thread has reconnected during the wait, the new connection needs the request.
-                if self._member is None or self.channel is channel:
-                    return record_change()
+                if self.channel is channel:
+                    break
+        record_change()
+        self._calls.dequeue_request(call)
 
     def join_election(self, name: str, lease: float, timeout: float | None) -> Operation:
-        if not _MIN_LEASE <= lease <= _MAX_LEASE:
-            raise ValueError(f"lease is {lease}, expected {_MIN_LEASE} to {_MAX_LEASE}")
+        if not MIN_LEASE <= lease <= MAX_LEASE:
+            raise ValueError(f"lease is {lease}, expected {MIN_LEASE} to {MAX_LEASE}")
         if not self._receives_own_messages:
             raise ValueError("receive_own_messages is False, but an election needs True")
         group = name + GROUP_SUFFIX
@@ -191,44 +259,47 @@ class Reconnector:
         if self._is_closed:
             raise ClosedError("the connection is closed")
 
-    def _run_request(self, request: Operation, timeout: float | None) -> Operation:
-        """Runs `request` after the pending joins, so that a send follows the joins that were made before it."""
+    def _get_open_channel(self) -> Channel:
         self._require_open()
         if self._member is None:
             raise NotConnectedError(_NOT_CONNECTED_MESSAGE)
+        return self.channel
+
+    def _run_request(self, request: Operation) -> Operation:
         try:
-            channel, pending_joins = self.channel, self._pending_joins
-            while pending_joins:
-                # Another operation can write this join during the wait. A second join of a group has no effect.
-                frame = pending_joins[0]
-                yield from channel._submit_request(frame, timeout)
-                if pending_joins and pending_joins[0] is frame:
-                    pending_joins.popleft()
             yield from request
         except (ClosingError, ConnectionEndedError) as error:
             self._require_open()
             raise NotConnectedError(_NOT_CONNECTED_MESSAGE) from error
 
-    def _try_request(self, frame: bytes) -> bool:
-        return self.channel._session.get_refusal(frame) is None and self.channel._write_frame(frame)
+    def _restore_event(self, event: ReconnectingEvent, error: BaseException) -> None:
+        """Puts back one of the library's own events, which a later connection would not repeat."""
+        if not self._events or self._events[0] is not event:
+            self._events.appendleft(event)
 
-    def _send_lease_message(self, group: str, payload: bytes) -> bool:
-        return self._try_request(_codec.encode_send(Service.AGREED, group, payload))
+    def _scan_elections(self, is_drained: bool) -> None:
+        # An election that does not know of its own message would attribute it to the next one.
+        self._calls.current.recovery = self.channel._abort_connection
+        self._elections.scan_elections(self._send_lease_message, is_drained)
+        self._calls.current.recovery = None
 
-    def _write_pending_joins(self) -> None:
-        while self._pending_joins and self._try_request(self._pending_joins[0]):
-            self._pending_joins.popleft()
+    def _send_lease_message(self, group: str, service: Service, payload: bytes) -> bool:
+        return self.channel.try_request(_codec.encode_send(service, group, payload))
 
     def _poll_connection(self) -> Wait | None:
         """Returns `None` if the state has changed. The connection must have no decoded event."""
         session = self.channel._session
         if session.end_error is not None:
+            self.channel._check_lost_denials()
             self._record_loss(session.end_error)
             return None
-        self._write_pending_joins()
+        refused_join = self.channel.write_pending_joins()
         if self.channel._poll_socket():
             return None
-        needs_write = bool(self._pending_joins) and session.get_refusal(self._pending_joins[0]) is None
+        if self._elections.has_deferred_claim:
+            self._scan_elections(is_drained=True)
+            return None
+        needs_write = refused_join is not None and session.get_refusal(refused_join) is None
         return self.channel._create_wait(math.inf, needs_write and not self.channel._is_write_closed)
 
     def _record_loss(self, cause: OrdercastError) -> None:
@@ -239,10 +310,13 @@ class Reconnector:
             first_id + sum(offset <= limit for offset in offsets)
             for limit in (session.confirmed_bytes, session.sent_bytes)
         )
-        offsets.clear()
-        self._member = None
+        if isinstance(cause, DisconnectedError) and cause.reason is NoticeReason.SLOW_READER:
+            self._memberships.handle_overflow()
         self._elections.withdraw_candidacies()
-        self._events.append(ConnectionLost(cause, range(start_id, end_id)))
+        event, no_offsets = ConnectionLost(cause, range(start_id, end_id)), deque[int]()
+        # No signal handler can run between these two statements.
+        self._member, self._unconfirmed_offsets = None, no_offsets
+        self._events.append(event)
         self._schedule_attempt()
 
     def _schedule_attempt(self) -> None:
@@ -256,7 +330,7 @@ class Reconnector:
             if self._handshake is None:
                 if (delay := self._retry_time - monotonic()) > 0:
                     return Wait(self.channel._socket, False, False, delay)
-                self.channel = _ScheduledChannel(self._wake_waiters)
+                self.channel = _RejoiningChannel(self._calls, self._memberships)
                 self._handshake = self.channel._connect(*self._connect_arguments)
             if (wait := next(self._handshake, None)) is not None:
                 return wait
@@ -269,9 +343,12 @@ class Reconnector:
                 self._reported_failure = str(error)
                 self._events.append(ConnectFailed(error))
             return None
-        self._member, self._handshake = self.channel.member, None
         self._retry_delay, self._reported_failure = _MIN_RETRY_DELAY, None
-        self._pending_joins = deque(self._join_frames.values())
-        self._write_pending_joins()
-        self._events.append(Connected(self._member))
+        self._memberships.start_rejoin()
+        member = self.channel.member
+        event = Connected(member)
+        # No signal handler can run between these two statements.
+        self._member, self._handshake = member, None
+        self._events.append(event)
+        self.channel.write_pending_joins()
         return None

@@ -67,7 +67,9 @@ class Session:
         """Whether the events that the application has not taken reach the receive limit."""
         taken_count = self._decoded_count - len(self.events)
         while self._batches and self._batches[0][0] <= taken_count:
-            self._buffered_bytes -= self._batches.popleft()[1]
+            # No signal handler can run between these two statements.
+            self._buffered_bytes -= self._batches[0][1]
+            self._batches.popleft()
         return self._buffered_bytes >= self._receive_limit_bytes
 
     def take_event(self) -> Event:
@@ -88,6 +90,12 @@ class Session:
         for view in [event for event in events if type(event) is View]:
             self._apply_view(view)
         return events
+
+    def check_denials(self, reported_count: int) -> None:
+        """Raises `SendDeniedError` if the daemon has denied more than `reported_count` sends."""
+        if self.denied_send_count > reported_count:
+            self.reported_denial_count = max(self.reported_denial_count, self.denied_send_count)
+            raise SendDeniedError
 
     def get_members(self, group: str) -> list[Member] | None:
         members = self._groups.get(group)

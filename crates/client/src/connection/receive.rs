@@ -18,10 +18,12 @@ let event = connection.receive(Some(std::time::Duration::from_secs(60)))?;
 assert!(matches!(event, Event::View(view) if view.cause == ViewCause::Join));
 "#)]
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<Event> {
-        Ok(self.receive_ref(timeout)?.try_into()?)
+        self.wait_until(timeout, Self::poll_event)?;
+        self.take_owned_event()
     }
 
-    /// Like [`Connection::receive`], but without an allocation or a copy.
+    /// Like [`Connection::receive`], but without an allocation or a copy. The event counts as unread until the next
+    /// receive.
     ///
     #[doc = example!(r#"
 connection.send(Service::Agreed, &[connection.get_direct_address()], b"text")?;
@@ -38,7 +40,8 @@ assert!(matches!(connection.receive_ref(None)?, EventRef::Message(message) if me
 assert_eq!(connection.try_receive()?, None);
 "#)]
     pub fn try_receive(&mut self) -> Result<Option<Event>> {
-        Ok(self.try_receive_ref()?.map(Event::try_from).transpose()?)
+        let event = self.try_receive_ref()?.map(Event::try_from).transpose()?;
+        Ok(event.inspect(|_| self.channel.release_events()))
     }
 
     /// Like [`Connection::try_receive`], but without an allocation or a copy.
@@ -90,6 +93,12 @@ assert_eq!(names, [connection.get_name()]);
     #[inline]
     pub(crate) fn poll_event(&mut self) -> Result<bool> {
         self.channel.poll_event()
+    }
+
+    pub(crate) fn take_owned_event(&mut self) -> Result<Event> {
+        let event = self.take_event()?.try_into()?;
+        self.channel.release_events();
+        Ok(event)
     }
 
     #[inline]

@@ -155,6 +155,10 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         self.channel.prefetch_requests();
     }
 
+    pub(crate) fn check_denials(&mut self) -> Result<()> {
+        self.channel.check_denials()
+    }
+
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes
     }

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
 use crate::poller::convert_duration;
@@ -29,7 +30,13 @@ pub struct Connector {
 }
 
 impl Connector {
-    pub fn new(socket_path: PathBuf, options: ConnectOptions) -> io::Result<Self> {
+    pub fn new(socket_path: PathBuf, mut options: ConnectOptions) -> io::Result<Self> {
+        if options.name.is_none() {
+            // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
+            let mut random_bytes = [0; 8];
+            getrandom(&mut random_bytes, GetRandomFlags::empty())?;
+            options.name = Some(format!("client-{:016x}", u64::from_le_bytes(random_bytes)));
+        }
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         epoll::add(&epoll, &timer, EventData::new_u64(0), EventFlags::IN)?;

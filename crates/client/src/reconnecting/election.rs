@@ -7,14 +7,13 @@
 //!
 //! `docs/failover.md` specifies the message. clients/python has the same rules in `_election.py`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use crate::{View, ViewCause};
+use ordercast_wire::lease::LeaseMessage;
 
-const MESSAGE_BYTES: usize = 12;
-/// Tokens fit in a signed 64-bit integer, such as a database column.
-const MAX_TOKEN: u64 = i64::MAX as u64;
+use crate::{Service, View, ViewCause};
+
 const RENEWALS_PER_LEASE: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,18 +38,36 @@ struct Term {
 #[derive(Debug)]
 pub struct Election {
     lease: Duration,
-    highest_token: u64,
+    pub highest_token: u64,
+    member_ids: HashSet<u64>,
     /// The earliest time of the next lease message. `None` outside the candidate's own join and leave views.
     next_send_at: Option<Duration>,
     /// By connection id, the time until which another candidate may be the leader.
     rival_expiries: HashMap<u64, Duration>,
+    /// By connection id, the token of each rival's last message during this candidate's term.
+    rival_tokens: HashMap<u64, u64>,
+    /// Since when a claim has waited for unread events.
+    deferred_at: Option<Duration>,
     pending: Option<PendingMessage>,
+    /// Whether a rival's message has invalidated the last claim, which then needs a release.
+    is_claim_contested: bool,
     term: Option<Term>,
 }
 
 impl Election {
-    pub fn new(lease: Duration) -> Self {
-        Self { lease, highest_token: 0, next_send_at: None, rival_expiries: HashMap::new(), pending: None, term: None }
+    pub fn new(lease: Duration, highest_token: u64) -> Self {
+        Self {
+            lease,
+            highest_token,
+            member_ids: HashSet::new(),
+            next_send_at: None,
+            rival_expiries: HashMap::new(),
+            rival_tokens: HashMap::new(),
+            deferred_at: None,
+            pending: None,
+            is_claim_contested: false,
+            term: None,
+        }
     }
 
     pub fn get_token(&self, now: Duration) -> Option<u64> {
@@ -69,8 +86,24 @@ impl Election {
     /// Ends the candidacy on the current connection.
     pub fn withdraw_candidacy(&mut self, now: Duration) -> Option<Transition> {
         let transition = self.end_term(now);
-        (self.next_send_at, self.pending) = (None, None);
+        (self.next_send_at, self.pending, self.is_claim_contested) = (None, None, false);
         transition
+    }
+
+    /// Returns the service of the next lease message. A claim is safe, so that the daemons remember its token.
+    pub fn get_service(&self) -> Service {
+        if self.term.is_none() && !self.is_claim_contested { Service::Safe } else { Service::Agreed }
+    }
+
+    /// Returns whether a claim is due, but must wait for the unread events, which can invalidate it.
+    ///
+    /// A candidate that always has unread events claims once it has received for a sixth of a lease.
+    pub fn defer_claim(&mut self, now: Duration) -> bool {
+        if self.term.is_some() || self.get_send_time().is_none_or(|send_time| now < send_time) {
+            return false;
+        }
+        self.deferred_at.take_if(|deferred_at| now > *deferred_at + self.lease * 2 / 3);
+        now < *self.deferred_at.get_or_insert(now) + self.lease / RENEWALS_PER_LEASE
     }
 
     /// `send_message` returns whether the payload was accepted. `now` must have been read before this call.
@@ -79,16 +112,30 @@ impl Election {
             return;
         }
         let token = self.term.map_or(wall_clock_us.max(self.highest_token + 1), |term| term.token);
-        if send_message(&[&token.to_le_bytes()[..], &(self.lease.as_millis() as u32).to_le_bytes()].concat()) {
-            self.pending = Some(PendingMessage { sent_at: now, is_valid: true });
+        let message =
+            if self.is_claim_contested { LeaseMessage::RELEASE } else { LeaseMessage { token, lease: self.lease } };
+        if send_message(&message.encode()) {
+            self.pending = Some(PendingMessage { sent_at: now, is_valid: !self.is_claim_contested });
+            self.is_claim_contested = false;
         }
         self.next_send_at = Some(now + self.lease / RENEWALS_PER_LEASE);
     }
 
     pub fn handle_view(&mut self, view: &View, own_id: u64, now: Duration) {
+        for member in view.changed.iter().filter(|_| view.cause.is_removal()) {
+            self.member_ids.remove(&member.connection_id);
+            self.rival_tokens.remove(&member.connection_id);
+        }
         if !view.snapshot.is_empty() {
+            self.member_ids = view.snapshot.iter().map(|member| member.connection_id).collect();
             // A term that was renewed before the join, even in another generation, ends within one lease.
             self.next_send_at = Some(now + self.lease);
+        } else if view.cause == ViewCause::Join {
+            self.member_ids.extend(view.changed.iter().map(|member| member.connection_id));
+            if self.term.is_some() {
+                // A candidate with a shorter lease would claim before the next regular renewal.
+                self.next_send_at = self.next_send_at.map(|_| now);
+            }
         } else if matches!(view.cause, ViewCause::Leave | ViewCause::Disconnect) {
             // These members have ended their terms themselves. After any other removal, they may not know of it yet.
             for member in &view.changed {
@@ -103,18 +150,34 @@ impl Election {
 
     /// `now` must have been read after the message was received.
     pub fn handle_message(&mut self, payload: &[u8], sender_id: u64, own_id: u64, now: Duration) -> Option<Transition> {
-        let (token, sender_lease) = decode_message(payload)?;
+        let message = LeaseMessage::decode(payload).filter(|_| self.member_ids.contains(&sender_id))?;
+        if message == LeaseMessage::RELEASE {
+            self.rival_expiries.remove(&sender_id);
+            if sender_id == own_id {
+                (self.pending, self.next_send_at) = (None, self.next_send_at.map(|_| now));
+            }
+            return None;
+        }
+        let LeaseMessage { token, lease: sender_lease } = message;
         self.highest_token = self.highest_token.max(token);
         let expiry = self.expire_term(now);
         if sender_id != own_id {
             self.rival_expiries.retain(|_, expires_at| *expires_at > now);
             self.rival_expiries.insert(sender_id, now + sender_lease);
             if self.term.is_none() {
+                self.is_claim_contested |= self.pending.is_some_and(|pending| pending.is_valid);
                 self.invalidate_pending();
+            } else if self.rival_tokens.insert(sender_id, token) == Some(token) {
+                // Each claim has a new token, and an expired term has at most one message left. So the rival leads too.
+                return self.end_term(now);
             }
             return expiry;
         }
         let Some(pending) = self.pending.take() else { return expiry };
+        if self.is_claim_contested {
+            self.next_send_at = self.next_send_at.map(|_| now);
+            return expiry;
+        }
         // The last tenth allows for clock drift, and lets the application stop before a successor starts.
         let expires_at = pending.sent_at + self.lease * 9 / 10;
         if !pending.is_valid || now >= expires_at {
@@ -127,18 +190,20 @@ impl Election {
     /// The daemon has denied the pending lease message, so it never arrives. A term lasts until its expiry.
     pub fn handle_denial(&mut self, now: Duration) {
         if self.pending.take().is_some() && self.term.is_none() {
+            self.is_claim_contested = false;
             self.delay_claim(now);
         }
     }
 
     fn get_send_time(&self) -> Option<Duration> {
         let next_send_at = self.next_send_at.filter(|_| self.pending.is_none())?;
-        let rival_expiries = self.rival_expiries.values().filter(|_| self.term.is_none());
+        let rival_expiries = self.rival_expiries.values().filter(|_| self.term.is_none() && !self.is_claim_contested);
         Some(rival_expiries.copied().fold(next_send_at, Duration::max))
     }
 
     fn end_term(&mut self, now: Duration) -> Option<Transition> {
         let term = self.term.take()?;
+        self.rival_tokens.clear();
         self.invalidate_pending();
         self.delay_claim(now);
         Some(Transition::Deposed(term.token))
@@ -154,12 +219,6 @@ impl Election {
             pending.is_valid = false;
         }
     }
-}
-
-fn decode_message(payload: &[u8]) -> Option<(u64, Duration)> {
-    let (token, lease_ms) = payload.get(..MESSAGE_BYTES)?.split_first_chunk()?;
-    let (token, lease_ms) = (u64::from_le_bytes(*token), u32::from_le_bytes(lease_ms.try_into().ok()?));
-    (token <= MAX_TOKEN).then_some((token, Duration::from_millis(lease_ms.into())))
 }
 
 #[cfg(test)]

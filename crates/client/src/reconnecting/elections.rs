@@ -3,14 +3,13 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
+use ordercast_wire::lease::GROUP_SUFFIX;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::ReconnectingEvent;
 use super::election::{Election, Transition};
-use crate::{Connection, Event, Service};
+use crate::{Connection, Event};
 
-/// An election's group is its name followed by this suffix.
-pub const GROUP_SUFFIX: &str = "#election";
 /// A scan visits every election, so deadlines that are this close share one.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -25,18 +24,24 @@ pub struct Elections {
     /// No election's deadline is earlier.
     deadline: Option<Duration>,
     scanned_at: Duration,
+    /// Of the elections that were left, because the application can join them again.
+    highest_token: u64,
+    /// Whether a claim waits for the end of the queued events.
+    pub has_deferred_claim: bool,
     /// The events that the application has not received: at most two per term.
     pub events: VecDeque<ReconnectingEvent>,
 }
 
 impl Elections {
     pub fn add_election(&mut self, group: String, lease: Duration) {
-        self.by_group.entry(group).or_insert_with(|| Election::new(lease));
+        self.by_group.entry(group).or_insert_with(|| Election::new(lease, self.highest_token));
     }
 
     pub fn remove_election(&mut self, group: &str) {
-        let transition = self.by_group.remove(group).and_then(|mut election| election.withdraw_candidacy(read_clock()));
-        self.events.extend(create_event(group, transition));
+        if let Some(mut election) = self.by_group.remove(group) {
+            self.highest_token = self.highest_token.max(election.highest_token);
+            self.events.extend(create_event(group, election.withdraw_candidacy(read_clock())));
+        }
     }
 
     pub fn withdraw_candidacies(&mut self) {
@@ -54,17 +59,27 @@ impl Elections {
         self.deadline.map(|deadline| deadline.max(self.scanned_at + MIN_SCAN_INTERVAL))
     }
 
-    /// Ends the expired terms, and sends the claims and renewals that are due.
     pub fn scan_if_due(&mut self, connection: &mut Connection) {
-        if self.get_deadline().is_none_or(|deadline| read_clock() < deadline) {
-            return;
+        if self.get_deadline().is_some_and(|deadline| read_clock() >= deadline) {
+            self.scan_elections(connection, false);
         }
+    }
+
+    /// Ends the expired terms, and sends the claims and renewals that are due. `is_drained` means that `connection`
+    /// has just had no event.
+    pub fn scan_elections(&mut self, connection: &mut Connection, is_drained: bool) {
+        self.has_deferred_claim = false;
         let wall_clock_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let now = read_clock();
         for (group, election) in &mut self.by_group {
             self.events.extend(create_event(group, election.expire_term(now)));
+            if !is_drained && election.defer_claim(now) {
+                self.has_deferred_claim = true;
+                continue;
+            }
+            let service = election.get_service();
             // The next receive reports the end of the connection.
-            let send_message = |payload: &[u8]| connection.send(Service::Agreed, &[group], payload).is_ok();
+            let send_message = |payload: &[u8]| connection.send(service, &[group], payload).is_ok();
             election.send_if_due(now, wall_clock_us, send_message);
         }
         (self.deadline, self.scanned_at) = (self.by_group.values().filter_map(Election::get_deadline).min(), now);

@@ -5,9 +5,10 @@ mod asynchronous;
 mod connector;
 mod election;
 mod elections;
+mod memberships;
 mod requests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -18,13 +19,17 @@ use std::time::{Duration, Instant};
 pub use asynchronous::AsyncReconnectingConnection;
 use connector::Connector;
 use elections::{Elections, read_clock};
+use memberships::Memberships;
 pub use requests::DEFAULT_LEASE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 
 use crate::fork::ProcessToken;
 use crate::poller::convert_duration;
-use crate::{ConnectOptions, Connection, Error, Event, Member, RejectReason, Result, example};
+use crate::{ConnectOptions, Connection, Error, Event, Member, NoticeReason, RejectReason, Result, example};
+
+/// One call consumes at most this many events of elections, so that its caller can check a timeout.
+const MAX_CONSUMED_EVENT_COUNT: usize = 4096;
 
 /// An item of a [`ReconnectingConnection`]'s event stream.
 #[derive(Debug)]
@@ -68,9 +73,7 @@ pub struct ReconnectingConnection {
     reported_failure: Option<String>,
     /// Whether the connector's timer is set for an election, or has expired for one.
     is_wakeup_set: bool,
-    groups: BTreeSet<String>,
-    /// The groups that the current connection has yet to join.
-    pending_joins: Vec<String>,
+    memberships: Memberships,
     next_send_id: u64,
     /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
     /// The send window bounds their number.
@@ -87,8 +90,7 @@ impl ReconnectingConnection {
             connection: None,
             reported_failure: None,
             is_wakeup_set: false,
-            groups: BTreeSet::new(),
-            pending_joins: Vec::new(),
+            memberships: Memberships::default(),
             next_send_id: 0,
             unconfirmed_offsets: VecDeque::new(),
             elections: Elections::default(),
@@ -111,6 +113,7 @@ impl ReconnectingConnection {
     /// # Errors
     /// [`Error::Timeout`], or an error that no retry can resolve, such as an invalid client name.
     /// [`Error::SendDenied`] for each denied message, an election's included. The connection stays open.
+    /// [`Error::SendsDenied`] before `ConnectionLost`, for the denials that the end of the connection has discarded.
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<ReconnectingEvent> {
         let mut start = None;
         loop {
@@ -133,7 +136,7 @@ impl ReconnectingConnection {
     /// Like [`ReconnectingConnection::receive`], but returns `None` instead of waiting.
     pub fn try_receive(&mut self) -> Result<Option<ReconnectingEvent>> {
         self.owner.require_owner()?;
-        loop {
+        for _ in 0..MAX_CONSUMED_EVENT_COUNT {
             if let Some(connection) = &mut self.connection {
                 self.elections.scan_if_due(connection);
             }
@@ -143,17 +146,21 @@ impl ReconnectingConnection {
             let Some(connection) = &mut self.connection else { return self.poll_connector() };
             let own_id = connection.get_connection_id();
             match connection.try_receive() {
-                Ok(Some(event)) if self.elections.handle_event(&event, own_id) => {}
                 Ok(Some(event)) => {
-                    if let Event::JoinRefused { group, .. } = &event {
-                        self.groups.remove(group);
-                        self.elections.remove_election(group);
+                    if !matches!(event, Event::Message(_)) {
+                        if let Some(refused_group) = self.memberships.handle_event(&event, own_id) {
+                            self.elections.remove_election(refused_group);
+                        }
+                        let _ = self.submit_pending_joins(false);
                     }
-                    return Ok(Some(ReconnectingEvent::Received(event)));
+                    if !self.elections.handle_event(&event, own_id) {
+                        return Ok(Some(ReconnectingEvent::Received(event)));
+                    }
                 }
+                Ok(None) if self.elections.has_deferred_claim => self.elections.scan_elections(connection, true),
                 Ok(None) => {
                     // After a refusal the descriptor signals when to retry, and after any other error the ending.
-                    let _ = self.submit_pending_joins();
+                    let _ = self.submit_pending_joins(false);
                     self.set_wakeup(self.elections.get_deadline());
                     return Ok(None);
                 }
@@ -162,9 +169,16 @@ impl ReconnectingConnection {
                     self.set_wakeup(self.elections.get_deadline());
                     return Err(Error::SendDenied { send_index, group });
                 }
-                Err(cause) => self.record_loss(cause),
+                Err(error @ Error::SendsDenied { .. }) => {
+                    // The descriptor must signal the `ConnectionLost` event.
+                    self.set_wakeup(Some(Duration::ZERO));
+                    return Err(error);
+                }
+                Err(cause) => self.record_loss(cause)?,
             }
         }
+        self.set_wakeup(Some(Duration::ZERO));
+        Ok(self.elections.events.pop_front())
     }
 
     fn set_wakeup(&mut self, deadline: Option<Duration>) {
@@ -174,15 +188,21 @@ impl ReconnectingConnection {
         }
     }
 
-    fn record_loss(&mut self, cause: Error) {
+    /// Fails with the denials that the daemon has counted since the connection's last receive.
+    fn record_loss(&mut self, cause: Error) -> Result<()> {
+        if matches!(cause, Error::Disconnected(NoticeReason::SlowReader)) {
+            self.memberships.handle_overflow();
+        }
         self.discard_confirmed_offsets();
         let unknown_sends = self.next_send_id - self.unconfirmed_offsets.len() as u64..self.next_send_id;
         self.unconfirmed_offsets.clear();
         self.elections.withdraw_candidacies();
         self.elections.events.push_back(ReconnectingEvent::ConnectionLost { cause, unknown_sends });
-        if let Some(connection) = self.connection.take() {
-            self.connector.discard_connection(connection);
-        }
+        let Some(mut connection) = self.connection.take() else { return Ok(()) };
+        // The daemon counts a denial before it confirms the send, so this covers every send before `unknown_sends`.
+        let result = connection.check_denials();
+        self.connector.discard_connection(connection);
+        result
     }
 
     fn poll_connector(&mut self) -> Result<Option<ReconnectingEvent>> {
@@ -191,8 +211,8 @@ impl ReconnectingConnection {
             Some(Ok(connection)) => {
                 let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
                 (self.connection, self.reported_failure) = (Some(connection), None);
-                self.pending_joins = self.groups.iter().rev().cloned().collect();
-                let _ = self.submit_pending_joins();
+                self.memberships.start_rejoin();
+                let _ = self.submit_pending_joins(false);
                 Ok(Some(ReconnectingEvent::Connected { member: Member { connection_id, is_suspended: false, name } }))
             }
             Some(Err(

@@ -2,14 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use super::elections::GROUP_SUFFIX;
+use ordercast_wire::lease::{GROUP_SUFFIX, MAX_LEASE, MIN_LEASE};
+
 use crate::connection::check_joinable_group;
 use crate::{Connection, Error, ReconnectingConnection, Result, Service, example};
 
 /// A lease that outlasts a reformation of the ring at the default `suspicion_timeout`, and fails over within 0.5 s.
 pub const DEFAULT_LEASE: Duration = Duration::from_millis(300);
-const MIN_LEASE: Duration = Duration::from_millis(50);
-const MAX_LEASE: Duration = Duration::from_secs(3600);
 
 impl ReconnectingConnection {
     /// Like [`Connection::send`]. Returns the send's id, which counts from 0 across all connections.
@@ -110,29 +109,40 @@ while connection.get_fencing_token("dispatch").is_none() {
         }
     }
 
-    pub(super) fn submit_pending_joins(&mut self) -> Result<&mut Connection> {
+    pub(super) fn submit_pending_joins(&mut self, is_before_request: bool) -> Result<&mut Connection> {
         self.owner.require_owner()?;
         let connection = self.connection.as_mut().ok_or(Error::NotConnected)?;
-        while let Some(group) = self.pending_joins.last() {
+        while let Some(group) = self.memberships.get_due_join(is_before_request) {
             connection.join(group)?;
-            self.pending_joins.pop();
+            let group = self.memberships.pending_joins.pop().expect("a join is due");
+            self.memberships.record_join(group);
         }
-        Ok(connection)
+        match self.memberships.pending_joins.is_empty() {
+            true => Ok(connection),
+            false if connection.is_open() => Err(Error::ReceiveBufferFull),
+            false => Err(Error::NotConnected),
+        }
     }
 
     fn change_membership(&mut self, group: &str, is_join: bool) -> Result<()> {
         check_joinable_group(group)?;
+        // The daemon can refuse a repeated join although the connection stays a member.
+        if is_join && self.memberships.groups.contains(group) {
+            return self.owner.require_owner();
+        }
         match self.run_request(|connection| if is_join { connection.join(group) } else { connection.leave(group) }) {
-            Ok(()) | Err(Error::NotConnected) if is_join => self.groups.insert(group.to_owned()),
-            Ok(()) | Err(Error::NotConnected) => self.groups.remove(group),
+            Ok(()) if is_join => self.memberships.record_join(group.to_owned()),
+            Ok(()) | Err(Error::NotConnected) => {}
             Err(error) => return Err(error),
-        };
+        }
+        let groups = &mut self.memberships.groups;
+        _ = if is_join { groups.insert(group.to_owned()) } else { groups.remove(group) };
         Ok(())
     }
 
     /// Runs `request` after the pending joins, so that a send follows the joins that the application made before it.
     fn run_request<T>(&mut self, request: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
-        self.submit_pending_joins().and_then(request).map_err(replace_ending)
+        self.submit_pending_joins(true).and_then(request).map_err(replace_ending)
     }
 
     fn retry_refusals<T>(

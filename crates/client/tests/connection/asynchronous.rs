@@ -1,8 +1,10 @@
 //! `AsyncConnection`, with all tasks on one thread.
 
+use std::io::Read;
+use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
-use ordercast::{AsyncConnection, Error, Event, NoticeReason, Service};
+use ordercast::{AsyncConnection, ConnectOptions, Error, Event, NoticeReason, Service};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -56,5 +58,20 @@ fn crash_ends_a_pending_receive() {
             let (result, ()) = tokio::join!(connection.receive(), async { drop(daemon) });
             assert!(matches!(result, Err(Error::DaemonLost)));
         });
+    });
+}
+
+#[test]
+fn cancelled_connect_ends_its_handshake() {
+    run_future(async {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_path = directory.path().join("mock.sock");
+        let listener = UnixListener::bind(&socket_path).unwrap();
+        let mut stream = tokio::select! {
+            result = AsyncConnection::connect(&socket_path, ConnectOptions::new().timeout(TIMEOUT)) => panic!("{result:?}"),
+            stream = tokio::task::spawn_blocking(move || listener.accept().unwrap().0) => stream.unwrap(),
+        };
+        stream.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
     });
 }

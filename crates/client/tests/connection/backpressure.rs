@@ -1,7 +1,13 @@
 //! Refusals. A daemon without a quorum orders nothing, so its buffers fill deterministically.
 
+use std::io::{self, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::thread;
 use std::time::Duration;
 
+use ordercast::wire::event::MESSAGE_FRAME;
+use ordercast::wire::handshake::{Answer, Welcome};
+use ordercast::wire::session::CREDIT_FRAME;
 use ordercast::{ConnectOptions, Connection, Error, Refusal, Service, Transport};
 
 use crate::support::*;
@@ -72,7 +78,7 @@ fn competing_senders_all_finish_through_a_small_buffer() {
         let daemon = TestDaemon::start(SMALL_BUFFER);
         let mut receiver = daemon.connect_member(&options.clone().receive_limit_bytes(64 << 20), "g");
         let mut next_indexes = std::collections::HashMap::new();
-        std::thread::scope(|scope| {
+        thread::scope(|scope| {
             for mut sender in [(); 6].map(|()| daemon.connect(&options)) {
                 scope.spawn(move || (0..2000).for_each(|index| send_payload(&mut sender, "g", index, 1000)));
             }
@@ -99,4 +105,58 @@ fn socket_flush_does_not_buffer_events_without_bound() {
         assert_eq!(receive_message(&mut connection).payload, create_payload(index, 10_000));
     }
     connection.flush(Some(TIMEOUT)).unwrap();
+}
+
+/// Returns a connection on the socket transport, and the other end of its socket.
+fn connect_to_mock(silence_timeout_ms: u32) -> (Connection, UnixStream) {
+    let directory = tempfile::tempdir().unwrap();
+    let socket_path = directory.path().join("mock.sock");
+    let listener = UnixListener::bind(&socket_path).unwrap();
+    let attempt = thread::spawn(|| ConnectOptions::new().transport(Transport::Socket).connect(socket_path));
+    let (mut stream, _) = listener.accept().unwrap();
+    let welcome = Welcome {
+        connection_id: 1,
+        send_window_bytes: u32::MAX,
+        receive_limit_bytes: 4096,
+        silence_timeout_ms,
+        name: "client@mock",
+    };
+    stream.write_all(&Answer::Welcome(welcome).encode()).unwrap();
+    (attempt.join().unwrap().unwrap(), stream)
+}
+
+fn encode_credit(is_daemon_full: bool) -> [u8; 14] {
+    [10, 0, 0, 0, CREDIT_FRAME, 0, 0, 0, 0, 0, 0, 0, 0, is_daemon_full.into()]
+}
+
+#[test]
+fn unreceived_event_does_not_hide_a_full_daemon() {
+    let (mut connection, mut stream) = connect_to_mock(600_000);
+    for frame in [&[2, 0, 0, 0, MESSAGE_FRAME, 0][..], &encode_credit(true)] {
+        connection.send(Service::Agreed, &["g"], b"").unwrap();
+        stream.write_all(frame).unwrap();
+        thread::sleep(Duration::from_millis(2));
+    }
+    assert!(matches!(connection.send(Service::Agreed, &["g"], b""), Err(Error::Refused(Refusal::DaemonBufferFull))));
+}
+
+#[test]
+fn send_after_is_sendable_finds_space_in_the_socket() {
+    let (mut connection, _stream) = connect_to_mock(600_000);
+    while connection.is_sendable().unwrap() {
+        connection.send(Service::Agreed, &["g"], &[0; 1000]).unwrap();
+    }
+}
+
+#[test]
+fn heartbeats_keep_a_partial_write_waiting() {
+    let (mut connection, mut stream) = connect_to_mock(2000);
+    thread::spawn(move || {
+        for _ in 0..50 {
+            thread::sleep(Duration::from_millis(50));
+            stream.write_all(&encode_credit(false))?;
+        }
+        io::copy(&mut stream, &mut io::sink())
+    });
+    connection.send(Service::Agreed, &["g"], &vec![0; 1 << 20]).unwrap();
 }

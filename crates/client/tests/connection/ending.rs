@@ -85,6 +85,17 @@ fn crash_is_reported_after_the_queued_events_and_differs_from_a_notice() {
 }
 
 #[test]
+fn first_send_after_a_crash_fails() {
+    for_each_transport(|options| {
+        let daemon = TestDaemon::start("");
+        let mut sender = daemon.connect(&options);
+        drop(daemon);
+        let result = sender.send(Service::Agreed, &["g"], b"");
+        assert!(matches!(result, Err(Error::DaemonLost | Error::Closing)), "{result:?}");
+    });
+}
+
+#[test]
 fn flush_fails_when_the_daemon_crashes_with_an_unordered_request() {
     for_each_transport(|options| {
         let [config, _] = create_pair_configs("");

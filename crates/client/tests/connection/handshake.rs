@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
+use std::os::unix::thread::JoinHandleExt;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -124,4 +125,22 @@ fn daemon_replaces_only_a_stale_socket_file() {
     Connection::connect(&socket_path).unwrap();
     daemon.stop_daemon().unwrap();
     assert!(!socket_path.exists());
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn signals_do_not_restart_the_connect_timeout() {
+    extern "C" fn ignore_signal(_: i32) {}
+    let directory = tempfile::tempdir().unwrap();
+    let socket_path = directory.path().join("mock.sock");
+    let _listener = UnixListener::bind(&socket_path).unwrap();
+    // SAFETY: The handler does nothing.
+    unsafe { libc::signal(libc::SIGURG, ignore_signal as extern "C" fn(i32) as libc::sighandler_t) };
+    let attempt = thread::spawn(|| ConnectOptions::new().timeout(Duration::from_millis(500)).connect(socket_path));
+    wait_until(|| {
+        // SAFETY: The thread has not been joined, so its id is valid.
+        unsafe { libc::pthread_kill(attempt.as_pthread_t(), libc::SIGURG) };
+        attempt.is_finished()
+    });
+    assert!(matches!(attempt.join().unwrap(), Err(Error::Timeout)));
 }

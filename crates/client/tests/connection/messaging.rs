@@ -134,3 +134,17 @@ fn client_statistics_count_sends_and_deliveries() {
         assert_eq!([&client["sent_count"], &client["delivered_count"]], [3, 4]);
     });
 }
+
+#[test]
+fn received_event_does_not_count_as_unread() {
+    let daemon = TestDaemon::start("");
+    let options = ordercast::ConnectOptions::new().receive_limit_bytes(4096);
+    let (mut receiver, mut sender) = (daemon.connect_member(&options, "g"), daemon.connect(&options));
+    for index in 0..4 {
+        send_payload(&mut sender, "g", index, 8000);
+        sender.flush(Some(TIMEOUT)).unwrap();
+        wait_until(|| daemon.list_clients().iter().all(|client| client["delivered_count"] != index + 1));
+        let event = if index % 2 == 0 { receiver.receive(Some(TIMEOUT)).map(Some) } else { receiver.try_receive() };
+        assert!(matches!(event, Ok(Some(Event::Message(_)))), "{event:?}");
+    }
+}

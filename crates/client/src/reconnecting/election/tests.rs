@@ -22,9 +22,31 @@ struct Candidate {
     stalled_until_ms: [u64; 3],
 }
 
+fn create_member(connection_id: u64) -> Member {
+    Member { connection_id, is_suspended: false, name: String::new() }
+}
+
+fn list_members(log: &[(u64, Item)]) -> Vec<Member> {
+    let mut members = Vec::new();
+    for (connection_id, item) in log {
+        match item {
+            Item::View(ViewCause::Join) => members.push(create_member(*connection_id)),
+            Item::View(_) => members.retain(|member| member.connection_id != *connection_id),
+            Item::Message(_) => {}
+        }
+    }
+    members
+}
+
+/// Returns the state of connection 1, which may claim at once, in an election with connection 2.
+fn create_election(lease: Duration) -> Election {
+    Election { next_send_at: Some(Duration::ZERO), member_ids: [1, 2].into(), ..Election::new(lease, 0) }
+}
+
 impl Candidate {
     fn new(connection_id: u64, clock_offset_ms: u64) -> Self {
-        let (election, outbox) = (Election::new(Duration::from_millis(LEASE_MS)), [Item::View(ViewCause::Join)].into());
+        let (election, outbox) =
+            (Election::new(Duration::from_millis(LEASE_MS), 0), [Item::View(ViewCause::Join)].into());
         Self { election, connection_id, clock_offset_ms, outbox, log_index: None, stalled_until_ms: [0; 3] }
     }
 
@@ -39,15 +61,16 @@ impl Candidate {
             return Vec::new();
         }
         let mut transitions = Vec::from_iter(self.election.expire_term(now));
-        for (sender_id, item) in &log[self.log_index.filter(|_| can_receive).unwrap_or(log.len())..] {
+        let first_index = self.log_index.filter(|_| can_receive).unwrap_or(log.len());
+        for (index, (sender_id, item)) in (first_index..).zip(&log[first_index..]) {
             self.log_index = Some(log.len());
             match *item {
                 Item::Message(ref payload) => {
                     transitions.extend(self.election.handle_message(payload, *sender_id, own_id, now));
                 }
                 Item::View(cause) => {
-                    let changed = vec![Member { connection_id: *sender_id, is_suspended: false, name: String::new() }];
-                    let snapshot = if *sender_id == own_id { changed.clone() } else { Vec::new() };
+                    let changed = vec![create_member(*sender_id)];
+                    let snapshot = if *sender_id == own_id { list_members(&log[..=index]) } else { Vec::new() };
                     let view = View { position: 0, generation: 0, cause, group: String::new(), changed, snapshot };
                     self.election.handle_view(&view, own_id, now);
                 }
@@ -123,7 +146,7 @@ fn denied_claim_and_denied_renewal_are_repeated() {
         election.send_if_due(to_time(now_ms), 100, |payload| sent_payload.replace(payload.to_vec()).is_none());
         sent_payload
     };
-    let mut election = Election { next_send_at: Some(Duration::ZERO), ..Election::new(to_time(1000)) };
+    let mut election = create_election(to_time(1000));
     assert!(try_send(&mut election, 0).is_some());
     election.handle_denial(to_time(100));
     assert_eq!(try_send(&mut election, 1099), None);
@@ -134,4 +157,40 @@ fn denied_claim_and_denied_renewal_are_repeated() {
     election.handle_denial(to_time(1350));
     assert!(try_send(&mut election, 1500).is_some());
     assert_eq!([1999, 2000].map(|now_ms| election.get_token(to_time(now_ms))), [Some(100), None]);
+}
+
+#[test]
+fn repeated_token_of_a_rival_ends_the_term() {
+    let (lease, now) = (Duration::from_secs(1), Duration::ZERO);
+    let encode_message = |token| LeaseMessage { token, lease }.encode();
+    for rival_token in [1, 1000] {
+        let mut election = create_election(lease);
+        election.send_if_due(now, 100, |_| true);
+        let transitions = [(1, 100), (2, 500), (2, rival_token), (2, rival_token)]
+            .map(|(sender_id, token)| election.handle_message(&encode_message(token), sender_id, 1, now));
+        assert_eq!(transitions, [Some(Transition::Elected(100)), None, None, Some(Transition::Deposed(100))]);
+    }
+}
+
+#[test]
+fn candidate_with_unread_events_claims_only_while_it_keeps_receiving() {
+    let mut election = create_election(Duration::from_secs(1));
+    let deferrals = [0, 1300, 2600, 2700, 2800].map(|now_ms| election.defer_claim(Duration::from_millis(now_ms)));
+    assert_eq!(deferrals, [true, true, true, true, false]);
+}
+
+#[test]
+fn each_exit_of_a_leader_gives_a_successor_at_once() {
+    let mut candidates: Vec<_> = (0..4).map(|id| Candidate::new(id, 0)).collect();
+    let (mut log, mut exit_times_ms) = (Vec::new(), Vec::new());
+    for now_ms in 0..2000 {
+        let now = Duration::from_millis(now_ms);
+        candidates.iter_mut().for_each(|candidate| _ = candidate.run_step(now_ms, &mut log));
+        let leader_index = candidates.iter().position(|candidate| candidate.election.get_token(now).is_some());
+        if let Some(index) = leader_index.filter(|_| now_ms >= 1000 && now_ms % 10 == 0) {
+            log.push((candidates.remove(index).connection_id, Item::View(ViewCause::Disconnect)));
+            exit_times_ms.push(now_ms);
+        }
+    }
+    assert_eq!(exit_times_ms, [1000, 1010, 1020, 1030]);
 }

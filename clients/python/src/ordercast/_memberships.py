@@ -1,0 +1,66 @@
+"""The groups of a reconnecting connection, and the pace of its repeated joins. It does no I/O."""
+
+from collections import Counter, deque
+from typing import Final
+
+from ._events import Event, JoinRefused, View
+
+# Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
+_MAX_JOIN_WINDOW: Final = 256
+
+
+class Memberships:
+    """The Rust library has the same rules in `memberships.rs`."""
+
+    def __init__(self) -> None:
+        self.groups: dict[str, None] = {}
+        self.pending_joins: deque[str] = deque()
+        """The groups that the current connection has yet to join."""
+        # By group, the written joins whose view or refusal the application has not received.
+        self._unanswered_joins: Counter[str] = Counter()
+        self._join_window = _MAX_JOIN_WINDOW
+        self._is_rejoining = False
+
+    def start_rejoin(self) -> None:
+        self.pending_joins, self._is_rejoining = deque(self.groups), bool(self.groups)
+        self._unanswered_joins.clear()
+
+    def handle_overflow(self) -> None:
+        """The daemon has ended the connection as a slow reader."""
+        if self._is_rejoining:
+            self._join_window = max(self._join_window // 4, 1)
+
+    def is_join_due(self, is_before_request: bool) -> bool:
+        """A request need not wait for the application to receive views, unless a rejoin has overflowed."""
+        is_unpaced = is_before_request and self._join_window == _MAX_JOIN_WINDOW
+        return bool(self.pending_joins) and (is_unpaced or len(self._unanswered_joins) < self._join_window)
+
+    def record_join(self, group: str) -> None:
+        """Records a written join. The connection must not be a member by its earlier requests."""
+        self._unanswered_joins[group] += 1
+
+    def handle_event(self, event: Event, own_id: int) -> str | None:
+        """Returns a group that has ceased to be one of `groups`, because its latest join was refused."""
+        if type(event) is View and event.snapshot:
+            self._record_answer(event.group)
+            return None
+        if type(event) is JoinRefused:
+            self._record_answer(event.group)
+        # A refusal can overtake the views of an earlier join and leave.
+        elif not (
+            type(event) is View
+            and event.cause.is_removal
+            and any(member.connection_id == own_id for member in event.changed)
+        ):
+            return None
+        if event.group in self._unanswered_joins or event.group not in self.groups:
+            return None
+        del self.groups[event.group]
+        return event.group
+
+    def _record_answer(self, group: str) -> None:
+        self._unanswered_joins[group] -= 1
+        if self._unanswered_joins[group] <= 0:
+            del self._unanswered_joins[group]
+        if not self._unanswered_joins and not self.pending_joins:
+            self._join_window, self._is_rejoining = _MAX_JOIN_WINDOW, False

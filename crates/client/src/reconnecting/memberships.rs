@@ -1,0 +1,84 @@
+//! The groups of a reconnecting connection, and the pace of its repeated joins. It does no I/O.
+//!
+//! clients/python has the same rules in `_memberships.py`.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::Event;
+
+/// Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
+const MAX_JOIN_WINDOW: usize = 256;
+
+#[derive(Debug, Default)]
+pub struct Memberships {
+    pub groups: BTreeSet<String>,
+    /// The groups that the current connection has yet to join, the next one last.
+    pub pending_joins: Vec<String>,
+    /// By group, the accepted joins whose view or refusal the application has not received.
+    unanswered_joins: HashMap<String, usize>,
+    /// The lower limit of `unanswered_joins` after a rejoin that has overflowed.
+    reduced_join_window: Option<usize>,
+    is_rejoining: bool,
+}
+
+impl Memberships {
+    pub fn start_rejoin(&mut self) {
+        self.pending_joins = self.groups.iter().rev().cloned().collect();
+        self.is_rejoining = !self.groups.is_empty();
+        self.unanswered_joins.clear();
+    }
+
+    /// The daemon has ended the connection as a slow reader.
+    pub fn handle_overflow(&mut self) {
+        if self.is_rejoining {
+            self.reduced_join_window = Some((self.get_join_window() / 4).max(1));
+        }
+    }
+
+    /// A request need not wait for the application to receive views, unless a rejoin has overflowed.
+    pub fn get_due_join(&self, is_before_request: bool) -> Option<&String> {
+        let is_unpaced = is_before_request && self.reduced_join_window.is_none();
+        self.pending_joins.last().filter(|_| is_unpaced || self.unanswered_joins.len() < self.get_join_window())
+    }
+
+    /// Records an accepted join. The connection must not be a member by its earlier requests.
+    pub fn record_join(&mut self, group: String) {
+        *self.unanswered_joins.entry(group).or_default() += 1;
+    }
+
+    /// Returns a group that has ceased to be one of `groups`, because its latest join was refused.
+    pub fn handle_event<'a>(&mut self, event: &'a Event, own_id: u64) -> Option<&'a str> {
+        let group = match event {
+            Event::View(view) if !view.snapshot.is_empty() => {
+                self.record_answer(&view.group);
+                return None;
+            }
+            Event::JoinRefused { group, .. } => {
+                self.record_answer(group);
+                group
+            }
+            // A refusal can overtake the views of an earlier join and leave.
+            Event::View(view)
+                if view.cause.is_removal() && view.changed.iter().any(|member| member.connection_id == own_id) =>
+            {
+                &view.group
+            }
+            _ => return None,
+        };
+        (!self.unanswered_joins.contains_key(group) && self.groups.remove(group)).then_some(group)
+    }
+
+    fn get_join_window(&self) -> usize {
+        self.reduced_join_window.unwrap_or(MAX_JOIN_WINDOW)
+    }
+
+    fn record_answer(&mut self, group: &str) {
+        match self.unanswered_joins.get_mut(group) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.unanswered_joins.remove(group),
+        }
+        if self.unanswered_joins.is_empty() && self.pending_joins.is_empty() {
+            (self.reduced_join_window, self.is_rejoining) = (None, false);
+        }
+    }
+}
