@@ -15,13 +15,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::Time;
 use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
-use crate::datagram::{Control, ProbeOptions, SearchState, Suffix};
+use crate::datagram::{Control, ProbeOptions, SearchState, Suffix, compute_digest};
 use crate::host_list::HostList;
 use crate::status::{Event, RefusalReason};
 use crate::timeouts::Timeouts;
+use crate::{Host, Time};
 use candidacy::Candidacy;
 use path_check::PathCheck;
 
@@ -36,6 +36,13 @@ const YIELDING_SURVEY_ROUND_COUNT: u32 = 80;
 /// by name waits for longer than another needs to become a candidate.
 const MAX_PATH_CHECK_ROUND_COUNT: u32 = 160;
 const MAX_CANDIDATE_PATH_CHECK_ROUND_COUNT: u32 = 40;
+
+/// Names a daemon that has a quorum. See [`Node::get_quorum_mark`](crate::Node::get_quorum_mark).
+pub type QuorumMark = [u8; 4];
+
+pub(crate) fn compute_quorum_mark(name: &str) -> QuorumMark {
+    (compute_digest(name.bytes()) as u32).to_le_bytes()
+}
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
@@ -224,6 +231,12 @@ impl Discovery {
             // Only a ring member of a running generation gives the other reasons.
             _ => self.redirected_at = Some(context.now),
         }
+    }
+
+    pub fn handle_quorum_mark(&mut self, hosts: &[Host], source: SocketAddr, mark: QuorumMark) {
+        let is_sender = |host: &Host| host.address == Some(source) && compute_quorum_mark(&host.name) == mark;
+        // The next round is less than one interval away.
+        self.vetoes.extend(hosts.iter().position(is_sender).map(|index| (index, self.probe_at)));
     }
 
     /// Whether this daemon and its founding votes are a majority. After a veto only the daemons with a confirmed list count:

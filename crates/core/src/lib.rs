@@ -63,6 +63,7 @@ mod version;
 pub use config::{Config, Host, Settings, Tuning};
 pub use datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use descriptor::PayloadId;
+pub use discovery::QuorumMark;
 pub use dynamic_settings::DynamicSettings;
 pub use group_table::GroupCursor;
 pub use host_change::HostChangeError;

@@ -10,7 +10,7 @@ use ordercast_wire::request::Request;
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
-use crate::discovery::Discovery;
+use crate::discovery::{Discovery, QuorumMark, compute_quorum_mark};
 use crate::dynamic_settings::SettingsProposal;
 use crate::group_table::GroupCursor;
 use crate::host_change::{HostChangeError, find_mismatch};
@@ -110,6 +110,18 @@ impl Node {
                 context.counters.malformed_datagram_count += 1;
             }
         });
+    }
+
+    /// Returns what a daemon with a quorum states in plain text, to a peer whose datagrams it cannot decrypt.
+    pub fn get_quorum_mark(&self) -> Option<QuorumMark> {
+        self.lifecycle.is_available.then(|| compute_quorum_mark(&self.config.name))
+    }
+
+    /// Handles such a mark. It is not authentic, so it only delays a founding, and only from a host that `hosts` lists.
+    pub fn handle_quorum_mark(&mut self, source: SocketAddr, mark: QuorumMark) {
+        if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
+            discovery.handle_quorum_mark(&self.config.hosts, source, mark);
+        }
     }
 
     /// Does a bounded amount of pending work, the token first. Returns the next deadline, which is `now` if work remains.

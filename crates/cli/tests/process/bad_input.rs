@@ -44,6 +44,26 @@ fn daemon_with_a_wrong_key_is_counted_logged_and_not_admitted() {
 }
 
 #[test]
+fn hosts_with_an_old_list_and_key_found_no_cluster_beside_a_running_one() {
+    let mut cluster = TestCluster::start(5, &[]);
+    ordercast_daemon::create_key_file(&cluster.directory.path().join("old.key")).unwrap();
+    (0..2).for_each(|index| cluster.stop_daemon(index));
+    for index in 0..2 {
+        cluster.edit_config(index, |config| {
+            config.key_file = Some("old.key".into());
+            config.hosts.truncate(3);
+        });
+        cluster.restart_daemon(index).unwrap();
+        cluster.wait_for_status(index, "a running daemon", |_| true);
+        // The running host answers at most 10 times per second, so a founding would have ended by then.
+        wait_until("answers of daemon-3", || cluster.query_metrics(index).network.authentication_failure_count >= 20);
+    }
+    for index in 0..2 {
+        cluster.wait_for_status(index, "no generation", |report| report.status.generation.is_none());
+    }
+}
+
+#[test]
 fn loopback_daemons_without_key_file_admit_only_those_of_the_same_user() {
     let mut cluster = TestCluster::start(3, &[]);
     for index in 0..3 {

@@ -261,6 +261,7 @@ impl EventLoop {
                 break;
             }
         }
+        network.exchange_marks(node);
         network.take_read_delay().into_iter().for_each(|delay| node.record_read_delay(delay));
         (now, has_datagrams)
     }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ordercast_core::Time;
+use ordercast_core::{Node, Time};
 use socket2::Socket;
 
 pub use self::outbound::Outbound;
@@ -162,6 +162,12 @@ impl Network {
         let unicast = receiver.receive_datagrams(readable.unicast.then(|| sockets.unicast.as_fd()), None, &mut handle);
         receiver.rejections.send_notices(&sockets.unicast);
         Readable { unicast, multicast }
+    }
+
+    /// Follows [`Self::receive_datagrams`]. See [`Rejections::exchange_marks`].
+    #[inline]
+    pub fn exchange_marks(&mut self, node: &mut Node) {
+        self.receiver.rejections.exchange_marks(&self.sockets.unicast, node);
     }
 
     pub fn get_rejections(&self) -> &Rejections {
