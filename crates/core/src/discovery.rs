@@ -18,6 +18,7 @@ use std::time::Duration;
 use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
 use crate::datagram::{Control, ProbeOptions, SearchState, Suffix, compute_digest};
+use crate::founder_load::scale_request_interval;
 use crate::host_list::HostList;
 use crate::status::{Event, RefusalReason};
 use crate::timeouts::Timeouts;
@@ -69,8 +70,9 @@ pub(crate) struct Discovery {
     probe_at: Time,
 }
 
+/// The interval of a daemon that votes for another.
 fn get_probe_interval(context: &Context) -> Duration {
-    context.get_duration(Timeouts::DISCOVERY_INTERVAL)
+    scale_request_interval(context, context.get_duration(Timeouts::DISCOVERY_INTERVAL))
 }
 
 fn is_recent(context: &Context, time: Option<Time>) -> bool {
@@ -275,6 +277,9 @@ impl Discovery {
         let has_ended = check.has_passed() || check.round_count >= max_round_count;
         if !has_ended {
             check.send_probes(context);
+            // Daemons that have started together probe at the same time, which can fill the receive buffer.
+            self.probe_at =
+                self.probe_at + context.draw_duration(context.get_duration(Timeouts::DISCOVERY_INTERVAL) / 4);
         }
         has_ended
     }
@@ -300,7 +305,7 @@ impl Discovery {
 
     /// Sends the probes that are due. Returns whether this daemon is to found a generation.
     pub fn poll_founding(&mut self, context: &mut Context, hosts: &HostList, applicant: &Applicant) -> bool {
-        let interval = get_probe_interval(context);
+        let interval = context.get_duration(Timeouts::DISCOVERY_INTERVAL);
         if !context.check_interval(&mut self.probe_at, interval) {
             return false;
         }
@@ -340,6 +345,7 @@ impl Discovery {
             .collect();
         self.probe_hosts(context, applicant, &others);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
+            self.probe_at = context.now + get_probe_interval(context);
             send_probe(context, applicant, config.hosts[candidate].address.as_slice(), true);
         }
         false

@@ -27,6 +27,7 @@ mod failure_domains;
 mod feed;
 #[cfg(test)]
 mod fixtures;
+mod founder_load;
 mod group_table;
 mod host_change;
 mod host_list;

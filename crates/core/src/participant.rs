@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::Delivery;
 use crate::discovery::send_probe;
+use crate::founder_load::scale_request_interval;
 use crate::host_list::HostList;
 use crate::item_recovery::ItemRecovery;
 use crate::placement::CheckMessage;
@@ -321,7 +322,9 @@ impl Participant {
     }
 
     fn is_contact_silent(&self, context: &Context) -> bool {
-        !self.is_admitted() && context.now - self.progress_at >= context.get_duration(Timeouts::CONTACT_SILENCE)
+        !self.is_admitted()
+            && context.now - self.progress_at
+                >= scale_request_interval(context, context.get_duration(Timeouts::CONTACT_SILENCE))
     }
 
     fn probe_daemon(&self, context: &mut Context, address: SocketAddr) {
@@ -443,7 +446,10 @@ impl Participant {
         let generation = self.generation;
         if !self.is_admitted() {
             if self.replica.get_member().is_none()
-                && context.check_interval(&mut self.request_at, context.get_duration(Timeouts::JOIN_INTERVAL))
+                && context.check_interval(
+                    &mut self.request_at,
+                    scale_request_interval(context, context.get_duration(Timeouts::JOIN_INTERVAL)),
+                )
             {
                 // Waiting for the timer limits the rate of attempts, and lets an admission that is under way arrive.
                 self.is_removed |= self.is_refused;

@@ -34,6 +34,8 @@ pub struct NetworkParameters {
     pub jitter: Duration,
     /// Transmit rate of each host.
     pub bytes_per_microsecond: u64,
+    /// The least time that a host needs to transmit one datagram.
+    pub min_datagram_time: Duration,
     /// Size of each host's tail-drop transmit queue.
     pub transmit_queue_bytes: u64,
 }
@@ -44,6 +46,7 @@ impl Default for NetworkParameters {
             delay: Duration::from_micros(200),
             jitter: Duration::from_micros(50),
             bytes_per_microsecond: 1250,
+            min_datagram_time: Duration::ZERO,
             transmit_queue_bytes: 64 << 20,
         }
     }
@@ -224,7 +227,9 @@ impl Network {
             return None;
         }
         usage.sent_bytes += byte_count as u64;
-        self.transmit_ends[source] = Time(start.0 + byte_count as u64 * 1000 / bytes_per_microsecond);
+        self.transmit_ends[source] = start
+            + Duration::from_nanos(byte_count as u64 * 1000 / bytes_per_microsecond)
+                .max(self.parameters.min_datagram_time);
         Some(self.transmit_ends[source])
     }
 

@@ -29,6 +29,7 @@ pub(crate) fn draw_parameters(rng: &mut Rng) -> Parameters {
         tuning: draw_tuning(rng),
         initial_counter: draw_element(rng, &initial_counters),
         network: NetworkParameters {
+            min_datagram_time: Duration::ZERO,
             delay,
             jitter: delay / draw_element(rng, &[1, 4, 100]),
             bytes_per_microsecond: draw_element(rng, &[125, 1250, 1250, 3000, 12500]),

@@ -50,6 +50,8 @@ pub(crate) struct Sender {
     is_queueing: bool,
     /// Whether new data must wait, because the channels that share the link have too much in flight.
     pub is_link_full: bool,
+    /// Multiplies the retransmission timeout.
+    pub timer_factor: u32,
     pub round_trip: DelayEstimator,
     /// Whether the acknowledgement of any `timed_batch` has arrived.
     has_timed_ack: bool,
@@ -86,6 +88,7 @@ impl Sender {
             congested_at: None,
             is_queueing: false,
             is_link_full: false,
+            timer_factor: 1,
             round_trip: DelayEstimator::default(),
             has_timed_ack: false,
             timed_batch: None,
@@ -216,7 +219,9 @@ impl Sender {
             max_interval = backoff.clamp(max_interval, context.get_duration(Timeouts::MAX_PROBE_INTERVAL));
         }
         self.timeout_at = if self.acked_offset < self.sent_offset {
-            context.now + self.round_trip.get_timeout(self.timeout_count, max_interval) + self.peer_ack_delay
+            context.now
+                + self.timer_factor * self.round_trip.get_timeout(self.timeout_count, max_interval)
+                + self.peer_ack_delay
         } else if self.consumed_offset < self.sent_offset {
             // The update that opens the window can be lost.
             context.now + max_interval

@@ -14,6 +14,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{DeliveryState, Identity};
+use crate::founder_load::MAX_UNCONFIRMED_COUNT;
 use crate::record::{ControlRecord, StateChange, StopReport};
 use crate::replica::ReplicatedState;
 use crate::ring::{ChangeRequests, Load, RingConditions};
@@ -27,7 +28,7 @@ const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 
-const MAX_ADMISSIONS_PER_VISIT: usize = 64;
+const MAX_REQUESTS_PER_VISIT: usize = 64;
 /// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
 
@@ -47,6 +48,19 @@ pub(crate) struct LeafFailureDetector {
     link_busy_until: Time,
     /// Until when a lag of many daemons explains that of one.
     many_lagging_until: Time,
+}
+
+fn is_admission(record: &ControlRecord) -> bool {
+    matches!(record, ControlRecord::Admit(_))
+}
+
+/// Each admitted daemon is sent the list of all others, so a founder waits until earlier ones have acknowledged that.
+fn count_due_admissions(sequencer: &Sequencer, streams: &Streams) -> usize {
+    if !streams.is_loaded_founder {
+        return usize::MAX;
+    }
+    MAX_UNCONFIRMED_COUNT
+        .saturating_sub(sequencer.iterate_active_daemons().filter(|(_, each)| !each.is_confirmed).count())
 }
 
 impl LeafFailureDetector {
@@ -115,8 +129,9 @@ impl LeafFailureDetector {
         }
     }
 
-    pub fn has_records(&self) -> bool {
+    pub fn has_records(&self, sequencer: &Sequencer, streams: &Streams) -> bool {
         !self.requests.is_empty()
+            && (count_due_admissions(sequencer, streams) > 0 || !self.requests.iter().all(is_admission))
     }
 
     /// Whether a safe message waits for an acknowledgement that this member has.
@@ -149,7 +164,11 @@ impl LeafFailureDetector {
             store.archive.continue_compaction(sequencer);
             context.wake_now();
         }
-        if !is_needed || !context.check_interval(&mut self.tick_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
+        if !is_needed
+            || !context.check_interval(
+                &mut self.tick_at,
+                streams.get_timer_factor() * context.get_duration(Timeouts::HEARTBEAT_INTERVAL),
+            )
         {
             return;
         }
@@ -216,7 +235,9 @@ impl LeafFailureDetector {
 
     /// Returns the requests and acknowledgements to put into the log now.
     pub fn take_records(&mut self, now: Time, sequencer: &Sequencer, streams: &mut Streams) -> Vec<ControlRecord> {
-        let mut records: Vec<_> = self.requests.drain(..self.requests.len().min(MAX_ADMISSIONS_PER_VISIT)).collect();
+        let mut admission_indexes = 0..count_due_admissions(sequencer, streams);
+        let is_due = |record: &mut ControlRecord| !is_admission(record) || admission_indexes.next().is_some();
+        let mut records = Vec::from_iter(self.requests.extract_if(.., is_due).take(MAX_REQUESTS_PER_VISIT));
         if now >= self.ack_at || self.has_urgent_acks(sequencer, streams) {
             self.ack_at = now + ACK_INTERVAL;
             let mut acks = Vec::new();

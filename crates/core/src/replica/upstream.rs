@@ -15,11 +15,13 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Malformed};
 use crate::failure_detector::LeafFailureDetector;
 use crate::feed::{FeedStatus, Feeds};
+use crate::founder_load::is_loaded_founder;
 use crate::payload::PayloadExchange;
 use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
 use crate::stream::{AwaitedPayload, DaemonStream, Streams};
+use crate::timeouts::Timeouts;
 
 /// The records and items that one poll handles, so that the token waits little.
 const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
@@ -160,6 +162,7 @@ impl Upstream {
         if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
             self.deliverable_times.push_back((deliverable_seq, now));
         }
+        self.streams.is_loaded_founder = is_loaded_founder(context, ring.config.epoch);
         let changes = std::mem::take(&mut self.replicated.sequencer.effects.changes);
         changes.iter().for_each(|change| self.apply_change(context, change));
         if changes.iter().any(|change| matches!(change, Change::ReplicasChanged)) {
@@ -318,7 +321,7 @@ impl Upstream {
     /// Whether a control record cannot wait for the next periodic one.
     pub(super) fn has_control_records(&self) -> bool {
         let sequencer = &self.replicated.sequencer;
-        self.leaf_detector.has_records()
+        self.leaf_detector.has_records(sequencer, &self.streams)
             || self.leaf_detector.has_urgent_acks(sequencer, &self.streams)
             || self.feeds.has_control_records(sequencer)
     }
@@ -331,6 +334,8 @@ impl Upstream {
     }
 
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
+        let min_limit = self.streams.get_timer_factor() * context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+        let conditions = &RingConditions { silence_limit: conditions.silence_limit.max(min_limit), ..*conditions };
         let mut requests =
             self.leaf_detector.assess_daemons(context, &self.replicated.sequencer, &mut self.streams, conditions);
         let is_link_busy = self.leaf_detector.is_link_busy(context);

@@ -14,6 +14,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
+use crate::founder_load::compute_timer_factor;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
@@ -67,6 +68,8 @@ pub(crate) trait PayloadSource {
 
 #[derive(Default)]
 pub(crate) struct Streams {
+    /// See [`founder_load`](crate::founder_load).
+    pub is_loaded_founder: bool,
     streams: Vec<DaemonStream>,
     /// For each slot in `served`, its index in `streams`.
     indexes: Vec<u16>,
@@ -94,6 +97,12 @@ impl Streams {
 
     pub fn as_mut_slice(&mut self) -> &mut [DaemonStream] {
         &mut self.streams
+    }
+
+    /// Returns by how much the timers of the streams are lengthened.
+    #[inline]
+    pub fn get_timer_factor(&self) -> u32 {
+        if self.is_loaded_founder { compute_timer_factor(self.streams.len()) } else { 1 }
     }
 
     #[inline]
@@ -176,7 +185,7 @@ impl Streams {
                 .min(max_interval * 3 / 2);
             self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
         }
-        context.config.tuning.stream_batch_spacing.max(self.adaptive_spacing)
+        (context.config.tuning.stream_batch_spacing * self.get_timer_factor()).max(self.adaptive_spacing)
     }
 
     /// Sends batches, round-robin and at most one per `stream_batch_spacing` on average. A lightly loaded member thus
@@ -189,7 +198,7 @@ impl Streams {
         let is_paced = self.batch_clock + burst / 4 > now;
         let batch_interval_us =
             if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
-        let mut batch_count = 0;
+        let (mut batch_count, timer_factor) = (0, self.get_timer_factor());
         let mut budget_bytes = self.compute_link_budget(context);
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
@@ -198,7 +207,7 @@ impl Streams {
             }
             stream.channel.pacing_us = batch_interval_us;
             let sender = &mut stream.channel.sender;
-            sender.is_link_full = budget_bytes == 0;
+            (sender.is_link_full, sender.timer_factor) = (budget_bytes == 0, timer_factor);
             let (sendable_bytes, sent_offset) = (sender.get_sendable_bytes(), sender.sent_offset);
             if sendable_bytes > 0 {
                 if batch_count == MAX_BATCHES_PER_POLL {
@@ -227,14 +236,17 @@ impl Streams {
         MAX_QUEUED_BYTES + PATH_BYTES_PER_ROUND_TRIP_US * round_trips.max().unwrap_or_default().as_micros() as u64
     }
 
-    /// Returns the bytes that all streams together may still send. There is a limit only after a queue has overflowed.
+    /// Returns the bytes that all streams together may still send. There is a limit only after a queue has overflowed,
+    /// and on a loaded founder.
     fn compute_link_budget(&self, context: &Context) -> u64 {
         let mut congestion_times = self.streams.iter().filter_map(|stream| stream.channel.sender.congested_at);
-        if congestion_times.all(|congested_at| context.now - congested_at >= CONGESTION_LIFETIME) {
+        if self.get_timer_factor() == 1
+            && congestion_times.all(|congested_at| context.now - congested_at >= CONGESTION_LIFETIME)
+        {
             return u64::MAX;
         }
         let queued_bytes = self.streams.iter().map(|stream| stream.get_queued_bytes(context)).sum();
-        self.compute_max_queued_bytes().saturating_sub(queued_bytes)
+        (self.compute_max_queued_bytes() / u64::from(self.get_timer_factor())).saturating_sub(queued_bytes)
     }
 
     pub fn get_record_bytes(&self) -> usize {

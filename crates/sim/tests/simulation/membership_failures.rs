@@ -91,6 +91,26 @@ fn four_hundred_daemons_form_one_ring_quickly() {
     }
 }
 
+/// The founder serves 399 leaves until it has promoted others. Its queue holds up to 0.4 s.
+#[test]
+fn four_hundred_daemons_form_on_hosts_that_send_few_datagrams() {
+    for (seed, datagram_rate) in [(0, 20_000), (1, 20_000), (2, 12_000), (3, 12_000)] {
+        let mut parameters = Parameters { seed, ..build_parameters(400) };
+        let network = &mut parameters.network;
+        (network.delay, network.jitter, network.min_datagram_time) = (MILLISECOND, MILLISECOND, SECOND / datagram_rate);
+        (network.bytes_per_microsecond, network.transmit_queue_bytes) = (40, 16 << 20);
+        let mut simulation = Simulation::new(parameters);
+        (0..400).for_each(|host| simulation.cluster.start_daemon(host));
+        let formation_time = simulation.wait_until_formed();
+        simulation.finish_run();
+        println!("{formation_time:?} at {datagram_rate} datagrams per second");
+        assert!(
+            formation_time < 5 * SECOND,
+            "formation took {formation_time:?} at {datagram_rate} datagrams per second"
+        );
+    }
+}
+
 #[test]
 fn reformation_handles_a_full_window_of_missing_entries() {
     let mut parameters = build_ring_parameters(9, 9);
