@@ -80,16 +80,20 @@ pub(super) fn assess_active_leaf(
     let silence_limit = conditions
         .compute_silence_limit(context, &stream.channel, stream.opened_at, daemon.is_suspect)
         .max(stream.silence_history.get_min_limit(context));
-    // A replica that has just lost its role for a fault has already delayed the others.
+    // A replica that has just lost its role for a fault has already delayed the others. The reformation for a further
+    // member restarts its late period.
     let is_recurring = daemon.failure_count > 0
         && daemon.replica_position > 0
-        && now - stream.opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
+        && now - stream.opened_at < 2 * context.get_duration(Timeouts::NEW_PATH_AGE);
+    // Lost records take their acknowledgements along, so they can make a leaf late before `are_records_lost` holds.
+    let has_gap = stream.are_records_lost
+        || stream.channel.receiver.estimate_gap_age(context) > late_time / 2
+        || (now - stream.progress_at >= late_time && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
     let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / if is_recurring { 2 } else { 1 }
         && (is_suspension_useful(sequencer, stream, congestion)
             || stream.are_records_lost
+            || (is_recurring && has_gap)
             || stream.get_lag(now) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit);
-    let has_gap = stream.are_records_lost
-        || (now - stream.progress_at >= late_time && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
         _ if is_late && has_gap => SuspensionReason::LargeDatagramsLost,
