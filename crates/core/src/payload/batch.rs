@@ -56,6 +56,8 @@ pub(super) struct Batch {
     position: u64,
     pub taken_at: Time,
     submissions: Vec<Submission>,
+    /// The incarnations of their origins.
+    pub origins: SmallVec<[u64; 8]>,
     pub byte_count: usize,
     /// Includes this upstream's own, unless it is ineligible.
     copies: SmallVec<[BackupCopy; 8]>,
@@ -68,7 +70,7 @@ pub(super) struct Batch {
     confirmed_slots: DaemonSet,
     extra_slots: Recipients,
     extra_wait: Option<PushWait>,
-    confirmed_extra_slots: Recipients,
+    confirmed_extra_slots: DaemonSet,
     /// Whether the wait for pushes and extra replicas has ended.
     is_pushed: bool,
 }
@@ -99,11 +101,15 @@ impl Batch {
             is_pushing: false,
         };
         let copies = [own_copy].into_iter().filter(|_| sequencer.is_holder_since(peers.slot, position)).collect();
+        let mut origins: SmallVec<_> = submissions.iter().map(Submission::get_origin).collect();
+        origins.sort_unstable();
+        origins.dedup();
         let mut batch = Self {
             number,
             position,
             taken_at: context.now,
             submissions,
+            origins,
             byte_count,
             copies,
             first_ack_delay: None,
@@ -112,7 +118,7 @@ impl Batch {
             confirmed_slots: DaemonSet::default(),
             extra_slots: Recipients::new(),
             extra_wait: None,
-            confirmed_extra_slots: Recipients::new(),
+            confirmed_extra_slots: DaemonSet::default(),
             is_pushed: false,
         };
         for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
@@ -189,21 +195,26 @@ impl Batch {
 
     /// Ends the wait for the pushes, or extends it by an extra replica for the payloads that only the holders have.
     pub fn poll_pushes(&mut self, context: &mut Context, peers: &mut Peers, backups: &mut Backups) {
-        if let Some(wait) = self.push_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
-            wait.confirmed_slots.into_iter().for_each(|slot| self.confirmed_slots.insert(slot));
-        }
-        if let Some(wait) = self.extra_wait.take_if(|wait| wait.poll_links(context, peers.links)) {
-            self.confirmed_extra_slots.extend(wait.confirmed_slots);
+        for (wait, slots) in
+            [(&mut self.push_wait, &mut self.confirmed_slots), (&mut self.extra_wait, &mut self.confirmed_extra_slots)]
+        {
+            let Some(active_wait) = wait else { continue };
+            let has_ended = active_wait.poll_links(context, peers.links);
+            active_wait.confirmed_slots.drain(..).for_each(|slot| slots.insert(slot));
+            wait.take_if(|_| has_ended);
         }
         let copy_count = context.config.settings.commit_copies;
-        let is_waiting = self.push_wait.is_some() || self.extra_wait.is_some();
-        if self.is_pushed || is_waiting || self.count_copies(|state| state == CopyState::Held) < copy_count {
+        if self.is_pushed || self.count_copies(|state| state == CopyState::Held) < copy_count {
             return;
         }
-        let max_push_time = get_max_push_time(peers.links.push_interval, self.byte_count);
-        if self.copies.iter().any(|copy| copy.state == CopyState::Held && copy.is_pushing)
-            && !context.check_deadline(self.acked_at + 2 * max_push_time + 3 * backups.ack_delay.get_mean())
-        {
+        let (push_interval, round_trip) = (peers.links.push_interval, backups.ack_delay.get_mean());
+        let report_deadline = self.acked_at + 2 * get_max_push_time(push_interval, self.byte_count) + 3 * round_trip;
+        let is_waiting = self.push_wait.is_some()
+            || self.extra_wait.is_some()
+            || (self.copies.iter().any(|copy| copy.state == CopyState::Held && copy.is_pushing)
+                && !context.check_deadline(report_deadline));
+        // A later push is awaited only for a payload that no other replica has confirmed.
+        if is_waiting && !context.check_deadline(self.acked_at + push_interval + round_trip * 3 / 2) {
             return;
         }
         let held_copies = self.copies.iter().filter(|copy| copy.state == CopyState::Held);
@@ -217,8 +228,11 @@ impl Batch {
                 && !other_slots.any(|&slot| confirmed_slots.contains(slot))
                 && !message
                     .extra_slot
-                    .is_some_and(|slot| confirmed_extra_slots.contains(&slot) && !holder_slots.contains(slot))
+                    .is_some_and(|slot| confirmed_extra_slots.contains(slot) && !holder_slots.contains(slot))
         };
+        if is_waiting && self.iterate_messages().any(lacks_further_copy) {
+            return;
+        }
         self.is_pushed = !self.push_to_extra_replica(context, peers, backups, lacks_further_copy);
         if !self.is_pushed {
             context.wake_now();

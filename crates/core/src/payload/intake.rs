@@ -1,15 +1,16 @@
-//! An upstream's path from its daemons' records to the log: it paces them into batches, and releases those in their order
-//! once each is backed up.
+//! An upstream's path from its daemons' records to the log: it paces them into batches, and releases each once it is
+//! backed up and pushed. It keeps the order of each origin's records.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
+use smallvec::SmallVec;
 
 use super::backups::Backups;
 use super::batch::{Batch, Peers};
-use super::splitter::Splitter;
+use super::splitter::{Splitter, Submission};
 use super::window::IntakeWindow;
 use crate::Time;
 use crate::context::Context;
@@ -21,6 +22,8 @@ use crate::stream::Streams;
 use crate::timeouts::Timeouts;
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The origin of a larger message gets a batch of its own, because the pushes of that take long.
+const MAX_SHARED_MESSAGE_BYTES: usize = 64 << 10;
 /// No batch starts while the released records that wait for the log add up to this.
 const MAX_RELEASED_BYTES: usize = 256 << 10;
 /// How soon records that backpressure has held back are examined again.
@@ -123,20 +126,27 @@ impl Intake {
             batch.send_copies(context, peers, &mut self.backups);
             batch.poll_pushes(context, peers, &mut self.backups);
         }
-        while let Some(batch) = self.batches.front()
-            && batch.release_records(context, peers.sequencer, self.released.get_tail())
-        {
-            self.release_delay.record_sample(context.now - batch.taken_at);
-            self.batches.pop_front();
-        }
+        let mut blocked_origins = SmallVec::<[u64; 16]>::new();
+        self.batches.retain(|batch| {
+            if !batch.origins.iter().any(|origin| blocked_origins.contains(origin))
+                && batch.release_records(context, peers.sequencer, self.released.get_tail())
+            {
+                self.release_delay.record_sample(context.now - batch.taken_at);
+                return false;
+            }
+            blocked_origins.extend_from_slice(&batch.origins);
+            true
+        });
     }
 
     /// Returns the size of the next batch, which is zero while the window is full.
     fn compute_batch_bytes(&mut self) -> usize {
         let window_bytes = self.window.byte_count;
-        let unordered_bytes: usize = self.unordered.iter().map(|batch| batch.byte_count).sum();
+        // One large message must not hold back the other origins until it has its position.
+        let unordered_bytes: usize = self.unordered.iter().map(|batch| batch.byte_count.min(window_bytes / 2)).sum();
         // Each byte that waits for its backups is on this host's link several times, so those get a part of the window.
-        let batched_bytes: usize = self.batches.iter().map(|batch| batch.byte_count).sum();
+        let awaiting = self.batches.iter().filter(|batch| batch.is_awaiting_backups());
+        let batched_bytes: usize = awaiting.map(|batch| batch.byte_count).sum();
         let free_bytes = window_bytes.saturating_sub(unordered_bytes.max(2 * batched_bytes));
         self.window.is_limiting |= free_bytes < window_bytes / 8;
         if self.released.get_size() >= MAX_RELEASED_BYTES {
@@ -174,7 +184,7 @@ impl Intake {
         budget_bytes: usize,
         is_bulk_paused: bool,
     ) {
-        let (now, sequencer) = (context.now, peers.sequencer);
+        let sequencer = peers.sequencer;
         let (mut submissions, mut malformed_count) = (Vec::new(), 0);
         streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
             match self.splitter.add_record(sequencer, record) {
@@ -183,10 +193,15 @@ impl Intake {
             }
         });
         context.counters.malformed_datagram_count += malformed_count;
-        if submissions.is_empty() {
-            return;
-        }
-        let last_record = submissions[submissions.len() - 1].last_record;
+        let large = submissions.iter().filter(|submission| submission.records.len() > MAX_SHARED_MESSAGE_BYTES);
+        let large_origins = Vec::from_iter(large.map(Submission::get_origin));
+        let large = Vec::from_iter(submissions.extract_if(.., |each| large_origins.contains(&each.get_origin())));
+        [submissions, large].into_iter().for_each(|submissions| self.send_batch(context, peers, submissions));
+    }
+
+    fn send_batch(&mut self, context: &mut Context, peers: &mut Peers, submissions: Vec<Submission>) {
+        let Some(&Submission { last_record, .. }) = submissions.last() else { return };
+        let now = context.now;
         let batch = Batch::send_submissions(context, peers, &mut self.backups, self.batch_count, submissions);
         let byte_count = batch.byte_count;
         self.batch_count += 1;

@@ -47,6 +47,12 @@ pub(super) struct Submission {
     pub message: Option<Message>,
 }
 
+impl Submission {
+    pub fn get_origin(&self) -> u64 {
+        self.last_record.0
+    }
+}
+
 /// The fragments of one origin's message so far.
 struct PartialMessage {
     incarnation: u64,
