@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `host_changes::daemon_that_has_never_seen_a_quorum_accepts_any_list` in the simulator.
+**Test.** `host_changes::daemon_that_has_never_seen_a_quorum_accepts_any_list` in the simulator. `reloads::daemon_that_returns_with_a_higher_timeout_accepts_the_current_file` shows the open part, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup on every daemon for each restart of a host.
 
-**Test.** The script, which CI runs.
+**Test.** `network_changes::host_that_returns_at_another_address_is_looked_up_again`.

@@ -1,5 +1,6 @@
 //! DNS records, addresses and path MTUs that change while the daemons run.
 
+use nix::sys::signal::Signal;
 use ordercast::{Connection, Error, Service};
 
 use crate::support::{RoutedCluster, TIMEOUT, assert_contains, wait_until};
@@ -96,4 +97,26 @@ fn daemon_that_orders_nothing_behind_a_black_hole_reports_that_and_recovers() {
     cluster.run_script(&BLACK_HOLE_SCRIPT.replace("1400", "1500"));
     cluster.wait_for_daemons(&[1, 2, 3]);
     cluster.assert_delivery(1, 2);
+}
+
+#[test]
+fn host_that_returns_at_another_address_is_looked_up_again() {
+    let Some(mut cluster) = RoutedCluster::start(SHORT_TIMEOUTS) else { return };
+    // The periodic lookups need 5 s for each of these names, before they reach h3.
+    let records = String::from_iter((1..=40).map(|index| format!("10.0.1.{} a{index}\n", 100 + index)));
+    let publish_records = |cluster: &RoutedCluster, last_octet: u8| {
+        cluster.publish_records(&format!("{records}10.0.1.2 h1\n10.0.2.2 h2\n10.0.3.{last_octet} h3\n"));
+    };
+    publish_records(&cluster, 2);
+    let names = String::from_iter((1..=40).map(|index| format!("'a{index}', ")));
+    cluster.append_settings(&format!("previous_hosts = [{names}]"));
+    cluster.run_command(1, &["reload"]).expect_success();
+    let mut daemon = cluster.daemons[2].take().unwrap();
+    daemon.send_signal(Signal::SIGTERM);
+    daemon.wait_for_exit().expect_success();
+    cluster.change_address(3, 103);
+    publish_records(&cluster, 103);
+    cluster.start_daemon(3);
+    cluster.wait_for_daemons(&[3, 2, 1]);
+    wait_until("the new address", || cluster.run_command(1, &["hosts"]).expect_success().contains("10.0.3.103"));
 }

@@ -79,3 +79,15 @@ fn wait_fails_on_a_host_that_has_missed_the_reload_of_a_timeout() {
     }
     cluster.run_command(2, &["wait"], b"");
 }
+
+#[test]
+#[should_panic(expected = "the cluster may still use 200")]
+fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(2);
+    cluster.edit_config(2, |config| config.suspicion_timeout_ms = 200);
+    cluster.restart_daemon(2).unwrap();
+    cluster.wait_for_status(2, "the admission", |report| report.status.generation.is_some());
+    cluster.edit_config(2, |config| config.suspicion_timeout_ms = 100);
+    cluster.run_command(2, &["reload"], b"");
+}

@@ -299,3 +299,39 @@ fn list_interface_ips() -> Vec<IpAddr> {
 pub(crate) fn is_local(ip: IpAddr) -> bool {
     UdpSocket::bind((ip, 0)).is_ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the address of the first of three hosts. An empty list of `records` is a name that does not resolve.
+    fn select_own_address(records: [&[&str]; 3]) -> anyhow::Result<SocketAddr> {
+        let names = ["h0", "h1", "h2"];
+        let hosts = names.map(|name| HostEntry { address: name.to_owned(), ..HostEntry::default() }).into();
+        let build_entry = |(name, records): (&'static str, &[&str])| {
+            let addresses = Vec::from_iter(records.iter().map(|ip| SocketAddr::new(ip.parse().unwrap(), 1)));
+            let candidates = Some(addresses).filter(|each| !each.is_empty()).context("no record");
+            Entry { description: name.to_owned(), name, endpoint: Endpoint::parse(name, 1).unwrap(), candidates }
+        };
+        let entries = Vec::from_iter(names.into_iter().zip(records).map(build_entry));
+        let file = ConfigFile { name: Some("h0".to_owned()), hosts, ..ConfigFile::default() };
+        Ok(find_identity(&file, &entries, &[], None)?.address)
+    }
+
+    #[test]
+    #[should_panic(expected = "the IP version depends on which names resolve")]
+    fn unresolved_name_does_not_change_the_ip_version() {
+        let [first, second] = [&["192.0.2.1", "2001:db8::1"][..], &["192.0.2.2", "2001:db8::2"]];
+        let [address, later_address] =
+            [&["2001:db8::3"][..], &[]].map(|third| select_own_address([first, second, third]).unwrap());
+        assert_eq!(address, later_address, "the IP version depends on which names resolve");
+    }
+
+    #[test]
+    #[should_panic(expected = "the daemon starts at a loopback address that it never leaves")]
+    fn start_fails_if_the_only_record_is_the_own_name_on_loopback() {
+        assert!(select_own_address([&["127.0.1.1"], &["192.0.2.2"], &[]]).is_err());
+        let result = select_own_address([&["127.0.1.1"], &[], &[]]);
+        assert!(result.is_err(), "the daemon starts at a loopback address that it never leaves");
+    }
+}

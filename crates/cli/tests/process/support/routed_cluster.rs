@@ -85,6 +85,12 @@ impl RoutedCluster {
         fs::write(self.directory.path().join("hosts"), text).unwrap();
     }
 
+    /// Adds top-level keys to the file of all hosts.
+    pub fn append_settings(&self, settings: &str) {
+        let path = self.directory.path().join("ordercast.toml");
+        fs::write(&path, format!("{}\n{settings}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
     /// Gives `host` the address `10.0.HOST.LAST_OCTET`, without a change of its DNS record.
     pub fn change_address(&self, host: usize, last_octet: u8) {
         self.run_script(&format!(
