@@ -198,7 +198,9 @@ def test_denied_rows_neither_end_the_donor_nor_give_an_empty_table(start_cluster
     assert read_rows(socket_path, joiner) == expected_rows
 
 
-def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_replica):
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_replica, is_resumed):
+    """A replica that stays paused delays the reply only until `REPLICA_TIMEOUT`."""
     (socket_path,) = start_cluster().socket_paths
     replicas = [start_replica(socket_path, 2) for _ in range(2)]
     wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
@@ -207,5 +209,6 @@ def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_
     with ordercast.connect(socket_path) as client:
         with pytest.raises(TimeoutError):
             request_row(client, b"set a 1 t1", timeout=0.5)
-        replicas[1].process.send_signal(signal.SIGCONT)
+        if is_resumed:
+            replicas[1].process.send_signal(signal.SIGCONT)
         assert request_row(client, b"set a 1 t1") == "a 1 t1"

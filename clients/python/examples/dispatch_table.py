@@ -6,6 +6,7 @@ Usage: python dispatch_table.py REPLICA_COUNT [SOCKET_PATH]
 
 import itertools
 import json
+import math
 import sys
 from collections import deque
 from collections.abc import Iterator
@@ -23,6 +24,8 @@ MAX_REPLY_COUNT = 100_000
 ROWS_PER_MESSAGE = 1000
 # A replica requests the table again after this many seconds without rows, as when its donor has crashed.
 TRANSFER_TIMEOUT = 0.5
+# The leader replies alone if no other replica has sent anything for this many seconds since an update.
+REPLICA_TIMEOUT = 2
 
 
 def parse_number(text: str) -> int:
@@ -72,6 +75,8 @@ class Replica:
         self.next_request_time: float | None = None
         # The leader's replies that wait for a second replica: the update count, the address and the row.
         self.replies: deque[tuple[int, str, str]] = deque(maxlen=MAX_REPLY_COUNT)
+        # When the leader applied its first update since the last message or view of another replica.
+        self.unanswered_since = math.inf
 
     def run_step(self) -> None:
         timeout = None if self.next_request_time is None else self.next_request_time - monotonic()
@@ -81,7 +86,9 @@ class Replica:
         match event := self.connection.receive(timeout):
             case ordercast.Message():
                 self.handle_message(event)
-            case ordercast.View():
+            case ordercast.View(group=group):
+                if group == REPLICA_GROUP:
+                    self.unanswered_since = math.inf
                 self.send_replies(0)
             case ordercast.JoinRefused():
                 self.schedule_retry(event)
@@ -122,6 +129,8 @@ class Replica:
         # The replicas apply only what all of them receive.
         is_shared = message.groups == (GROUP,) and len(command.encode()) <= MAX_COMMAND_BYTES
         is_own = message.sender == self.connection.member
+        if not is_own and self.is_from_replica(message):
+            self.unanswered_since = math.inf
         match command.split(" "):
             case ["set", load, version, truck] if is_shared and self.is_synchronized:
                 self.table.apply_update(load, version, truck)
@@ -130,6 +139,7 @@ class Replica:
                 else:
                     row = "{} {} {}".format(load, *self.table.get_row(load))
                     self.replies.append((self.table.update_count, message.sender.direct_address, row))
+                    self.unanswered_since = min(self.unanswered_since, monotonic())
                     self.send_replies(0)
             case ["set", load, version, truck] if is_shared and self.transfer:
                 self.transfer.updates.append((load, version, truck))
@@ -165,10 +175,11 @@ class Replica:
         return any(member.connection_id == message.sender.connection_id for member in self.list_replicas())
 
     def send_replies(self, end_count: int) -> None:
-        """Sends those with an update count below `end_count`, or all if no other replica is connected."""
+        """Sends those below the update count `end_count`, or all if no other replica is connected and responsive."""
         replicas = self.list_replicas()
-        is_alone = bool(replicas) and all(
-            member.is_suspended or member == self.connection.member for member in replicas
+        is_alone = bool(replicas) and (
+            monotonic() - self.unanswered_since >= REPLICA_TIMEOUT
+            or all(member.is_suspended or member == self.connection.member for member in replicas)
         )
         while self.replies and (is_alone or self.replies[0][0] < end_count):
             _, address, row = self.replies.popleft()

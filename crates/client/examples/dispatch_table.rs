@@ -22,6 +22,8 @@ const MAX_REPLY_COUNT: usize = 100_000;
 const ROWS_PER_MESSAGE: usize = 1000;
 /// A replica requests the table again after this long without rows, as when its donor has crashed.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The leader replies alone if no other replica has sent anything for this long since an update.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The version and the truck of each load.
 #[derive(Default)]
@@ -67,6 +69,8 @@ struct Replica {
     next_request_at: Option<Instant>,
     /// The leader's replies that wait for a second replica: the update count, the address and the row.
     replies: VecDeque<(u64, String, String)>,
+    /// When the leader applied its first update since the last message or view of another replica.
+    unanswered_since: Option<Instant>,
 }
 
 impl Replica {
@@ -84,7 +88,10 @@ impl Replica {
                 self.connection.leave_election(GROUP)?;
             }
             ReconnectingEvent::Received(Event::Message(message)) => self.handle_message(&message)?,
-            ReconnectingEvent::Received(Event::View(_)) => self.send_replies(None)?,
+            ReconnectingEvent::Received(Event::View(view)) => {
+                self.unanswered_since.take_if(|_| view.group == REPLICA_GROUP);
+                self.send_replies(None)?
+            }
             ReconnectingEvent::Received(refusal @ Event::JoinRefused { .. }) => self.schedule_retry(refusal),
             ReconnectingEvent::Elected { token, .. } => println!("elected {token}"),
             ReconnectingEvent::Deposed { token, .. } => println!("deposed {token}"),
@@ -117,6 +124,9 @@ impl Replica {
         let is_shared = message.groups == [GROUP] && command.len() <= MAX_COMMAND_BYTES;
         let sender_id = message.sender.connection_id;
         let is_from_replica = self.iterate_replicas().any(|member| member.connection_id == sender_id);
+        if is_from_replica && !self.is_own_id(sender_id) {
+            self.unanswered_since = None;
+        }
         match command.split(' ').collect::<Vec<_>>()[..] {
             ["set", load, version, truck] if is_shared && self.is_synchronized => {
                 self.table.apply_update(load, version, truck);
@@ -126,8 +136,9 @@ impl Replica {
                     let (version, truck) = self.table.rows.get(load).map_or((0, "-"), |row| (row.0, &row.1));
                     let row = format!("{load} {version} {truck}");
                     self.replies.push_back((self.table.update_count, message.sender.format_direct_address(), row));
-                    self.send_replies(None)?;
+                    self.unanswered_since.get_or_insert_with(Instant::now);
                 }
+                self.send_replies(None)?;
             }
             ["set", load, version, truck] if is_shared => {
                 self.transfer
@@ -181,10 +192,12 @@ impl Replica {
         self.send_text(REPLICA_GROUP, &format!("applied {}", self.table.update_count))
     }
 
-    /// Sends those up to another replica's `applied_count`, or all if no other replica is connected.
+    /// Sends those up to another replica's `applied_count`, or all if no other replica is connected and responsive.
     fn send_replies(&mut self, applied_count: Option<u64>) -> Result<()> {
+        let is_timed_out = self.unanswered_since.is_some_and(|time| time.elapsed() >= REPLICA_TIMEOUT);
         let is_alone = self.iterate_replicas().next().is_some()
-            && self.iterate_replicas().all(|member| member.is_suspended || self.is_own_id(member.connection_id));
+            && (is_timed_out
+                || self.iterate_replicas().all(|member| member.is_suspended || self.is_own_id(member.connection_id)));
         while self.replies.front().is_some_and(|reply| is_alone || Some(reply.0) <= applied_count) {
             if let (Some((_, address, row)), Some(token)) =
                 (self.replies.pop_front(), self.connection.get_fencing_token(GROUP))
@@ -275,14 +288,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         transfer: None,
         next_request_at: None,
         replies: VecDeque::new(),
+        unanswered_since: None,
     };
     loop {
         match replica.run_step() {
             // A `ConnectionLost` event follows `NotConnected`.
             Ok(()) | Err(Error::Timeout | Error::NotConnected) => {}
-            Err(error @ (Error::SendDenied { .. } | Error::SendsDenied { .. } | Error::Refused(_))) => {
-                replica.schedule_retry(error)
-            }
+            Err(
+                error @ (Error::SendDenied { .. }
+                | Error::SendsDenied { .. }
+                | Error::Refused(_)
+                | Error::ReceiveBufferFull),
+            ) => replica.schedule_retry(error),
             Err(error) => return Err(error.into()),
         }
     }
