@@ -110,12 +110,12 @@ GROUP = "dispatch#election"
 FUTURE_TOKEN = time.time_ns() // 1000 + 10**15
 
 
-def open_standby(connect_client, socket_path, holder):
+def open_standby(connect_client, socket_path, holder, lease=LEASE):
     """Returns a candidate that has read its own join view, and no later event."""
     client = connect_client(socket_path, command="open")
     holder.join(GROUP)
     holder.flush(TIMEOUT)
-    client.run_command("join_election", name="dispatch", lease=LEASE)
+    client.run_command("join_election", name="dispatch", lease=lease)
     client.receive_type("connected")
     client.run_command("join", group="other")
     client.receive_type("view")
@@ -149,14 +149,16 @@ def test_stray_messages_do_not_delay_a_claim(start_cluster, connect_client):
 def test_standby_reads_its_events_before_it_claims(start_cluster, connect_client):
     (socket_path,) = start_cluster().socket_paths
     with ordercast.connect(socket_path, receive_own_messages=False) as holder:
-        client = open_standby(connect_client, socket_path, holder)
+        # The two receives below must be less than a sixth of it apart.
+        lease = 3
+        client = open_standby(connect_client, socket_path, holder, lease)
         holder.send("other", b"")
         holder.send([GROUP], struct.pack("<QI", 1, 3_600_000))
         holder.send("other", b"")
         holder.flush(TIMEOUT)
         # A slow machine can have made a claim due earlier.
         client.send([holder.member.direct_address], b"start")
-        time.sleep(LEASE)
+        time.sleep(lease)
         for _ in range(2):
             client.receive_type("message")
         client.send([holder.member.direct_address], b"end")

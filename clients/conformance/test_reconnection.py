@@ -179,3 +179,16 @@ def test_rejoin_completes_although_its_views_exceed_the_receive_limit(start_clus
                 return
             client.receive_type("connected")
     pytest.fail("five connections did not complete the rejoin")
+
+
+@pytest.mark.parametrize("group", ["left", "refused"])
+def test_join_on_an_ended_connection_outlasts_its_remaining_events(start_cluster, connect_client, group):
+    cluster = start_cluster(settings="[limits]\nmax_membership_count = 1")
+    client = open_member(connect_client, cluster.socket_paths[0], ["left"])
+    for command, changed_group in [("join", "refused"), ("leave", "refused"), ("leave", "left")]:
+        client.run_command(command, group=changed_group)
+        client.flush()
+    cluster.restart_daemon(0)
+    client.run_command("join", group=group)
+    client.receive_type("connected")
+    assert client.receive(10)["group"] == group

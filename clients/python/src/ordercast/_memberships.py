@@ -3,7 +3,7 @@
 from collections import Counter, deque
 from typing import Final
 
-from ._events import Event, JoinRefused, View
+from ._events import Event, JoinRefused, View, ViewCause
 
 # Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 _MAX_JOIN_WINDOW: Final = 256
@@ -14,6 +14,8 @@ class Memberships:
 
     def __init__(self) -> None:
         self.groups: dict[str, None] = {}
+        # Those of `groups` with a refusal that can belong to the latest join or to an earlier one.
+        self._refused_groups: set[str] = set()
         self.pending_joins: deque[str] = deque()
         """The groups that the current connection has yet to join."""
         # By group, the written joins whose view or refusal the application has not received.
@@ -24,6 +26,19 @@ class Memberships:
     def start_rejoin(self) -> None:
         self.pending_joins, self._is_rejoining = deque(self.groups), bool(self.groups)
         self._unanswered_joins.clear()
+        self._refused_groups.clear()
+
+    def is_joined(self, group: str) -> bool:
+        """Whether the application's latest request for `group` is a join that is not known to be refused."""
+        return group in self.groups and group not in self._refused_groups
+
+    def record_change(self, group: str, is_join: bool) -> None:
+        """Records a join or leave of the application, which no earlier refusal may undo."""
+        self._refused_groups.discard(group)
+        if is_join:
+            self.groups[group] = None
+        else:
+            self.groups.pop(group, None)
 
     def handle_overflow(self) -> None:
         """The daemon has ended the connection as a slow reader."""
@@ -36,7 +51,7 @@ class Memberships:
         return bool(self.pending_joins) and (is_unpaced or len(self._unanswered_joins) < self._join_window)
 
     def record_join(self, group: str) -> None:
-        """Records a written join. The connection must not be a member by its earlier requests."""
+        """Records a join that the current connection has written, or has failed to write because it has ended."""
         self._unanswered_joins[group] += 1
 
     def handle_event(self, event: Event, own_id: int) -> str | None:
@@ -46,16 +61,18 @@ class Memberships:
             return None
         if type(event) is JoinRefused:
             self._record_answer(event.group)
+            if event.group in self.groups:
+                self._refused_groups.add(event.group)
         # A refusal can overtake the views of an earlier join and leave.
         elif not (
             type(event) is View
-            and event.cause.is_removal
+            and event.cause is ViewCause.LEAVE
             and any(member.connection_id == own_id for member in event.changed)
         ):
             return None
-        if event.group in self._unanswered_joins or event.group not in self.groups:
+        if event.group in self._unanswered_joins or event.group not in self._refused_groups:
             return None
-        del self.groups[event.group]
+        self.record_change(event.group, is_join=False)
         return event.group
 
     def _record_answer(self, group: str) -> None:

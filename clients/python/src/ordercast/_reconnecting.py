@@ -82,7 +82,7 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
         return self._run_operation(self._reconnector.send_message(groups, payload, service, timeout))
 
     def flush(self, timeout: float | None = None) -> None:
-        """Like `Connection.flush`, for the requests of the current connection."""
+        """Like `Connection.flush`, for the current connection. It does not cover earlier `unknown_sends`."""
         self._run_operation(self._reconnector.flush_requests(timeout))
 
     def join(self, group: str, *, timeout: float | None = None) -> None:

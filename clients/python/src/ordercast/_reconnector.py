@@ -212,32 +212,27 @@ class Reconnector:
     ) -> Operation:
         frame, deadline = _codec.encode_group_request(frame_type, group), get_deadline(timeout)
         memberships, call = self._memberships, self._calls.current
-        is_recorded = False
+        is_join, is_recorded = frame_type == _codec.JOIN, False
 
         def record_change() -> None:
             nonlocal is_recorded
             is_recorded = True
-            if frame_type == _codec.JOIN:
-                memberships.groups[group] = None
-            else:
+            if not is_join:
                 self._elections.remove_election(group)
-                memberships.groups.pop(group, None)
+            elif self._member is not None and not memberships.is_joined(group):
+                memberships.record_join(group)
+            memberships.record_change(group, is_join)
             on_change()
             self._calls.wake_waiters()
-
-        def record_request() -> None:
-            if frame_type == _codec.JOIN:
-                memberships.record_join(group)
-            record_change()
 
         # Changes keep their order without a connection too, because the next one starts from their result.
         yield from self.channel._wait_for_earlier_requests(deadline)
         self._require_open()
         # The daemon can refuse a repeated join although the connection stays a member.
-        while self._member is not None and not (frame_type == _codec.JOIN and group in memberships.groups):
+        while self._member is not None and not (is_join and memberships.is_joined(group)):
             channel = self.channel
             try:
-                return (yield from self._run_request(channel._write_request(frame, deadline, record_request)))
+                return (yield from self._run_request(channel._write_request(frame, deadline, record_change)))
             except NotConnectedError:
                 if is_recorded:
                     return

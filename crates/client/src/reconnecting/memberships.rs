@@ -4,14 +4,16 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use crate::Event;
+use crate::{Event, ViewCause};
 
 /// Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 const MAX_JOIN_WINDOW: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Memberships {
-    pub groups: BTreeSet<String>,
+    groups: BTreeSet<String>,
+    /// Those of `groups` with a refusal that can belong to the latest join or to an earlier one.
+    refused_groups: BTreeSet<String>,
     /// The groups that the current connection has yet to join, the next one last.
     pub pending_joins: Vec<String>,
     /// By group, the accepted joins whose view or refusal the application has not received.
@@ -26,6 +28,18 @@ impl Memberships {
         self.pending_joins = self.groups.iter().rev().cloned().collect();
         self.is_rejoining = !self.groups.is_empty();
         self.unanswered_joins.clear();
+        self.refused_groups.clear();
+    }
+
+    /// Whether the application's latest request for `group` is a join that is not known to be refused.
+    pub fn is_joined(&self, group: &str) -> bool {
+        self.groups.contains(group) && !self.refused_groups.contains(group)
+    }
+
+    /// Records a join or leave of the application, which no earlier refusal may undo.
+    pub fn record_change(&mut self, group: &str, is_join: bool) {
+        self.refused_groups.remove(group);
+        _ = if is_join { self.groups.insert(group.to_owned()) } else { self.groups.remove(group) };
     }
 
     /// The daemon has ended the connection as a slow reader.
@@ -41,7 +55,7 @@ impl Memberships {
         self.pending_joins.last().filter(|_| is_unpaced || self.unanswered_joins.len() < self.get_join_window())
     }
 
-    /// Records an accepted join. The connection must not be a member by its earlier requests.
+    /// Records a join that the current connection has accepted, or has failed to accept because it has ended.
     pub fn record_join(&mut self, group: String) {
         *self.unanswered_joins.entry(group).or_default() += 1;
     }
@@ -55,17 +69,20 @@ impl Memberships {
             }
             Event::JoinRefused { group, .. } => {
                 self.record_answer(group);
+                self.refused_groups.extend(self.groups.get(group).cloned());
                 group
             }
             // A refusal can overtake the views of an earlier join and leave.
             Event::View(view)
-                if view.cause.is_removal() && view.changed.iter().any(|member| member.connection_id == own_id) =>
+                if view.cause == ViewCause::Leave
+                    && view.changed.iter().any(|member| member.connection_id == own_id) =>
             {
                 &view.group
             }
             _ => return None,
         };
-        (!self.unanswered_joins.contains_key(group) && self.groups.remove(group)).then_some(group)
+        let is_refused = !self.unanswered_joins.contains_key(group) && self.refused_groups.remove(group);
+        (is_refused && self.groups.remove(group)).then_some(group)
     }
 
     fn get_join_window(&self) -> usize {

@@ -40,7 +40,7 @@ pub enum ReconnectingEvent {
     /// The next event of the current connection.
     Received(Event),
     /// The connection has ended. The application misses each group's events from here until its next own join view.
-    /// Of the sends with an id in `unknown_sends`, a prefix is delivered. Every earlier send is ordered.
+    /// Of the sends with an id in `unknown_sends`, a prefix is delivered. Every earlier send is ordered or denied.
     ConnectionLost { cause: Error, unknown_sends: Range<u64> },
     /// An attempt to connect failed, for another reason than the previous attempt. The attempts continue.
     ConnectFailed { cause: Error },

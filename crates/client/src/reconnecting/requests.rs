@@ -7,7 +7,7 @@ use ordercast_wire::lease::{GROUP_SUFFIX, MAX_LEASE, MIN_LEASE};
 use crate::connection::check_joinable_group;
 use crate::{Connection, Error, ReconnectingConnection, Result, Service, example};
 
-/// A lease that outlasts a reformation of the ring at the default `suspicion_timeout`, and fails over within 0.5 s.
+/// A lease that outlasts a reformation of an idle ring at the default `suspicion_timeout`, and fails over within 0.5 s.
 pub const DEFAULT_LEASE: Duration = Duration::from_millis(300);
 
 impl ReconnectingConnection {
@@ -46,7 +46,7 @@ impl ReconnectingConnection {
         }
     }
 
-    /// Like [`Connection::flush`], for the requests of the current connection.
+    /// Like [`Connection::flush`], for the requests of the current connection. It does not cover earlier `unknown_sends`.
     pub fn flush(&mut self, timeout: Option<Duration>) -> Result<()> {
         self.retry_refusals(timeout, |this| this.run_request(|connection| connection.flush(timeout)))
     }
@@ -127,16 +127,17 @@ while connection.get_fencing_token("dispatch").is_none() {
     fn change_membership(&mut self, group: &str, is_join: bool) -> Result<()> {
         check_joinable_group(group)?;
         // The daemon can refuse a repeated join although the connection stays a member.
-        if is_join && self.memberships.groups.contains(group) {
+        if is_join && self.memberships.is_joined(group) {
             return self.owner.require_owner();
         }
         match self.run_request(|connection| if is_join { connection.join(group) } else { connection.leave(group) }) {
-            Ok(()) if is_join => self.memberships.record_join(group.to_owned()),
             Ok(()) | Err(Error::NotConnected) => {}
             Err(error) => return Err(error),
         }
-        let groups = &mut self.memberships.groups;
-        _ = if is_join { groups.insert(group.to_owned()) } else { groups.remove(group) };
+        if is_join && self.connection.is_some() {
+            self.memberships.record_join(group.to_owned());
+        }
+        self.memberships.record_change(group, is_join);
         Ok(())
     }
 

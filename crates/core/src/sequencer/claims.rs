@@ -1,0 +1,114 @@
+//! The highest fencing token that a candidate of each election has claimed.
+//!
+//! A claim is a safe message, so every active daemon has its token before a term starts. Each daemon states its tokens at
+//! its next admission, and a generation orders nothing until it has admitted a majority. So tokens outlast a generation.
+
+use ordercast_wire::lease::LeaseMessage;
+use ordercast_wire::request::Content;
+use serde::{Deserialize, Serialize};
+
+use super::Sequencer;
+use crate::daemon_set::Slot;
+use crate::datagram::compute_digest;
+use crate::item::ClusterItem;
+use crate::routing::split_member;
+
+/// The year 4253 in microseconds. Above it a token rises only by steps of 1, so no message can exhaust the tokens.
+const MAX_CLOCK_TOKEN: u64 = 1 << 56;
+/// A request for admission carries the table, and must fit one datagram.
+const MAX_ENTRY_COUNT: usize = 8;
+
+type GroupDigest = [u8; 4];
+
+/// An upper bound of each election's tokens. The highest are separate, so that a clock that is ahead raises only the
+/// tokens of its own election.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TokenTable {
+    entries: Vec<(GroupDigest, u64)>,
+    /// The bound of every election without an entry. Each entry is higher.
+    shared_token: u64,
+}
+
+impl TokenTable {
+    pub fn get_highest_token(&self, group: &str) -> u64 {
+        self.find_token(compute_group_digest(group))
+    }
+
+    /// Raises the bound of each election to at least that in `other`. Returns whether any has risen.
+    pub fn merge_table(&mut self, other: &Self) -> bool {
+        let mut has_risen = other.shared_token > self.shared_token;
+        self.raise_shared_token(other.shared_token);
+        for &(digest, token) in &other.entries {
+            if token > self.find_token(digest) {
+                has_risen = true;
+                self.entries.retain(|entry| entry.0 != digest);
+                self.entries.push((digest, token));
+                if self.entries.len() > MAX_ENTRY_COUNT {
+                    self.raise_shared_token(self.entries.iter().map(|entry| entry.1).fold(token, u64::min));
+                }
+            }
+        }
+        has_risen
+    }
+
+    fn from_claim(group: &str, token: u64) -> Self {
+        Self { entries: vec![(compute_group_digest(group), token)], shared_token: 0 }
+    }
+
+    fn find_token(&self, digest: GroupDigest) -> u64 {
+        self.entries.iter().find(|entry| entry.0 == digest).map_or(self.shared_token, |entry| entry.1)
+    }
+
+    fn raise_shared_token(&mut self, token: u64) {
+        self.shared_token = self.shared_token.max(token);
+        self.entries.retain(|entry| entry.1 > token);
+    }
+}
+
+fn compute_group_digest(group: &str) -> GroupDigest {
+    (compute_digest(group.bytes()) as u32).to_le_bytes()
+}
+
+impl Sequencer {
+    /// `body` is that of a safe message, whose payload item must follow.
+    pub(super) fn record_claim(&mut self, body: &[u8]) {
+        let content = split_member(body).ok().and_then(|(_, reader)| Content::decode(reader.0).ok());
+        let Some((group, LeaseMessage { token, .. })) = content.and_then(LeaseMessage::decode_claim) else { return };
+        let claim = TokenTable::from_claim(group, token);
+        if token <= MAX_CLOCK_TOKEN.max(self.safe.tokens.get_highest_token(group) + 1)
+            && self.safe.tokens.merge_table(&claim)
+        {
+            self.emit_cluster_item(ClusterItem::FencingTokens(claim), None);
+        }
+    }
+
+    /// Sends the generation's tokens to a daemon that has just been admitted, or to every daemon if it has raised them.
+    pub(super) fn exchange_tokens(&mut self, slot: Slot) {
+        let stated_tokens = std::mem::take(&mut self.get_daemon_mut(slot).identity.fencing_tokens);
+        let has_risen = self.safe.tokens.merge_table(&stated_tokens);
+        if self.safe.tokens != TokenTable::default() {
+            self.emit_cluster_item(ClusterItem::FencingTokens(self.safe.tokens.clone()), (!has_risen).then_some(slot));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_table_covers_every_claim_and_keeps_an_outlier_separate() {
+        let claims = Vec::from_iter((1..100).map(|index| (format!("{index}#election"), index * 37 % 101)));
+        let mut tables = [TokenTable::from_claim("ahead#election", 1_000_000), TokenTable::default()];
+        for (index, (group, token)) in claims.iter().enumerate() {
+            tables[index % 2].merge_table(&TokenTable::from_claim(group, *token));
+        }
+        let [mut table, other_table] = tables;
+        assert!(table.merge_table(&other_table));
+        assert!(!table.merge_table(&other_table));
+        assert_eq!((table.entries.len(), table.get_highest_token("ahead#election")), (MAX_ENTRY_COUNT, 1_000_000));
+        for (group, token) in claims {
+            assert!((token..=100).contains(&table.get_highest_token(&group)), "{group}");
+        }
+    }
+}
