@@ -1,5 +1,6 @@
 //! `ordercast reload`.
 
+use std::fs;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -55,12 +56,27 @@ pub fn run_reload(args: ReloadArgs) -> anyhow::Result<()> {
 /// The file can be damaged, or have another `socket_path` for the next restart. The daemon that reads it must get the
 /// reload even then, because it reports the outcome to `wait`, `status` and `hosts`.
 fn find_daemon(config_path: &Path) -> anyhow::Result<SocketArgs> {
-    let daemon = ConfigSource::read_socket_path(config_path).map(|socket| SocketArgs { socket });
-    daemon.and_then(|daemon| daemon.query_status().map(|_| daemon)).or_else(|error| {
-        let absolute_path = ConfigSource::from_path(config_path).format_absolute_path();
+    let default_socket = ordercast::get_default_socket_path();
+    let absolute_path = ConfigSource::from_path(config_path).format_absolute_path();
+    let is_same_file = |path: &String| {
+        let real_paths = fs::canonicalize(path).ok().zip(fs::canonicalize(config_path).ok());
+        Some(path) == absolute_path.as_ref() || real_paths.is_some_and(|(first, second)| first == second)
+    };
+    let find_selected_daemon = || {
+        let daemon = SocketArgs { socket: ConfigSource::read_socket_path(config_path)? };
+        let other_path = daemon.query_status()?.config_path.filter(|path| !is_same_file(path));
+        // A file that has lost its `socket_path` selects the default socket.
+        match other_path.filter(|_| daemon.socket == default_socket) {
+            Some(path) => bail!("the daemon at {default_socket:?} reads {path:?}, and not {config_path:?}"),
+            None => Ok(daemon),
+        }
+    };
+    find_selected_daemon().or_else(|error| {
         let sockets = ConfigSource::recover_socket_path(config_path).into_iter();
-        (sockets.chain([ordercast::get_default_socket_path()]).map(|socket| SocketArgs { socket }))
-            .find(|daemon| daemon.query_status().is_ok_and(|report| report.config_path == absolute_path))
+        (sockets.chain([default_socket.clone()]).map(|socket| SocketArgs { socket }))
+            .find(|daemon| {
+                daemon.query_status().is_ok_and(|report| report.config_path.as_ref().is_some_and(is_same_file))
+            })
             .ok_or_else(|| error.context("no daemon was reloaded; if one runs, pass its socket as --socket"))
     })
 }

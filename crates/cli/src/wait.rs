@@ -61,6 +61,7 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     ensure!(host_count >= expected_count, "{host_count} listed hosts are active, expected {expected_count}");
     let retired_names = join_names(&status.retired_replicas);
     ensure!(retired_names.is_empty(), "these retired hosts are still replicas: {retired_names}");
+    ensure!(!status.has_retired_holder, "the replicas have not yet copied the payloads of the retired hosts");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
     ensure!(!status.is_ring_uneven, "the ring is not yet spread over the failure domains");
     if let Some(description) = describe_host_change(&status).or_else(|| describe_settings_change(&status)) {

@@ -367,6 +367,7 @@ impl Node {
                 .map(|(name, _)| name.clone()),
             ring: members.iter().map(|(name, _)| name.clone()).collect(),
             retired_replicas: replica_names.filter(|name| !is_listed(name)).cloned().collect(),
+            has_retired_holder: readiness.has_retired_holder,
             is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(eligible_count).max(1),
             is_ring_uneven: readiness.is_ring_uneven,
             replica_count: roles.len(),

@@ -58,6 +58,9 @@ pub struct Status {
     /// The ring members and followers that the cluster's host list lacks. Each keeps its role until it is replaced.
     #[serde(default)]
     pub retired_replicas: Vec<String>,
+    /// Whether the replicas have yet to confirm their copies of a retired host's payloads.
+    #[serde(default)]
+    pub has_retired_holder: bool,
     /// Whether the ring has `ring_size` members in `hosts`, or else every active daemon in `hosts` that is not `leaf_only`.
     pub is_ring_complete: bool,
     /// Whether one failure domain has half of the ring, and the ring can still be spread better.

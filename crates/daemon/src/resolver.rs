@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 
-use crate::config::{Endpoint, RESOLVER_THREAD_COUNT, resolve_endpoints};
+use crate::config::{Endpoint, LOOKUP_TIMEOUT, RESOLVER_THREAD_COUNT, resolve_endpoints};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 /// Applies during the first `URGENT_DURATION` of a need for lookups, so that a lasting fault does not overload DNS.
@@ -92,7 +92,8 @@ impl Resolver {
         let (lookup_sender, lookups) = mpsc::sync_channel(1);
         thread::Builder::new().name("resolver".to_owned()).spawn(move || {
             for requests in request_receiver {
-                let results = resolve_endpoints(&Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint)));
+                let results =
+                    resolve_endpoints(&Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint)), LOOKUP_TIMEOUT);
                 let lookups =
                     requests.into_iter().zip(results).map(|(request, candidates)| Lookup { request, candidates });
                 _ = lookup_sender.send(lookups.collect());

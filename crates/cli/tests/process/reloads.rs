@@ -48,10 +48,12 @@ fn daemon_learns_of_a_reload_whose_file_does_not_parse() {
 fn damaged_file_reloads_no_other_daemon() {
     let cluster = TestCluster::start(1, &[]);
     let path = cluster.directory.path().join("other.toml");
-    fs::write(&path, "na").unwrap();
-    let mut command = build_command(&["reload", "--config"]);
-    run_command(command.arg(&path).env("ORDERCAST_SOCKET", cluster.get_socket_path(0)), b"")
-        .expect_failure(&["no daemon was reloaded", "other.toml"]);
+    for text in ["na", ""] {
+        fs::write(&path, text).unwrap();
+        let mut command = build_command(&["reload", "--config"]);
+        run_command(command.arg(&path).env("ORDERCAST_SOCKET", cluster.get_socket_path(0)), b"")
+            .expect_failure(&["no daemon was reloaded", "other.toml"]);
+    }
 }
 
 #[test]

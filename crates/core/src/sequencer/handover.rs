@@ -76,6 +76,7 @@ impl Sequencer {
         (handover.round, handover.unconfirmed) = (handover.round + 1, self.replicas.all.clone());
         let progress_count = handover.progress_count;
         self.emit_handover_item(Some(progress_count), added);
+        self.update_readiness();
     }
 
     pub(super) fn record_handover_report(&mut self, report: HandoverReport) {
@@ -102,6 +103,7 @@ impl Sequencer {
         } else if handover.unconfirmed.is_empty() && self.has_enough_holders() {
             let former_holders = std::mem::take(&mut self.replicas.handover.former_holders);
             self.emit_handover_item(None, former_holders);
+            self.update_readiness();
         }
     }
 

@@ -16,6 +16,8 @@ pub(crate) struct Readiness {
     /// Whether an active daemon proposes other timeouts than the cluster's. Other protocol versions do not count,
     /// because a rollback is a valid state.
     pub has_other_proposal: bool,
+    /// Whether a payload may depend on a daemon that the host list lacks, which need not be a replica any longer.
+    pub has_retired_holder: bool,
 }
 
 impl Sequencer {
@@ -27,6 +29,8 @@ impl Sequencer {
             is_ring_uneven: self.is_ring_uneven(),
             has_other_proposal: iterate_active()
                 .any(|each| each.identity.proposal.target.get_timeouts() != current.get_timeouts()),
+            has_retired_holder: (self.all_daemons.iterate_slots())
+                .any(|slot| self.get_handover_progress(slot).is_some() && !self.get_daemon(slot).is_configured),
         };
         if std::mem::replace(&mut self.readiness, readiness) != readiness {
             self.emit_cluster_item(ClusterItem::Readiness(readiness), None);

@@ -13,8 +13,8 @@ pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
 /// While names wait for a thread, the number of threads doubles at this interval, because each lookup can take seconds.
 const THREAD_GROWTH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RESOLVER_THREAD_COUNT: usize = 256;
-/// For one list of names. A start resolves up to three lists, and systemd allows it 90 s.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+/// For one list of names. With a silent name server, a successful lookup can take 5 s for each search domain.
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 type LookupResult = anyhow::Result<Vec<SocketAddr>>;
 
@@ -64,14 +64,15 @@ impl Endpoint {
 }
 
 /// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`, or an error after `LOOKUP_TIMEOUT`.
-/// The lookups start in the order of `endpoints`.
-pub(crate) fn resolve_endpoints(endpoints: &[&Endpoint]) -> Vec<LookupResult> {
-    run_lookups(endpoints, LOOKUP_TIMEOUT, Endpoint::resolve_candidates)
+/// The lookups start in the order of `endpoints`. Once the first one has ended, the others have `grace_period` left.
+pub(crate) fn resolve_endpoints(endpoints: &[&Endpoint], grace_period: Duration) -> Vec<LookupResult> {
+    run_lookups(endpoints, LOOKUP_TIMEOUT, grace_period, Endpoint::resolve_candidates)
 }
 
 fn run_lookups(
     endpoints: &[&Endpoint],
     timeout: Duration,
+    grace_period: Duration,
     resolve: impl Fn(&Endpoint) -> LookupResult + Clone + Send + 'static,
 ) -> Vec<LookupResult> {
     let mut results = Vec::from_iter(endpoints.iter().map(|&each| each.is_literal().then(|| resolve(each))));
@@ -89,8 +90,12 @@ fn run_lookups(
             while take_request().is_some_and(|(index, endpoint)| sender.send((index, resolve(&endpoint))).is_ok()) {}
         })
     };
-    let (deadline, mut thread_count) = (Instant::now() + timeout, 0);
+    let started_at = Instant::now();
+    let (mut deadline, mut thread_count) = (started_at + timeout, 0);
     while missing_count > 0 && Instant::now() < deadline {
+        if results[0].is_some() {
+            deadline = deadline.min(Instant::now() + grace_period);
+        }
         let target_count = (2 * thread_count).clamp(RESOLVER_THREAD_COUNT, MAX_RESOLVER_THREAD_COUNT);
         let new_count = target_count.min(missing_count).saturating_sub(thread_count);
         thread_count += (0..new_count).take_while(|_| spawn_thread().is_ok()).count();
@@ -102,7 +107,7 @@ fn run_lookups(
             missing_count -= 1;
         }
     }
-    let build_error = || Err(anyhow!("the lookup has not ended within {timeout:?}"));
+    let build_error = || Err(anyhow!("the lookup has not ended within {}s", started_at.elapsed().as_secs()));
     results.into_iter().map(|result| result.unwrap_or_else(build_error)).collect()
 }
 
@@ -153,8 +158,20 @@ mod tests {
             }
             endpoint.resolve_candidates()
         };
-        let results = run_lookups(&Vec::from_iter(&endpoints), Duration::from_millis(10), resolve);
+        let results = run_lookups(&Vec::from_iter(&endpoints), Duration::from_millis(10), LOOKUP_TIMEOUT, resolve);
         assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [false, false, true]);
+        let timeout = Duration::from_secs(1 << 20);
+        let results = run_lookups(&Vec::from_iter(endpoints.iter().rev()), timeout, Duration::from_millis(10), resolve);
+        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, false]);
+    }
+
+    #[test]
+    fn first_lookup_can_outlast_the_grace_period() {
+        let resolve = |_: &Endpoint| {
+            thread::sleep(Duration::from_millis(100));
+            Ok(Vec::new())
+        };
+        assert!(run_lookups(&Vec::from_iter(&build_endpoints(2)), LOOKUP_TIMEOUT, Duration::ZERO, resolve)[0].is_ok());
     }
 
     #[test]
@@ -164,7 +181,7 @@ mod tests {
             barrier.wait();
             Ok(Vec::new())
         };
-        let results = run_lookups(&Vec::from_iter(&build_endpoints(100)), Duration::from_secs(60), resolve);
+        let results = run_lookups(&Vec::from_iter(&build_endpoints(100)), LOOKUP_TIMEOUT, LOOKUP_TIMEOUT, resolve);
         assert!(results.iter().all(Result::is_ok));
     }
 }

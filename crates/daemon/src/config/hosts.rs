@@ -4,6 +4,7 @@
 //! time: the host then has no address until the daemon resolves it again.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use hashbrown::HashMap;
@@ -12,6 +13,9 @@ use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
 use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
 use super::{ConfigFile, HostEntry};
+
+/// How long a start or reload waits for the other hosts' addresses once it has this daemon's. systemd allows it 90 s.
+const LOOKUP_GRACE_PERIOD: Duration = Duration::from_secs(15);
 
 /// What distinguishes this daemon from the others that read the same file.
 pub(super) struct Identity {
@@ -121,7 +125,8 @@ fn resolve_entries<'a>(
     let own_label = get_first_label(&own_name.map_or_else(read_host_name, |name| Ok(name.to_owned()))?);
     let mut lookup_order = Vec::from_iter(&mut entries);
     lookup_order.sort_by_key(|entry| get_first_label(entry.name) != own_label);
-    let results = resolve_endpoints(&Vec::from_iter(lookup_order.iter().map(|entry| &entry.endpoint)));
+    let results =
+        resolve_endpoints(&Vec::from_iter(lookup_order.iter().map(|entry| &entry.endpoint)), LOOKUP_GRACE_PERIOD);
     lookup_order.into_iter().zip(results).for_each(|(entry, candidates)| entry.candidates = candidates);
     Ok(entries)
 }

@@ -17,7 +17,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub(crate) use addresses::{Endpoint, RESOLVER_THREAD_COUNT, resolve_endpoints, select_reachable_address};
+pub(crate) use addresses::{
+    Endpoint, LOOKUP_TIMEOUT, RESOLVER_THREAD_COUNT, resolve_endpoints, select_reachable_address,
+};
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
 pub(crate) use hosts::is_local;

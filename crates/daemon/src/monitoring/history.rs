@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use ordercast_core::Time;
-use ordercast_core::status::{Event, Refusal};
+use ordercast_core::status::{DemotionReason, Event, Refusal};
 use tracing::{error, info, warn};
 
 use crate::admin::{DurationRecorder, RecentEvent, VariantName};
@@ -28,6 +28,10 @@ impl History {
         log_event(&event);
         if let Event::Removal { daemon, .. } = &event {
             self.removed_names.insert(daemon.clone());
+        }
+        // One change of `hosts` can demote dozens of followers, which must not displace the events of faults.
+        if matches!(event, Event::Demotion { reason: DemotionReason::Retired | DemotionReason::Surplus, .. }) {
+            return;
         }
         // A mismatch or a refusal recurs for as long as the peer runs, and must not displace the other events.
         if matches!(event, Event::ConfigMismatch { .. } | Event::Refusal(_)) {
@@ -94,5 +98,21 @@ fn log_event(event: &Event) {
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recent_events_omit_the_demotions_of_a_host_change() {
+        let mut history = History::default();
+        let build_event = |reason| Event::Demotion { daemon: "d1".to_owned(), reason };
+        for reason in [DemotionReason::Slow, DemotionReason::Retired, DemotionReason::Surplus] {
+            history.record_event(Time(0), build_event(reason));
+        }
+        let events = history.list_recent_events(Time(0)).into_iter().map(|recent| recent.event);
+        assert_eq!(Vec::from_iter(events), [build_event(DemotionReason::Slow)]);
     }
 }

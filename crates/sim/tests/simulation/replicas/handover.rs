@@ -112,6 +112,31 @@ fn retired_holders_hand_their_payloads_over() {
     backlog.assert_delivery();
 }
 
+/// The lower default of `replica_count` demotes the followers before their handover has ended.
+#[test]
+fn status_waits_for_retired_holders_that_are_no_longer_replicas() {
+    let mut simulation = Simulation::new(build_replica_parameters());
+    for host in 0..24 {
+        let tuning = &mut simulation.cluster.get_config_mut(host).tuning;
+        (tuning.replica_count, tuning.is_leaf_only) = (None, host >= REPLICA_COUNT);
+    }
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_cluster(simulation), 200);
+    let hosts = backlog.cluster.followers.clone();
+    let listed_hosts = Vec::from_iter((0..24).filter(|host| !hosts.contains(host)));
+    let capacity = LinkCapacity { bytes_per_microsecond: 5, transmit_queue_bytes: 256 << 10 };
+    backlog.cluster.inject_fault(Fault::SlowLink(hosts.clone(), capacity));
+    let observer = backlog.cluster.ring[0];
+    for host in 0..24 {
+        backlog.cluster.simulation.cluster.change_hosts(host, &listed_hosts, &Vec::from_iter(0..24)).unwrap();
+    }
+    backlog.cluster.simulation.wait_until("the status allows the next step", 8 * SECOND, |cluster| {
+        let status = cluster.get_status(observer);
+        status.is_host_list_current && status.retired_replicas.is_empty() && !status.has_retired_holder
+    });
+    backlog.cluster.inject_fault(Fault::PowerLoss(hosts));
+    backlog.assert_delivery();
+}
+
 /// Only 14 hosts can be replicas, and those include [`DOMAIN_HOSTS`]. `first_host_count` hosts start before the others.
 fn start_with_minority_domain(first_host_count: usize) -> ReplicaCluster {
     let mut simulation = Simulation::new(build_replica_parameters());
