@@ -1,12 +1,16 @@
 //! Keeps the daemon's own delay from counting against a client's receive limit.
 //!
 //! After a pause or a partition, the missed events arrive at the speed of the link, which no reader has to match.
+//! So do the sends that another daemon has accepted during its own.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
+use ordercast_wire::event::{MESSAGE_FRAME, Message};
+use ordercast_wire::frame::split_frame;
 
 use super::Clients;
 use super::connection::Connection;
@@ -42,9 +46,52 @@ pub struct CatchUp {
     delivered_at: Time,
     /// The value of the clients' counter at `updated_at`.
     delivered_count: u64,
+    /// By daemon name. Each suspension or resumption removes the expired entries.
+    delayed_origins: HashMap<String, DelayedOrigin>,
+    /// The latest `delayed_until` of these.
+    origins_delayed_until: Time,
+}
+
+/// A daemon whose clients' sends have waited for a suspension. They arrive within the same time after its resumption.
+#[derive(Default)]
+struct DelayedOrigin {
+    suspended_at: Option<Time>,
+    /// The end of the catch-up after the last resumptions.
+    catch_up_until: Time,
+    delayed_until: Time,
 }
 
 impl CatchUp {
+    /// Whether a fault of this daemon or of the sender's can have delayed `frame`.
+    #[inline]
+    pub fn is_frame_delayed(&self, now: Time, frame: &[u8]) -> bool {
+        self.is_active || (now < self.origins_delayed_until && self.has_delayed_origin(now, frame))
+    }
+
+    #[cold]
+    fn has_delayed_origin(&self, now: Time, frame: &[u8]) -> bool {
+        let Ok((MESSAGE_FRAME, body)) = split_frame(frame) else { return false };
+        let names = Message::decode(body).ok().and_then(|message| message.sender.name.split_once('@'));
+        let origin = names.and_then(|(_, daemon_name)| self.delayed_origins.get(daemon_name));
+        origin.is_some_and(|origin| now < origin.delayed_until)
+    }
+
+    /// Follows the `record_fault` for a suspension or resumption of `daemon_name`.
+    fn update_origin(&mut self, now: Time, daemon_name: &str, is_suspended: bool, removal_timeout: Duration) {
+        let origin = self.delayed_origins.entry_ref(daemon_name).or_default();
+        if is_suspended {
+            (origin.suspended_at, origin.delayed_until) = (Some(now), self.fault.end);
+        } else {
+            // The fault began before the suspension.
+            let delay = now - origin.suspended_at.take().unwrap_or(now) + MAX_STALL_DELAY;
+            origin.catch_up_until = origin.catch_up_until.max(now + delay.min(removal_timeout));
+            origin.delayed_until = origin.catch_up_until;
+        }
+        self.delayed_origins.retain(|_, origin| now < origin.delayed_until);
+        self.origins_delayed_until =
+            self.delayed_origins.values().map(|origin| origin.delayed_until).fold(now, Time::max);
+    }
+
     fn record_fault(&mut self, now: Time, removal_timeout: Duration) {
         self.fault = now..now + MAX_CATCH_UP_FACTOR * removal_timeout;
     }
@@ -83,8 +130,9 @@ impl Clients {
         let (Event::Suspension { daemon, .. } | Event::Resumption { daemon }) = event else { return };
         let catch_up = &mut self.catch_up;
         catch_up.record_fault(self.now, self.options.removal_timeout);
+        let is_suspended = matches!(event, Event::Suspension { .. });
+        catch_up.update_origin(self.now, daemon, is_suspended, self.options.removal_timeout);
         if *daemon == self.options.daemon_name {
-            let is_suspended = matches!(event, Event::Suspension { .. });
             catch_up.suspended_until = if is_suspended { catch_up.fault.end } else { self.now };
         }
         catch_up.update_activity(self.now);
@@ -109,6 +157,11 @@ impl BacklogAllowance {
     pub fn add_catch_up_frame(&mut self, frame_bytes: usize) {
         self.catch_up_bytes += frame_bytes;
         self.lowest_backlog = None;
+    }
+
+    /// Covers the frames that were still in the daemon when the reader had emptied its queue.
+    pub fn cover_withheld_bytes(&mut self, withheld_bytes: usize) {
+        self.catch_up_bytes = self.catch_up_bytes.max(withheld_bytes);
     }
 }
 

@@ -15,7 +15,7 @@ use rustix::io::ioctl_fionread;
 use super::catch_up::BacklogAllowance;
 use super::client_socket::ClientSocket;
 use super::credit::RequestCredit;
-use super::deferred::MIN_RETRY_INTERVAL;
+use super::deferred::{MIN_RETRY_INTERVAL, SHARING_UNREAD_BYTES};
 use super::denials::AccessState;
 use super::input::{Input, InputError};
 use super::output::Output;
@@ -65,6 +65,8 @@ pub struct Connection {
     pub ended_at: Time,
     /// The delay of the next copy to a blocked queue.
     pub retry_interval: Duration,
+    /// While the daemon prefers shared frames, a queue with this many unread bytes is blocked.
+    pub sharing_limit_bytes: usize,
     pub is_copy_queued: bool,
     pub is_removal_queued: bool,
     pub is_in_run_queue: bool,
@@ -116,6 +118,7 @@ impl Connection {
             read_at: None,
             ended_at: Time::NEVER,
             retry_interval: MIN_RETRY_INTERVAL,
+            sharing_limit_bytes: SHARING_UNREAD_BYTES,
             is_copy_queued: false,
             is_removal_queued: false,
             is_in_run_queue: false,

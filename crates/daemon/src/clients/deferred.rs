@@ -27,8 +27,8 @@ const COPY_SLICE_BYTES: usize = 128 << 10;
 const HIGH_PENDING_BYTES: usize = 2 << 20;
 /// Above this total, it is [`CopyBacklog::Full`].
 const MAX_PENDING_BYTES: usize = 32 << 20;
-/// While [`Clients::prefers_shared_frames`], a queue with this many unread bytes is blocked.
-const SHARING_UNREAD_BYTES: usize = 256 << 10;
+/// The initial value of a connection's `sharing_limit_bytes`.
+pub const SHARING_UNREAD_BYTES: usize = 256 << 10;
 /// A shared-memory client does not report that it has read, so the copy to a blocked queue is tried again. The interval
 /// doubles from the first value to the second, and starts again when the reader has emptied its queue.
 pub const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
@@ -37,14 +37,15 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 impl Clients {
     /// Whether copies of a backlog could take the memory that the shared frames need.
     #[inline]
-    fn prefers_shared_frames(&self) -> bool {
+    pub(super) fn prefers_shared_frames(&self) -> bool {
         self.catch_up.is_active || self.get_receive_memory_bytes() > self.options.limits.receive_budget_bytes / 2
     }
 
     /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
     #[inline]
     pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
-        let (prefers_shared_frames, is_large) = (self.prefers_shared_frames(), frame.len() > SMALL_FRAME_BYTES);
+        let prefers_shared_frames = self.prefers_shared_frames() || self.catch_up.is_frame_delayed(self.now, frame);
+        let is_large = frame.len() > SMALL_FRAME_BYTES;
         let connection = &mut self.connections[key];
         if connection.output.is_closed() {
             return Ok(true);
@@ -73,7 +74,7 @@ impl Clients {
                     return Ok(false);
                 }
                 let limit_bytes =
-                    if prefers_shared_frames { limit_bytes.min(SHARING_UNREAD_BYTES) } else { limit_bytes };
+                    if prefers_shared_frames { limit_bytes.min(connection.sharing_limit_bytes) } else { limit_bytes };
                 match events.queue.push(frame, &[], limit_bytes) {
                     Err(QueueError::Full) => {
                         connection.deferred.set_blocked(true);
@@ -98,7 +99,7 @@ impl Clients {
         if is_queue && output_bytes > 0 && output_bytes + frame.len() > limit_bytes {
             connection.deferred.set_blocked(true);
         }
-        if self.catch_up.is_active {
+        if self.catch_up.is_frame_delayed(self.now, frame) {
             connection.allowance.add_catch_up_frame(frame.len());
         } else if !connection.deferred.is_blocked() {
             connection.allowance.copy_delay_bytes += frame.len();
@@ -191,6 +192,13 @@ impl Clients {
             if connection.deferred.is_blocked() {
                 connection.deferred.set_blocked(false);
                 connection.read_at = Some(self.now);
+                if is_empty {
+                    // A client that polls has found no further event, although these were due.
+                    let withheld_bytes = connection.deferred.get_byte_count();
+                    connection.allowance.cover_withheld_bytes(withheld_bytes);
+                    connection.sharing_limit_bytes =
+                        connection.receive_limit_bytes.min(connection.sharing_limit_bytes + withheld_bytes);
+                }
             }
             if is_empty {
                 connection.retry_interval = MIN_RETRY_INTERVAL;
@@ -220,7 +228,9 @@ impl Clients {
         let is_fragment = offset > 0 || ((is_at_limit || has_many_copies) && events.can_fragment(frame_bytes));
         let unread_bytes = events.queue.get_queued_bytes();
         // The queue of an ended connection outlives the daemon, and its deferred frames do not.
-        if (prefers_shared_frames && connection.phase == Phase::Session && unread_bytes >= SHARING_UNREAD_BYTES)
+        if (prefers_shared_frames
+            && connection.phase == Phase::Session
+            && unread_bytes >= connection.sharing_limit_bytes)
             || (is_at_limit && !uses_reserve && !events.has_retained_space(frame_bytes, is_fragment))
         {
             return Ok(None);

@@ -15,9 +15,10 @@ use super::input::Input;
 use super::output::Output;
 use super::socket_buffer::{ENLARGED_BUFFER_BYTES, enlarge_buffer};
 
-/// The events before a notice that the client has not caused stay in the daemon for at least this long.
-const MIN_NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
-/// They also stay for this long after each read. A library reads 64 KiB at once, however slowly its caller receives.
+/// How often the daemon checks whether a client has read events that precede its notice.
+const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Unless the client has caused the notice, they stay in the daemon for this long after its last read, or else after
+/// the session's end. A library reads 64 KiB at once, however slowly its caller receives.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// They are discarded after this long in any case, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -96,7 +97,7 @@ impl Clients {
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
         connection.ended_at = self.now;
-        self.end_connection(key, MIN_NOTICE_TIMEOUT);
+        self.end_connection(key, READ_CHECK_INTERVAL);
     }
 
     /// Handles the deadline of a connection of which only the last output remains.
@@ -106,10 +107,10 @@ impl Clients {
             self.copy_frames(key);
             let connection = &self.connections[key];
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
-            let deadline = read_at.map_or(self.now, |time| time + READ_TIMEOUT);
+            let deadline = read_at.unwrap_or(connection.ended_at) + READ_TIMEOUT;
             let timeout = deadline.min(connection.ended_at + MAX_NOTICE_TIMEOUT) - self.now;
             if !timeout.is_zero() {
-                return self.end_connection(key, timeout.min(MIN_NOTICE_TIMEOUT));
+                return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));
             }
         }
         self.connections[key].close_output();
@@ -185,9 +186,13 @@ impl Clients {
         if connection.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes {
             connection.read_at = Some(self.now);
         }
+        // Kernel memory beyond half of the budget is reserved for clients that read.
+        let limits = &self.options.limits;
+        let max_kernel_bytes =
+            if connection.read_at.is_some() { limits.get_max_queue_bytes() } else { limits.receive_budget_bytes / 2 };
         if output.has_backlog()
             && connection.extra_socket_bytes == 0
-            && self.receive_charge.kernel_bytes + ENLARGED_BUFFER_BYTES <= self.options.limits.receive_budget_bytes / 2
+            && self.receive_charge.kernel_bytes + ENLARGED_BUFFER_BYTES <= max_kernel_bytes
         {
             connection.extra_socket_bytes = enlarge_buffer(&connection.stream)?;
             output.write_backlog(&connection.stream)?;

@@ -12,11 +12,12 @@ use anyhow::Context;
 use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{self, AddressFamily, Backlog, MsgFlags, Shutdown, SockFlag, SockType, UnixAddr};
-use ordercast_core::Time;
+use ordercast_core::{ConnectError, Time};
 use ordercast_shm::DaemonChannel;
 use ordercast_wire::handshake::{Answer, RejectReason};
 
 use super::client_socket::ClientSocket;
+use super::connection::Phase;
 use super::{Clients, LISTENER_TOKEN};
 
 /// How long the listener is ignored after `accept` has failed.
@@ -41,6 +42,11 @@ fn create_socket() -> nix::Result<OwnedFd> {
 
 fn read_file_id(path: &Path) -> io::Result<(u64, u64)> {
     fs::symlink_metadata(path).map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
+/// An empty socket has room for `frame`, so this fails only if the client has left.
+fn send_rejection(stream: &ClientSocket, frame: &[u8]) {
+    let _ = socket::send(stream.as_raw_fd(), frame, MsgFlags::MSG_NOSIGNAL);
 }
 
 /// Removes the socket file of a process that no longer listens. Any other file is an error.
@@ -109,19 +115,24 @@ impl Listener {
         }
     }
 
+    /// Sends `frame` to at most `max_count` connections of the accept backlog, and returns their number.
+    fn reject_waiting_connections(&mut self, frame: &[u8], max_count: u64) -> u64 {
+        self.reserved_descriptor = None;
+        let mut rejection_count = 0;
+        while rejection_count < max_count
+            && let Ok(Some(stream)) = self.accept_stream()
+        {
+            send_rejection(&stream, frame);
+            rejection_count += 1;
+        }
+        rejection_count
+    }
+
     /// Rejects waiting connections with `error` as the cause, and backs off. Returns how many it rejected.
     pub fn reject_and_back_off(&mut self, error: &io::Error, epoll: &Epoll, now: Time) -> u64 {
         let message = format!("the daemon cannot accept a connection: {error}");
         let frame = Answer::Reject { reason: RejectReason::ResourceLimit, message: &message }.encode();
-        self.reserved_descriptor = None;
-        let mut rejection_count = 0;
-        while rejection_count < MAX_REJECTION_COUNT
-            && let Ok(Some(stream)) = self.accept_stream()
-        {
-            // A new socket has room for the frame, so only a client that has already left makes this fail.
-            let _ = socket::send(stream.as_raw_fd(), &frame, MsgFlags::MSG_NOSIGNAL);
-            rejection_count += 1;
-        }
+        let rejection_count = self.reject_waiting_connections(&frame, MAX_REJECTION_COUNT);
         self.reserved_descriptor = create_socket().ok();
         self.set_interest(epoll, EpollFlags::empty());
         self.resume_at = now + BACKOFF_INTERVAL;
@@ -149,11 +160,22 @@ impl Clients {
     }
 }
 
-impl Drop for Listener {
+/// Removes the socket file, and rejects every connection that still awaits its first answer.
+impl Drop for Clients {
     fn drop(&mut self) {
         // The path may belong to a successor by now.
-        if self.has_own_file() {
-            let _ = fs::remove_file(&self.path);
+        if self.listener.has_own_file() {
+            let _ = fs::remove_file(&self.listener.path);
+        }
+        // After this the accept backlog cannot grow.
+        _ = socket::shutdown(self.listener.socket.as_raw_fd(), Shutdown::Both);
+        let frame =
+            Answer::Reject { reason: RejectReason::Stopping, message: &ConnectError::Stopping.to_string() }.encode();
+        self.listener.reject_waiting_connections(&frame, u64::MAX);
+        for (_, connection) in &self.connections {
+            if matches!(connection.phase, Phase::Handshake | Phase::Query { .. }) {
+                send_rejection(&connection.stream, &frame);
+            }
         }
     }
 }

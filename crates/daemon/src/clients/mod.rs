@@ -295,11 +295,14 @@ impl Clients {
             }
         }
         let end_key = self.sweep_key.saturating_sub(MAX_FLUSH_COUNT);
-        let initial_bytes = self.get_receive_memory_bytes();
+        let (initial_bytes, prefers_shared_frames) = (self.get_receive_memory_bytes(), self.prefers_shared_frames());
         while self.sweep_key > end_key && self.get_receive_memory_bytes() + MAX_RELEASE_BYTES > initial_bytes {
             self.sweep_key -= 1;
             let key = self.sweep_key;
             let Some(connection) = self.connections.get_mut(key) else { continue };
+            if !prefers_shared_frames {
+                connection.sharing_limit_bytes = deferred::SHARING_UNREAD_BYTES;
+            }
             connection.release_idle_memory();
             connection.update_charge(&mut self.receive_charge);
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {

@@ -4,13 +4,15 @@ mod fixture;
 mod receiving;
 mod writing;
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use ordercast_core::{Node, Time};
-use ordercast_wire::handshake::{Hello, Opening, Transport};
+use ordercast_wire::handshake::{Answer, Hello, Opening, RejectReason, Transport};
 
-use super::{Clients, Phase};
+use self::fixture::Fixture;
+use super::{ClientLimits, Clients, Phase};
 use crate::ConfigSource;
 
 #[test]
@@ -36,4 +38,21 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
     clients.serve_connection(1, &mut node);
     assert_eq!(clients.connections[1].phase, Phase::Handshake);
     assert!(clients.connections[0].disconnect_cause.is_some());
+}
+
+#[test]
+fn exit_rejects_incomplete_handshakes_and_the_accept_backlog() {
+    let mut fixture = Fixture::new(ClientLimits::default());
+    let socket_path = fixture.clients.options.socket_path.clone();
+    let accepted_stream = UnixStream::connect(&socket_path).unwrap();
+    fixture.run_iterations(Duration::ZERO);
+    let waiting_stream = UnixStream::connect(&socket_path).unwrap();
+    drop(fixture.clients);
+    for mut stream in [accepted_stream, waiting_stream] {
+        let mut frame = Vec::new();
+        stream.read_to_end(&mut frame).unwrap();
+        let answer = Answer::decode(&frame);
+        assert!(matches!(answer, Ok(Answer::Reject { reason: RejectReason::Stopping, .. })), "{answer:?}");
+    }
+    assert!(!socket_path.exists());
 }

@@ -16,6 +16,8 @@ use crate::clients::{ClientLimits, Clients};
 pub const TRANSPORTS: [Transport; 2] = [Transport::Socket, Transport::SharedMemory];
 /// On both sides of the size from which a socket gets fragments.
 pub const PAYLOAD_SIZES: [usize; 2] = [1000, 40_000];
+/// The daemon of every message's sender.
+pub const ORIGIN_NAME: &str = "origin";
 
 pub struct Fixture {
     pub clients: Clients,
@@ -100,7 +102,7 @@ impl Fixture {
         self.position += 1;
         write_frame(&mut frame, MESSAGE_FRAME, |output| {
             output.extend_from_slice(&self.position.to_le_bytes());
-            Member { connection_id: 1, is_suspended: false, name: "sender@daemon" }.write(output);
+            Member { connection_id: 1, is_suspended: false, name: &format!("sender@{ORIGIN_NAME}") }.write(output);
             Content::write(output, Service::Agreed, &["g"], &payload);
         });
         for reader in readers {

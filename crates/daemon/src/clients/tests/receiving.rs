@@ -108,6 +108,26 @@ fn evicted_readers_that_stay_open_cost_others_neither_their_connection_nor_their
     }
 }
 
+#[test]
+fn evicted_readers_that_stay_open_do_not_evict_a_polling_reader() {
+    for (transport, poll_bytes) in
+        [(Transport::Socket, 120_000), (Transport::SharedMemory, 600_000), (Transport::SharedMemory, 1_600_000)]
+    {
+        let mut fixture = create_fixture(2 * MIB, 32 * MIB);
+        let mut stalled_readers = fixture.connect_readers(Transport::SharedMemory, 10);
+        fixture.deliver_messages(&mut stalled_readers, 1000, 3 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        for _ in 0..40 {
+            fixture.deliver_messages(&mut readers, 1000, poll_bytes);
+            fixture.run_iterations(SECOND / 4);
+            assert!(fixture.is_connected(&readers[0]), "transport = {transport}, poll_bytes = {poll_bytes}");
+            readers[0].receive_messages(u64::MAX).unwrap();
+            fixture.run_iterations(Duration::from_millis(2));
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+    }
+}
+
 fn report_suspension(fixture: &mut Fixture, daemon: &str) {
     fixture
         .clients
@@ -189,6 +209,32 @@ fn burst_after_a_stall_is_a_catch_up_only_after_a_fault() {
     }
 }
 
+#[test]
+fn burst_is_a_catch_up_only_just_after_the_resumption_of_its_origin() {
+    for_each_variant(|transport, payload_bytes| {
+        for (daemon, delay_s, is_catch_up) in [(ORIGIN_NAME, 1, true), (ORIGIN_NAME, 6, false), ("other", 1, false)] {
+            let mut fixture = create_fixture(MIB, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 1);
+            // The deliveries never stall.
+            let mut deliver_steadily = |fixture: &mut Fixture, duration_s| {
+                for _ in 0..10 * duration_s {
+                    fixture.deliver_message(&mut readers, 8);
+                    fixture.run_iterations(SECOND / 10);
+                }
+            };
+            report_suspension(&mut fixture, daemon);
+            deliver_steadily(&mut fixture, 4);
+            fixture.clients.handle_cluster_event(&Event::Resumption { daemon: daemon.into() });
+            deliver_steadily(&mut fixture, delay_s);
+            fixture.deliver_messages(&mut readers, payload_bytes, 4 * MIB);
+            assert_eq!(fixture.is_connected(&readers[0]), is_catch_up, "daemon = {daemon}, delay_s = {delay_s}");
+            if is_catch_up {
+                fixture.drain_reader(&mut readers[0]);
+            }
+        }
+    });
+}
+
 /// Ends a socket reader that has a backlog of 2 MB, and receives one message of 1,000 bytes per `interval`.
 /// Returns its received count, and when the daemon could exit.
 fn stop_with_backlog(interval: Duration) -> (u64, Duration) {
@@ -212,5 +258,20 @@ fn stop_waits_for_a_reader_while_it_reads_and_has_a_bound() {
         assert_eq!(stop_with_backlog(Duration::from_millis(interval_ms)).0, 2000, "interval_ms = {interval_ms}");
     }
     let [slow_duration, idle_duration] = [SECOND / 15, 1000 * SECOND].map(|interval| stop_with_backlog(interval).1);
-    assert_eq!((slow_duration.as_secs(), idle_duration.as_secs()), (60, 2));
+    assert_eq!((slow_duration.as_secs(), idle_duration.as_secs()), (60, 10));
+}
+
+#[test]
+fn stop_waits_for_the_first_read_of_a_backlog() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        deliver_catch_up(&mut fixture, &mut readers, 1000);
+        fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
+        (0..9).for_each(|_| fixture.run_iterations(SECOND));
+        while readers[0].receive_messages(u64::MAX).is_ok() {
+            fixture.run_iterations(Duration::from_millis(2));
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+    }
 }
