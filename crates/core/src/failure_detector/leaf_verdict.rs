@@ -32,6 +32,10 @@ pub(super) struct Congestion {
     pub is_cause_shared: bool,
 }
 
+fn has_lost_data(context: &Context, stream: &DaemonStream) -> bool {
+    stream.channel.sender.lost_at.is_some_and(|time| context.now - time < context.get_duration(Timeouts::MAX_LATE_GAP))
+}
+
 /// Returns the acknowledgement delay above which a daemon is late. `other_delay` is the mean peak delay of the others.
 pub(super) fn compute_late_threshold(
     context: &Context,
@@ -45,11 +49,7 @@ pub(super) fn compute_late_threshold(
         path_delay = path_delay.min(context.get_duration(Timeouts::MAX_PATH_DELAY));
     }
     // Most losses are repaired quickly, but a leaf with many has a long tail.
-    let has_lost_data = stream
-        .channel
-        .sender
-        .lost_at
-        .is_some_and(|time| context.now - time < context.get_duration(Timeouts::MAX_LATE_GAP));
+    let has_lost_data = has_lost_data(context, stream);
     context.get_duration(if has_lost_data { Timeouts::LOSSY_LATE_MARGIN } else { Timeouts::LATE_MARGIN })
         + path_delay
         + 2 * other_delay
@@ -130,9 +130,9 @@ fn update_late_period(context: &Context, stream: &mut DaemonStream, threshold: D
     if check_lateness(context, stream, threshold) {
         stream.late_period.get_or_insert(now..now).end = now;
     }
-    stream.late_period.take_if(|period| {
-        now - period.end > context.get_duration(Timeouts::MAX_LATE_GAP) || period.start < stream.timers_started_at
-    });
+    // While the losses continue, only chance separates the slow repairs.
+    let max_gap = context.get_duration(Timeouts::MAX_LATE_GAP) * if has_lost_data(context, stream) { 2 } else { 1 };
+    stream.late_period.take_if(|period| now - period.end > max_gap || period.start < stream.timers_started_at);
     stream.late_period.as_ref().map_or(Duration::ZERO, |period| period.end - period.start)
 }
 

@@ -61,22 +61,37 @@ struct Report {
     number: u64,
     /// The last period with an unusual load, and with samples from that load.
     load_period: Range<Time>,
+    /// A `send_rate` that it has had in that period without a queue, after a whole window of pings, and the highest since.
+    steady_rates: Option<(u32, u32)>,
     /// Since when the score has been above the threshold.
     excess_since: Option<Time>,
     is_slow: bool,
 }
 
 impl Report {
-    fn record_unusual_load(&mut self, context: &Context) {
-        let start = if self.load_period.contains(&context.now) { self.load_period.start } else { context.now };
-        self.load_period = start..context.now + context.get_duration(Timeouts::PING_WINDOW);
+    fn record_unusual_load(&mut self, context: &Context, tolerated_delay: Duration) {
+        let (now, window) = (context.now, context.get_duration(Timeouts::PING_WINDOW));
+        if !self.load_period.contains(&now) {
+            (self.load_period.start, self.steady_rates) = (now, None);
+        }
+        self.load_period.end = now + window;
+        let LatenessReport { sustained, send_rate, .. } = self.lateness;
+        if let Some((_, peak_rate)) = &mut self.steady_rates {
+            *peak_rate = send_rate.max(*peak_rate);
+        } else if now - self.load_period.start >= window
+            && Duration::from_micros(sustained.delay_us.into()) <= tolerated_delay / 2
+        {
+            self.steady_rates = Some((send_rate, send_rate));
+        }
     }
 
     /// A burst explains any queue, and a lasting load a short one. Neither explains a loss without a queue.
     fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration) -> bool {
         let delay = Duration::from_micros(self.lateness.sustained.delay_us.into());
         let is_burst = context.now - self.load_period.start < context.get_duration(Timeouts::MAX_LOAD_BURST);
+        // A load that has caused no queue explains none, until it rises by a quarter.
         self.load_period.contains(&context.now)
+            && self.steady_rates.is_none_or(|(steady_rate, peak_rate)| peak_rate - steady_rate > steady_rate / 4)
             && delay > tolerated_delay / 2
             && (is_burst || delay < context.get_duration(Timeouts::LOADED_LATENESS))
     }
@@ -139,7 +154,7 @@ impl SlowReplicaDetector {
                     || 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
                         > USUAL_RATE_PERCENT * u64::from(median_rate)
                 {
-                    report.record_unusual_load(context);
+                    report.record_unusual_load(context, tolerated_delay);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
