@@ -94,8 +94,9 @@ fn majority_keeps_ordering_through_120_partitions() {
     println!("the longest wait was {:?}", measure_wait_through_120_partitions());
 }
 
+/// Bug 418. While the quorum depends on resumed daemons, the ring waits one lease for each.
 #[test]
-#[ignore = "a known miss: while the quorum depends on resumed daemons, the ring waits one lease for each"]
+#[should_panic(expected = "a message waited")]
 fn waits_through_120_partitions_are_under_1_s() {
     let max_wait = measure_wait_through_120_partitions();
     assert!(max_wait < SECOND, "a message waited {max_wait:?}");

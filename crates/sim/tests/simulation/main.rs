@@ -30,6 +30,7 @@ mod member_replacement;
 mod membership_failures;
 mod network_failures;
 mod omitted_pauses;
+mod open_bugs;
 mod quorum_lease;
 mod random_delays;
 mod record_forwarding;

@@ -1,0 +1,150 @@
+//! Expected failures. Each test asserts the correct behaviour, which an open bug violates. See `journal/bug-*.md`.
+
+use std::time::Duration;
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, parse_host_name};
+
+use crate::quorum_lease::send_periodically;
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+
+/// Starts a cluster for each of several seeds, so that a change of timing does not hide a bug.
+fn start_clusters(parameters: Parameters) -> impl Iterator<Item = LoadedCluster> {
+    (0..8).map(move |seed| LoadedCluster::start_default(Parameters { seed, ..parameters.clone() }))
+}
+
+fn build_uniform_delay(min: Duration, max: Duration) -> Fault {
+    Fault::Links(vec![LinkRule::impair_all(Filter::All, Impairment::Delay { probability: 1.0, min, max })])
+}
+
+/// Bug 417. The longer timeout must be ordered under the lease that the slow rotation never renews.
+#[test]
+#[should_panic(expected = "the ring orders nothing after the reload")]
+fn reload_of_a_longer_timeout_repairs_a_slow_ring() {
+    let mut parameters = build_parameters(9);
+    parameters.settings.commit_copies = 1;
+    for mut loaded in start_clusters(parameters) {
+        loaded.simulation.get_workload_mut().mean_interval = SECOND;
+        for _ in 0..40 {
+            loaded.simulation.cluster.inject_fault(build_uniform_delay(MILLISECOND, MILLISECOND));
+            loaded.simulation.run_for(100 * MILLISECOND);
+        }
+        for &host in &loaded.ring {
+            let cluster = &mut loaded.simulation.cluster;
+            cluster.reload_settings(host, |config| config.settings.suspicion_timeout *= 5).unwrap();
+        }
+        let senders = send_periodically(&mut loaded.simulation, &loaded.ring, 100 * MILLISECOND);
+        loaded.simulation.run_for(20 * SECOND);
+        let cluster = &loaded.simulation.cluster;
+        let is_ordered = cluster.is_open(senders[0]) && cluster.get_unconfirmed_count(senders[0]) == 0;
+        assert!(is_ordered, "the ring orders nothing after the reload");
+    }
+}
+
+/// Bug 417. A leaf needs longer than this `removal_timeout` to leave its upstream.
+#[test]
+#[should_panic(expected = "but no fault explains it")]
+fn short_removal_timeout_disconnects_no_leaf_of_a_faulty_upstream() {
+    let mut parameters = build_ring_parameters(12, 3);
+    parameters.settings.removal_timeout = 300 * MILLISECOND;
+    for mut loaded in start_clusters(parameters) {
+        let upstream = loaded.simulation.cluster.get_upstream(*loaded.leaves.last().unwrap()).unwrap();
+        let rule = LinkRule::impair_outbound(&[upstream], Filter::Kind("StreamDown"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
+        assert!(loaded.finish_run().list_disconnected_hosts().iter().all(|&host| host == upstream));
+    }
+}
+
+/// Bug 417. The daemon remains in its generation until `removal_timeout` has passed.
+#[test]
+#[should_panic(expected = "the new client was disconnected")]
+fn daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client() {
+    for mut loaded in start_clusters(build_ring_parameters(5, 3)) {
+        let paused_host = loaded.leaves[1];
+        let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(vec![paused_host]));
+        loaded.simulation.cluster.restart_daemons(&[&loaded.ring[..], &loaded.leaves[..1]].concat());
+        loaded.simulation.run_for(5 * SECOND);
+        loaded.simulation.cluster.heal_fault(pause);
+        loaded.simulation.run_for(SECOND);
+        let client = loaded.simulation.cluster.connect_client(paused_host, "new").unwrap();
+        loaded.simulation.run_for(15 * SECOND);
+        assert!(loaded.simulation.cluster.is_open(client), "the new client was disconnected");
+    }
+}
+
+/// Bug 419. The first daemons to stall cannot be distinguished from paused ones.
+#[test]
+#[should_panic(expected = "faults on {} suspended or excluded")]
+fn stalls_of_every_host_suspend_no_daemon() {
+    for mut loaded in start_clusters(build_parameters(12)) {
+        let pattern =
+            StallPattern { run_time: Duration::ZERO..=SECOND, stall_time: 50 * MILLISECOND..=200 * MILLISECOND };
+        loaded.run_fault(Fault::Stalls(Vec::from_iter(0..12), pattern), 2 * SECOND);
+        loaded.finish_run().assert_only_affected(&[]);
+    }
+}
+
+/// Bug 419. A daemon that awaits a payload of the paused holders is suspended.
+#[test]
+#[should_panic(expected = "suspended or excluded")]
+fn pause_of_holders_suspends_no_other_daemon() {
+    let mut parameters = build_ring_parameters(24, 3);
+    parameters.tuning.replica_count = Some(12);
+    for mut loaded in start_clusters(parameters) {
+        let followers = loaded.simulation.cluster.list_hosts_with_role(Role::Replica);
+        let workload = loaded.simulation.get_workload_mut();
+        (workload.mean_interval, workload.min_payload_bytes) = (MILLISECOND / 10, 2000);
+        // The pushes to the ring are lost shortly before the pause.
+        let loss = LinkRule::impair_inbound(&loaded.ring, Filter::Kind("Link"), BLOCKED);
+        loaded.run_fault(Fault::Noise(vec![loss]), 60 * MILLISECOND);
+        loaded.simulation.get_workload_mut().mean_interval = MILLISECOND;
+        loaded.run_fault(Fault::Pause(followers.clone()), 2 * SECOND);
+        loaded.finish_run().assert_only_affected(&followers);
+    }
+}
+
+/// Bug 419. The failure detector measures the loss of pings only.
+#[test]
+#[should_panic(expected = "the lossy member is still on the ring")]
+fn member_that_loses_half_of_its_entries_leaves_the_ring() {
+    for mut loaded in start_clusters(build_parameters(12)) {
+        let member = loaded.ring[4];
+        let rule = LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), Impairment::Loss(0.5));
+        loaded.run_fault(Fault::Links(vec![rule]), 5 * SECOND);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        assert!(!ring.contains(&member), "the lossy member is still on the ring");
+    }
+}
+
+/// Bug 419. The round trip slightly exceeds `suspicion_timeout`.
+#[test]
+#[should_panic(expected = "suspended or excluded")]
+fn crash_at_a_long_round_trip_suspends_no_other_daemon() {
+    let mut parameters = build_ring_parameters(20, 3);
+    (parameters.network.delay, parameters.network.jitter) = (55 * MILLISECOND, 5 * MILLISECOND);
+    for mut loaded in start_clusters(parameters) {
+        let member = loaded.ring[1];
+        loaded.run_fault(Fault::Crash(vec![member]), 5 * SECOND);
+        loaded.finish_run().assert_only_affected(&[member]);
+    }
+}
+
+/// Bug 702. Each new upstream of the crashed daemon measures `removal_timeout` from zero.
+#[test]
+#[should_panic(expected = "the crashed daemon was not removed within 11 s")]
+fn rolling_restart_does_not_postpone_the_removal_of_a_crashed_daemon() {
+    for mut loaded in start_clusters(build_ring_parameters(7, 3)) {
+        let crashed_host = loaded.leaves[3];
+        let deadline = loaded.simulation.cluster.get_time() + 11 * SECOND;
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_host]));
+        for member in loaded.ring.clone() {
+            loaded.simulation.run_for(1500 * MILLISECOND);
+            loaded.run_fault(Fault::Stop(vec![member]), SECOND);
+        }
+        loaded.simulation.run_for(deadline - loaded.simulation.cluster.get_time());
+        let is_removed = loaded.simulation.cluster.events.iter().any(
+            |reported| matches!(&reported.event, Event::Removal { daemon, .. } if parse_host_name(daemon) == crashed_host),
+        );
+        assert!(is_removed, "the crashed daemon was not removed within 11 s");
+    }
+}

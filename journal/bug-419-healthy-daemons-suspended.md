@@ -1,0 +1,17 @@
+# 419: healthy daemons are suspended, and a lossy member stays
+
+**Open.** No fix was tried after 1f108d6 for the cases below, except for the burst (`bug-665-saturated-member-replaced.md`).
+
+**Found by** a review of the journal's known limits, and by a run of `workloads/torvane-faults.toml` in which a pause suspended another daemon.
+
+The tests are expected failures of the simulator suite, in `open_bugs.rs` unless another module is named.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| Stalls of 50 to 200 ms on every host suspend or exclude a daemon. | The first stall cannot be distinguished from a pause. | `stalls_of_every_host_suspend_no_daemon` |
+| A pause of holders suspends other daemons. In the test, the ring members receive no payload for 60 ms, and then all 9 followers pause. Each of the other 15 daemons is suspended or excluded. | They await payloads that only paused daemons have. | `pause_of_holders_suspends_no_other_daemon` |
+| At a round trip of about 115 ms, a member's crash suspends or excludes a healthy daemon. | The round trip exceeds `suspicion_timeout`. | `crash_at_a_long_round_trip_suspends_no_other_daemon` |
+| A member that loses half of its entries, but no pings, stays on the ring. | The failure detector measures only pings. | `member_that_loses_half_of_its_entries_leaves_the_ring` |
+| A burst that fills every member's link replaces a healthy member, with 3 of 29 seeds. | Its queue stays longer than the others'. | `bursts::burst_replaces_no_member_with_any_seed` |
+
+**Parts without a test.** On slow or loaded links, the waits after a failure exceed the documented ones (`failover.md`), and the audit's `degraded.toml` has failed on a loaded machine (`core-structure.md`). Neither was rerun.
