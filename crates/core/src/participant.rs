@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
 use crate::delivery::Delivery;
 use crate::discovery::send_probe;
+use crate::failure_detector::RecordStallDetector;
 use crate::founder_load::scale_request_interval;
 use crate::host_list::HostList;
 use crate::item_recovery::ItemRecovery;
@@ -35,6 +36,7 @@ pub(crate) struct Participant {
     pub replica: Replica,
     pub delivery: Delivery,
     item_recovery: ItemRecovery,
+    record_stall: RecordStallDetector,
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
@@ -93,6 +95,7 @@ impl Participant {
             applicant: applicant.clone(),
             delivery: Delivery::new(HostList::new(&config.hosts), applicant.proposal),
             item_recovery: ItemRecovery::default(),
+            record_stall: RecordStallDetector::default(),
             uplink: None,
             is_uplink_local: false,
             is_reported_suspended: false,
@@ -205,6 +208,7 @@ impl Participant {
             return Ok(());
         }
         (self.heard_at, self.is_reported_suspended) = (context.now, header.watermark.is_suspended != 0);
+        self.record_stall.record_watermark(header.watermark.next_origin_seq.get());
         uplink.handle_datagram(context, header, body)
     }
 
@@ -393,6 +397,11 @@ impl Participant {
             uplink.send_data(context);
             uplink.poll_timers(context);
         }
+        let is_served = self.has_quorum()
+            && !self.is_uplink_local
+            && context.now - self.heard_at < context.config.settings.removal_timeout / 2;
+        self.is_removed |=
+            self.record_stall.check_timeout(context, clients.origin.next_seq, self.is_reported_suspended, is_served);
         self.poll_origin_requests(context, clients);
         self.poll_requests(context);
         let member_epoch = self.replica.get_member().map(|member| member.ring.config.epoch);

@@ -192,6 +192,8 @@ pub(crate) enum ControlRecord {
     /// Removes ended connections from some more of their groups.
     ContinueDepartures,
     ReportHandover(HandoverReport),
+    /// Lets the daemons' past failures count less.
+    DecayFailureCounts,
 }
 
 impl ControlRecord {

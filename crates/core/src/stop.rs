@@ -139,6 +139,10 @@ impl Lifecycle {
             if let Some(progress_at) = replacement_progress_at {
                 return context.check_deadline(requested_at.max(progress_at) + context.config.settings.removal_timeout);
             }
+            // The other daemons report a failure unless the request is ordered.
+            if state.is_some_and(|state| !state.ends_quorum) {
+                return context.check_deadline(requested_at + context.config.settings.removal_timeout);
+            }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
             let is_last = state.is_some_and(|state| state.running_count == 0);
             let timeout =

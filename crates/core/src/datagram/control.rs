@@ -172,6 +172,16 @@ pub(crate) enum Control {
     ItemChunk(ItemChunk),
 }
 
+impl Control {
+    /// Returns the result of `build` for the padding with which its datagram has `datagram_bytes`.
+    pub fn build_padded(datagram_bytes: usize, build: impl Fn(Vec<u8>) -> Self) -> Self {
+        // The datagram's kind takes one byte.
+        let (body_bytes, mut encoded) = (datagram_bytes - 1, Vec::new());
+        super::append_encoded(&mut encoded, &build(vec![0; body_bytes]));
+        build(vec![0; 2 * body_bytes - encoded.len()])
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RingMessage {
     Token(Box<Token>),

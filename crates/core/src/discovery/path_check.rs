@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::context::Context;
-use crate::datagram::{Control, append_encoded};
+use crate::datagram::Control;
 
 const SAMPLE_COUNT: usize = 5;
 
@@ -33,10 +33,8 @@ impl PathCheck {
 
     pub fn send_probes(&mut self, context: &mut Context) {
         self.round_count += 1;
-        let build_probe = |byte_count| Control::PathProbe { is_reply: false, padding: vec![0; byte_count] };
-        // The datagram's kind takes one byte.
-        let (body_bytes, mut encoded) = (context.config.settings.max_datagram_bytes - 1, Vec::new());
-        append_encoded(&mut encoded, &build_probe(body_bytes));
-        context.broadcast_control(&self.silent_addresses, &build_probe(2 * body_bytes - encoded.len()));
+        let build_probe = |padding| Control::PathProbe { is_reply: false, padding };
+        let probe = Control::build_padded(context.config.settings.max_datagram_bytes, build_probe);
+        context.broadcast_control(&self.silent_addresses, &probe);
     }
 }

@@ -25,10 +25,8 @@ const IGNORED_ROUND_COUNT: usize = 20;
 const MIN_RECENT_ROUND_COUNT: usize = 5;
 /// Each ordered item allows one round, up to this many in advance, so that little traffic causes few pings.
 const MAX_CREDIT: u64 = 20;
-/// A lossy link can spare small datagrams.
-const PADDING_BYTES: usize = 1250;
-/// An upper bound on the rest of a ping.
-const HEADER_BYTES: usize = 32;
+/// A lossy link can spare small datagrams, so a ping fills one. Jumbo frames would cost too much bandwidth.
+const MAX_PING_BYTES: usize = 1500;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ping {
@@ -72,6 +70,10 @@ pub(crate) struct LatenessReport {
     pub typical: Lateness,
     /// What the replica has recently sent, in bytes per millisecond.
     pub send_rate: u32,
+}
+
+fn get_ping_bytes(context: &Context) -> usize {
+    context.config.settings.max_datagram_bytes.min(MAX_PING_BYTES)
 }
 
 /// Returns the mean over a full window of `values`, without the run of `ignored_count` that has the largest sum.
@@ -174,10 +176,10 @@ impl LatenessMeter {
             peer.samples.extend(samples.clone());
             peer.samples.drain(..peer.samples.len().saturating_sub(WINDOW_ROUND_COUNT));
         }
-        let padding = vec![0; PADDING_BYTES.min(context.config.settings.max_datagram_bytes - HEADER_BYTES)];
+        let build_ping = |padding| Control::Ping(Ping { is_reply: false, number: self.number, padding });
+        let ping = Control::build_padded(get_ping_bytes(context), build_ping);
         let destinations = Vec::from_iter(self.peers.iter().map(|each| each.peer.address));
-        context
-            .broadcast_control(&destinations, &Control::Ping(Ping { is_reply: false, number: self.number, padding }));
+        context.broadcast_control(&destinations, &ping);
         self.due_at = (self.credit > 0).then_some(now + interval);
         context.wake_at(context.now + interval);
         true
@@ -230,7 +232,7 @@ impl LatenessMeter {
         // Retransmissions are no load that would move with the role. Each has about the size of a ping.
         let counters = &context.counters;
         let repeated_count = counters.channel_retransmission_count + counters.entry_retransmission_count;
-        let repeated_bytes = repeated_count * PADDING_BYTES as u64;
+        let repeated_bytes = repeated_count * get_ping_bytes(context) as u64;
         let pushed_bytes = context.output.get_pushed_bytes() as i64 - repeated_bytes as i64;
         let (reported_at, reported_bytes) = self.reported;
         if now - reported_at < context.get_duration(Timeouts::LATENESS_REPORT_INTERVAL) {

@@ -145,10 +145,11 @@ pub(super) fn assess_suspended_daemon(
     stall_time: Duration,
 ) -> LeafVerdict {
     let now = context.now;
-    let failure_count = sequencer.get_daemon(stream.attachment.slot).failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
-    // Only a daemon that was late, or has failed often, must do better than an active one.
+    let daemon = sequencer.get_daemon(stream.attachment.slot);
+    let failure_count = daemon.failure_count.min(MAX_BACKOFF_FAILURE_COUNT);
+    // Only a daemon that was suspended as late must do better than an active one.
     let threshold = match failure_count {
-        MAX_BACKOFF_FAILURE_COUNT => late_threshold * 3 / 4,
+        MAX_BACKOFF_FAILURE_COUNT if daemon.was_late => late_threshold * 3 / 4,
         _ => late_threshold.max(context.get_duration(Timeouts::NORMAL_LAG)),
     };
     stream.late_period = None;

@@ -5,6 +5,7 @@ mod leaf_detector;
 mod leaf_verdict;
 mod payload_wait;
 mod progress_tracker;
+mod record_stall;
 mod silence_history;
 mod slow_replica;
 mod stalled_member;
@@ -12,6 +13,7 @@ mod state_change_batcher;
 
 pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
+pub(crate) use record_stall::RecordStallDetector;
 pub(crate) use silence_history::SilenceHistory;
 pub(crate) use slow_replica::SlowReplicaDetector;
 pub(crate) use stalled_member::StalledMemberDetector;

@@ -53,6 +53,8 @@ pub(crate) struct Demotions {
     replacements: Option<Backoff>,
     /// By incarnation, the time of each recently failed check before a promotion, and whether the daemon answered.
     failed_checks: HashMap<u64, (Time, bool)>,
+    /// When the failure counts were last due to decay.
+    decayed_at: Option<Time>,
 }
 
 impl Demotions {
@@ -78,6 +80,16 @@ impl Demotions {
 
     pub fn can_replace_member(&self, context: &Context, is_new_member: bool) -> bool {
         !is_new_member || self.replacements.as_ref().is_none_or(|backoff| backoff.has_ended(context, u32::MAX))
+    }
+
+    /// Returns whether the daemons' `failure_count` is due to be halved.
+    pub fn check_decay(&mut self, now: Time, sequencer: &Sequencer) -> bool {
+        let decayed_at = self.decayed_at.get_or_insert(now);
+        if now - *decayed_at < BACKOFF_EXPIRY {
+            return false;
+        }
+        *decayed_at = now;
+        sequencer.iterate_active_daemons().any(|(_, daemon)| daemon.failure_count > 0)
     }
 
     pub fn has_recent_failure(&self, now: Time) -> bool {

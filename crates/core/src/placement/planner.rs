@@ -158,6 +158,9 @@ impl Planner {
         if context.check_interval(&mut self.sample_at, circulation.get_token_timeout(context)) {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
+        if self.demotions.check_decay(context.now, sequencer) {
+            upstream.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
+        }
         let retired = self.retirements.list_due_slots(context, sequencer);
         let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
         // A former follower keeps its payloads until the other replicas have copied them.

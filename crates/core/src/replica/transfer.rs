@@ -244,7 +244,7 @@ impl Transfer {
 }
 
 /// Continues the export at the pace of the fastest learner. Each learner gets its snapshot once it has nearly loaded the
-/// present table. Returns the size of the new chunks.
+/// present table. An export that would never end at that pace runs ahead of all. Returns the size of the new chunks.
 pub(crate) fn poll_export(
     context: &mut Context,
     ring: &Ring,
@@ -252,8 +252,9 @@ pub(crate) fn poll_export(
     transfers: &mut [Transfer],
 ) -> usize {
     let waiting = transfers.iter_mut().filter(|transfer| transfer.consumed_seq.is_none());
-    let waiting =
-        Vec::from_iter(waiting.map(|transfer| (transfer.count_unloaded_bytes() < MAX_GROUP_BACKLOG_BYTES, transfer)));
+    let is_diverging = replicated.sequencer.is_export_diverging();
+    let has_loaded = |transfer: &Transfer| is_diverging || transfer.count_unloaded_bytes() < MAX_GROUP_BACKLOG_BYTES;
+    let waiting = Vec::from_iter(waiting.map(|transfer| (has_loaded(transfer), transfer)));
     if waiting.is_empty() {
         replicated.sequencer.end_export();
     }

@@ -53,6 +53,8 @@ pub(crate) struct Daemon {
     pub is_suspect: bool,
     /// Suspensions and demotions, from which the backoffs derive.
     pub failure_count: u32,
+    /// Whether its last suspension was for lateness or loss, and not for silence.
+    pub was_late: bool,
     /// Acknowledgements while it was suspended. Each shows that it is catching up, or is current.
     pub ack_count: u64,
     pub next_origin_seq: u64,
@@ -184,6 +186,7 @@ impl Sequencer {
             attachment_number: 0,
             is_suspect: false,
             failure_count: 0,
+            was_late: false,
             ack_count: 0,
             next_origin_seq: identity.first_origin_seq,
             descriptor_end_seq: 0,
@@ -275,6 +278,8 @@ impl Sequencer {
                 StateChange::Suspend(reason) => {
                     self.suspended_daemons.insert(slot);
                     self.demote_daemon(slot, false);
+                    self.get_daemon_mut(slot).was_late =
+                        matches!(reason, SuspensionReason::Lagging | SuspensionReason::LargeDatagramsLost);
                     // A late daemon is often on time for a moment, so it starts with the longest backoff.
                     if reason == SuspensionReason::Lagging {
                         let daemon = self.get_daemon_mut(slot);
@@ -325,6 +330,13 @@ impl Sequencer {
     pub(super) fn demote_daemon(&mut self, slot: Slot, is_slow: bool) {
         self.get_daemon_mut(slot).failure_count += 1;
         self.effects.changes.push(Change::Demoted { slot, is_slow });
+    }
+
+    /// Halves the `failure_count` of each active daemon.
+    pub(super) fn decay_failure_counts(&mut self) {
+        for slot in Vec::from_iter(self.iterate_active_daemons().map(|(slot, _)| slot)) {
+            self.get_daemon_mut(slot).failure_count /= 2;
+        }
     }
 
     pub(super) fn begin_stop(&mut self, slot: Slot) {

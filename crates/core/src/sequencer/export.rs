@@ -17,18 +17,37 @@ use crate::routing::GroupName;
 /// A chunk ends with the group that reaches this size.
 const CHUNK_BYTES: usize = 32 << 10;
 const MAX_CHUNKS_PER_STEP: usize = 4;
+const MAX_STEP_DOUBLING_COUNT: u32 = 8;
 
+#[derive(Default)]
 pub(super) struct Export {
     /// `None` after the first pass.
     cursor: Option<GroupCursor>,
     /// The groups that were changed, created or removed after the export last encoded them, or before it has.
     changed_names: BTreeSet<GroupName>,
+    /// The number of groups in the present pass over `changed_names`, and how many of them remain.
+    pass_count: usize,
+    remaining_count: usize,
+    /// The passes that have not halved `changed_names`. Each doubles the size of a step.
+    failed_pass_count: u32,
+}
+
+impl Export {
+    fn take_changed_name(&mut self) -> Option<GroupName> {
+        if self.remaining_count == 0 {
+            let count = self.changed_names.len();
+            self.failed_pass_count += u32::from(self.pass_count > 0 && count > self.pass_count / 2);
+            (self.pass_count, self.remaining_count) = (count, count);
+        }
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        self.changed_names.pop_first()
+    }
 }
 
 impl Sequencer {
     /// Returns the number of groups.
     pub fn begin_export(&mut self) -> usize {
-        self.export = Some(Export { cursor: Some(self.groups.create_cursor()), changed_names: BTreeSet::new() });
+        self.export = Some(Export { cursor: Some(self.groups.create_cursor()), ..Export::default() });
         self.groups.count_groups()
     }
 
@@ -38,6 +57,11 @@ impl Sequencer {
 
     pub fn is_exporting(&self) -> bool {
         self.export.is_some()
+    }
+
+    /// Whether the groups change about as fast as the learners load them. The export must then not wait for those.
+    pub fn is_export_diverging(&self) -> bool {
+        self.export.as_ref().is_some_and(|export| export.failed_pass_count > 0)
     }
 
     /// Call it at each change of a group.
@@ -52,13 +76,13 @@ impl Sequencer {
     pub fn continue_export(&mut self) -> (Vec<Bytes>, bool) {
         let export = self.export.as_mut().expect("an export is in progress");
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
-        while chunks.len() < MAX_CHUNKS_PER_STEP {
+        while chunks.len() < MAX_CHUNKS_PER_STEP << export.failed_pass_count.min(MAX_STEP_DOUBLING_COUNT) {
             let unvisited_name = export.cursor.as_mut().and_then(|cursor| self.groups.advance_cursor(cursor));
             match &unvisited_name {
                 Some(name) => _ = export.changed_names.remove(name),
                 None => export.cursor = None,
             }
-            let Some(name) = unvisited_name.or_else(|| export.changed_names.pop_first()) else {
+            let Some(name) = unvisited_name.or_else(|| export.take_changed_name()) else {
                 chunks.extend((!chunk.is_empty()).then(|| chunk.into()));
                 return (chunks, true);
             };

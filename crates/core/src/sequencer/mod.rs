@@ -280,6 +280,7 @@ impl Sequencer {
             ControlRecord::RingChange(change) => self.change_ring(change),
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
+            ControlRecord::DecayFailureCounts => self.decay_failure_counts(),
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),

@@ -81,6 +81,7 @@ struct DaemonFormat {
     attachment_number: u64,
     is_suspect: bool,
     failure_count: u32,
+    was_late: bool,
     ack_count: u64,
     next_origin_seq: u64,
     descriptor_end_seq: u64,

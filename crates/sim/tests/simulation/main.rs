@@ -43,6 +43,7 @@ mod slow_catch_up;
 mod slow_links;
 mod slow_members;
 mod snapshots;
+mod stalled_recovery;
 mod support;
 mod timeout_changes;
 #[cfg(feature = "next-version")]

@@ -270,7 +270,8 @@ fn leaf_whose_records_miss_its_upstream_resumes_under_another() {
 fn leaf_whose_records_miss_every_upstream_stays_suspended() {
     for delay in [MILLISECOND / 5, 5 * MILLISECOND] {
         let mut parameters = build_parameters(12);
-        parameters.network.delay = delay;
+        // After `removal_timeout`, the leaf's clients get a notice.
+        (parameters.network.delay, parameters.settings.removal_timeout) = (delay, 16 * SECOND);
         let mut loaded = LoadedCluster::start_default(parameters);
         let leaf = loaded.leaves[1];
         let rule = LinkRule::impair_outbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
