@@ -119,6 +119,8 @@ pub(crate) enum ClusterItem {
     Readiness(Readiness),
     /// To a former holder, at each change of its [`Sequencer::get_handover_progress`](crate::sequencer::Sequencer).
     Handover(Option<u64>),
+    /// Every active daemon has its items up to this position. Only to the origins of the safe messages among those.
+    Acknowledged(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -110,6 +110,9 @@ impl Lifecycle {
             Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,
             _ => NoticeReason::NoQuorum,
         };
+        if reason == NoticeReason::DaemonStopped {
+            self.clients.release_confirmations(context.output, u64::MAX);
+        }
         self.clients.end_clients(context.output, reason);
         self.phase = Phase::Stopped;
     }

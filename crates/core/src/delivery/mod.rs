@@ -322,6 +322,7 @@ impl Delivery {
             }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::Handover(progress) => self.handover_progress = progress,
+            ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event

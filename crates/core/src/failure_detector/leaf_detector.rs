@@ -136,7 +136,7 @@ impl LeafFailureDetector {
 
     /// Whether a safe message waits for an acknowledgement that this member has.
     pub fn has_urgent_acks(&self, sequencer: &Sequencer, streams: &Streams) -> bool {
-        let Some(awaited) = sequencer.safe.get_awaited_positions() else { return false };
+        let Some(awaited) = sequencer.safe.get_urgent_positions() else { return false };
         streams.as_slice().iter().any(|stream| {
             stream.reported_position < *awaited.end()
                 && stream.acked_position >= (stream.reported_position + 1).max(*awaited.start())

@@ -148,7 +148,7 @@ impl Feeds {
     /// Whether a control record cannot wait for the next periodic one.
     pub fn has_control_records(&self, sequencer: &Sequencer) -> bool {
         let ControlRecords { acks, requests } = &self.control_records;
-        !requests.is_empty() || (!acks.is_empty() && sequencer.safe.get_awaited_positions().is_some())
+        !requests.is_empty() || (!acks.is_empty() && sequencer.safe.get_urgent_positions().is_some())
     }
 
     pub fn take_control_records(&mut self) -> Vec<ControlRecord> {

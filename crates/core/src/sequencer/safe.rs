@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Sequencer;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
-use crate::item::SAFE_PAYLOAD_ITEM;
+use crate::item::{ClusterItem, SAFE_PAYLOAD_ITEM};
 use crate::record::RecordType;
 use crate::routing::Route;
 
@@ -43,6 +43,8 @@ pub(crate) struct SafeMessages {
     waiting_records: HashMap<(Slot, u64), VecDeque<Vec<WaitingRecord>>>,
     /// The payloads of the waiting descriptors.
     waiting_payloads: HashSet<PayloadId>,
+    /// The position and the origin of each released message that some active daemon has not acknowledged. Ascending.
+    unacknowledged: VecDeque<(u64, Slot)>,
 }
 
 impl SafeMessages {
@@ -70,7 +72,16 @@ impl SafeMessages {
         Some(self.unreleased.front()?.required_position..=self.unreleased.back()?.required_position)
     }
 
+    /// Likewise, with the positions whose acknowledgement confirms a released message to its sender.
+    pub fn get_urgent_positions(&self) -> Option<RangeInclusive<u64>> {
+        let released =
+            self.unacknowledged.front().zip(self.unacknowledged.back()).map(|(first, last)| first.0..=last.0);
+        let ranges = released.into_iter().chain(self.get_awaited_positions());
+        ranges.reduce(|first, second| *first.start().min(second.start())..=*first.end().max(second.end()))
+    }
+
     pub(super) fn discard_origin(&mut self, slot: Slot, incarnation: u64) {
+        self.unacknowledged.retain(|&(_, origin)| origin != slot);
         self.unreleased.retain(|message| message.origin != slot);
         self.waiting_records.retain(|(origin, _), _| *origin != slot);
         self.waiting_payloads.retain(|id| id.incarnation != incarnation);
@@ -112,7 +123,18 @@ impl Sequencer {
         }
     }
 
+    /// Tells the origins that every active daemon has their messages. Only then may a `flush` return: the failure of most
+    /// ring members can destroy every copy of a release that has reached the origin alone.
+    fn confirm_safe_messages(&mut self) {
+        let count = self.safe.unacknowledged.partition_point(|&(position, _)| position <= self.acked_floor);
+        if count > 0 {
+            let origins = self.safe.unacknowledged.drain(..count).map(|(_, origin)| origin).collect();
+            self.emit_cluster_item_to(ClusterItem::Acknowledged(self.acked_floor), origins);
+        }
+    }
+
     pub(super) fn release_safe_messages(&mut self) {
+        self.confirm_safe_messages();
         while self.has_quorum
             && self.safe.unreleased.front().is_some_and(|message| message.required_position <= self.acked_floor)
         {
@@ -135,6 +157,7 @@ impl Sequencer {
             }
             // Origins validate their records, and every member skips a malformed one alike.
             let _ = self.order_record(origin, RecordType::Message, body, Some(id));
+            self.safe.unacknowledged.push_back((self.position, origin));
             for record in waiting_records {
                 match record {
                     WaitingRecord::Inline(record_type, body) => _ = self.order_record(origin, record_type, body, None),

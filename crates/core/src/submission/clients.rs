@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use hashbrown::HashMap;
 use ordercast_wire::event::{Member, NoticeReason, ViewCause};
 use ordercast_wire::limits::{DIRECT_ADDRESS_PREFIX, MAX_GROUP_NAME_BYTES};
-use ordercast_wire::request::Request;
+use ordercast_wire::request::{Request, Service};
 use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
@@ -48,6 +48,7 @@ const MAX_DISCONNECT_COUNT: usize = 1024;
 #[derive(Clone, Copy)]
 struct RequestHeader {
     record_type: RecordType,
+    is_safe: bool,
     cost_bytes: u32,
     charge: Option<Charge>,
     /// See [`estimate_work`].
@@ -73,6 +74,8 @@ pub(crate) struct Connection {
     name: Box<str>,
     /// Present while it has unordered joins or leaves.
     changes: Option<Box<PendingChanges>>,
+    /// Its elements of [`Clients::withheld_confirmations`].
+    withheld_count: usize,
     has_submitted: bool,
     disconnect_cause: Option<ViewCause>,
 }
@@ -147,6 +150,9 @@ pub(crate) struct Clients {
     pub first_id: u64,
     id_count: u64,
     windows: SharedWindows,
+    /// The ordered requests that are safe messages, or follow one of their connection: the position that every active daemon
+    /// must first acknowledge, the connection's id and the cost. Each connection's send window bounds its share.
+    withheld_confirmations: VecDeque<(u64, u64, u32)>,
     /// The ended connections without an unordered request. They share the next disconnect record.
     waiting_disconnects: VecDeque<(u64, ViewCause)>,
     /// The connections in unordered disconnect records.
@@ -176,6 +182,7 @@ impl Clients {
             first_id,
             id_count: 0,
             windows: SharedWindows::default(),
+            withheld_confirmations: VecDeque::new(),
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
             pending_bytes: 0,
@@ -247,6 +254,7 @@ impl Clients {
             paced_until: None,
             name: name.into(),
             changes: None,
+            withheld_count: 0,
             has_submitted: false,
             disconnect_cause: None,
         };
@@ -310,6 +318,7 @@ impl Clients {
         self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader {
             record_type,
+            is_safe: matches!(request, Request::Send(content) if content.service == Service::Safe),
             cost_bytes: request.get_cost_bytes() as u32,
             charge,
             work,
@@ -379,7 +388,14 @@ impl Clients {
             let connection = self.connections.get_mut(id).expect("a connection outlives its disconnect");
             connection.submitted.push_back((
                 origin_seq,
-                RequestHeader { record_type, cost_bytes, charge: None, work: 0, submitted_at: self.caller_time },
+                RequestHeader {
+                    record_type,
+                    is_safe: false,
+                    cost_bytes,
+                    charge: None,
+                    work: 0,
+                    submitted_at: self.caller_time,
+                },
             ));
         }
         self.submitted_disconnect_count += ids.len();
@@ -429,7 +445,11 @@ impl Clients {
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
         connection.work_window.confirm_request(request.work, self.position);
         let paced_until = connection.paced_until;
-        if let Some(client) = connection.client {
+        if connection.client.is_some() && (request.is_safe || connection.withheld_count > 0) {
+            connection.withheld_count += 1;
+            let position = if request.is_safe { self.position } else { 0 };
+            self.withheld_confirmations.push_back((position, connection_id, request.cost_bytes));
+        } else if let Some(client) = connection.client {
             output.confirm_request(client, request.cost_bytes as usize);
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
             self.waiting_disconnects.push_back((connection_id, cause));
@@ -442,6 +462,20 @@ impl Clients {
             self.windows.paced_connections.remove(&(time, connection_id));
             self.submit_held_requests(connection_id);
         }
+    }
+
+    /// Confirms the safe messages up to `acked_position` to their clients, with the requests that follow them.
+    pub fn release_confirmations(&mut self, output: &mut dyn Output, acked_position: u64) {
+        while let Some(&(position, connection_id, cost_bytes)) = self.withheld_confirmations.front()
+            && position <= acked_position
+        {
+            self.withheld_confirmations.pop_front();
+            if let Some(connection) = self.connections.get_mut(&connection_id) {
+                connection.withheld_count -= 1;
+                connection.client.into_iter().for_each(|client| output.confirm_request(client, cost_bytes as usize));
+            }
+        }
+        shrink_if_sparse(&mut self.withheld_confirmations);
     }
 
     /// Reports that the sequencer has refused a join. [`Self::confirm_request`] follows.

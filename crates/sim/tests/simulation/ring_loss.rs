@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
+    Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+    parse_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -72,6 +73,27 @@ fn surviving_members_learn_of_commits_from_the_leaves() {
         let build_loss = |others: &[HostIndex]| LinkRule::impair_inbound(others, Filter::Kind("Progress"), BLOCKED);
         assert_survivors_agree(build_loss_parameters(seed, 9), 100, build_loss);
     }
+}
+
+/// No replica survives, so only the confirmation's delay can keep the promise.
+#[test]
+fn flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes() {
+    let mut simulation = Simulation::form_cluster(build_loss_parameters(0, 9));
+    let (start, ring) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members());
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let sender = simulation.cluster.connect_client(leaves[0], "sender").unwrap();
+    let member = simulation.cluster.connect_client(leaves[1], "member").unwrap();
+    simulation.cluster.join_group(member, "g0");
+    simulation.run_for(SECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&leaves[1..2], Filter::Kind("StreamDown"), delay);
+    simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    assert!(simulation.cluster.send_message(sender, Service::Safe, &["g0"], 100));
+    simulation.wait_until("the message is flushed", SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+    simulation.cluster.inject_fault(Fault::PowerLoss(ring));
+    simulation.run_for(5 * SECOND);
+    let outcome = Outcome { report: simulation.finish_without_healing(), start };
+    assert_eq!(count_deliveries(&outcome, "member"), [(leaves[1], 1)].into());
 }
 
 #[test]
