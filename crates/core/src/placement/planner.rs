@@ -256,16 +256,16 @@ impl Planner {
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
         restore_members(&mut members, faulty.and_then(add_index), min_member_count);
         let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
-        // Removed daemons join again, and can then replace the other members.
-        let is_removed = |peer: &Peer| {
-            sequencer
-                .find_slot(peer.incarnation)
-                .is_some_and(|slot| sequencer.get_daemon(slot).pending_removal.is_some())
+        // Removed and restarted daemons join again, and can then replace the other members.
+        let can_return = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot)).is_some_and(|daemon| {
+                daemon.pending_removal.is_some() || (daemon.is_stopping && sequencer.stops.is_minority())
+            })
         };
         if members.is_empty()
             && (!can_replace || is_stop_overdue)
             && leaving.len() > 1
-            && leaving.iter().all(is_removed)
+            && leaving.iter().all(can_return)
         {
             members.extend(&leaving[..leaving.len().div_ceil(2)]);
         } else if (can_replace && !is_stop_overdue) || members.is_empty() {

@@ -23,6 +23,11 @@ impl Stops {
         self.stopping.contains(slot)
     }
 
+    /// Whether some daemons are stopping, and a majority of the hosts is not.
+    pub fn is_minority(&self) -> bool {
+        self.state.is_some_and(|(state, _)| state.is_minority)
+    }
+
     pub(super) fn remove_slot(&mut self, slot: Slot) {
         self.stopping.remove(slot);
         self.drained.remove(slot);

@@ -133,6 +133,27 @@ fn stopping_members_leave_a_smaller_ring_if_no_transfer_advances() {
 }
 
 #[test]
+fn members_restart_together_while_all_other_hosts_are_leaf_only() {
+    let mut loaded = LoadedCluster::start_default(disable_followers(build_ring_parameters(9, 3)));
+    let (members, leaves) = (loaded.ring.clone(), loaded.leaves.clone());
+    for &leaf in &leaves {
+        loaded.simulation.cluster.get_config_mut(leaf).tuning.is_leaf_only = true;
+        loaded.simulation.cluster.restart_daemons(&[leaf]);
+        loaded.simulation.wait_until_formed();
+    }
+    let mut stops = Vec::from_iter(
+        members.iter().map(|&host| (host, loaded.simulation.cluster.inject_fault(Fault::Stop(vec![host])))),
+    );
+    while !stops.is_empty() {
+        let find_exited = |cluster: &Cluster| stops.iter().position(|&(host, _)| cluster.get_node(host).is_none());
+        loaded.simulation.wait_until("a member exits", 12 * SECOND, |cluster| find_exited(cluster).is_some());
+        let (_, stop) = stops.remove(find_exited(&loaded.simulation.cluster).unwrap());
+        loaded.simulation.cluster.heal_fault(stop);
+    }
+    assert_generation_survives(loaded, &[members, leaves].concat());
+}
+
+#[test]
 fn stop_of_a_minority_waits_for_the_suspended_hosts_that_the_quorum_needs() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, 3));
     let (members, paused) = (loaded.ring.clone(), loaded.leaves[0]);
