@@ -148,3 +148,17 @@ fn rolling_restart_does_not_postpone_the_removal_of_a_crashed_daemon() {
         assert!(is_removed, "the crashed daemon was not removed within 11 s");
     }
 }
+
+/// Bug 670. The failure detector measures the delay of pings only.
+#[test]
+#[should_panic(expected = "the slow member is still on the ring")]
+fn member_that_delays_only_its_token_and_streams_is_replaced_within_1_s() {
+    for mut loaded in start_clusters(build_ring_parameters(10, 5)) {
+        let member = loaded.ring[2];
+        let delay = Impairment::Delay { probability: 1.0, min: 35 * MILLISECOND, max: 35 * MILLISECOND };
+        let rules = ["Token", "StreamDown"].map(|kind| LinkRule::impair_outbound(&[member], Filter::Kind(kind), delay));
+        loaded.run_fault(Fault::Noise(rules.into()), SECOND);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        assert!(!ring.contains(&member), "the slow member is still on the ring");
+    }
+}
