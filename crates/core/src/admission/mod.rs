@@ -42,7 +42,7 @@ pub(crate) struct Applicant {
     last_generation: Option<u64>,
     /// Whether it was refused as a duplicate since then.
     is_duplicate: bool,
-    /// Whether it has seen a quorum use the names in its `hosts`, since it last loaded other names.
+    /// Whether the last quorum that it has seen used the names in its `hosts`, and it has not loaded others since.
     pub is_list_confirmed: bool,
     pub proposal: SettingsProposal,
 }
@@ -55,7 +55,7 @@ pub(crate) struct RefusalReply {
     pub name: String,
     pub hosts_digest: u64,
     settings: Settings,
-    /// Absent if the sender is in a generation.
+    /// Absent if the sender belongs to a running cluster.
     pub search_state: Suffix<Option<SearchState>>,
 }
 
@@ -102,8 +102,9 @@ impl Admission {
         if participant.is_admitted() && std::mem::take(&mut applicant.is_duplicate) {
             self.refusals.remove_received();
         }
-        applicant.is_list_confirmed |= (participant.delivery.quorum.as_ref())
-            .is_some_and(|quorum| quorum.has_quorum && quorum.hosts_digest == applicant.hosts_digest);
+        if let Some(quorum) = participant.delivery.quorum.as_ref().filter(|quorum| quorum.has_quorum) {
+            applicant.is_list_confirmed = quorum.hosts_digest == applicant.hosts_digest;
+        }
         self.isolation_probe.poll_output(context, participant, applicant);
     }
 
@@ -118,9 +119,15 @@ impl Admission {
         settings: &Settings,
         options: ProbeOptions,
     ) -> Option<Verdict> {
-        let search_state = if let Phase::Searching(discovery) = phase { Some(discovery.get_state()) } else { None };
+        let has_other_list = applicant.hosts_digest != self.applicant.hosts_digest;
+        let search_state = match phase {
+            // A daemon with a confirmed list is only between two generations of a running cluster.
+            Phase::Searching(_) if has_other_list && self.applicant.is_list_confirmed => None,
+            Phase::Searching(discovery) => Some(discovery.get_state()),
+            _ => None,
+        };
         // Hosts with another list must not found a cluster beside a running one.
-        let needs_veto = search_state.is_none() && applicant.hosts_digest != self.applicant.hosts_digest;
+        let needs_veto = search_state.is_none() && has_other_list;
         let reason = match self.fingerprint.find_membership(context, applicant, options.has_all_hosts) {
             Some(Membership::SameCluster) => check_settings(context, phase, source, applicant, settings),
             Some(Membership::Unknown) if !needs_veto => return None,

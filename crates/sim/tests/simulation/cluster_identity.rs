@@ -261,11 +261,7 @@ fn duplicate_address_is_reported_and_does_not_take_over_in_a_pause() {
 fn clone_that_receives_every_datagram_is_reported_and_stays_off_the_ring() {
     for (ring_size, seed) in (0..30).flat_map(|seed| [(3, seed), (5, seed)]) {
         println!("ring_size = {ring_size}, seed = {seed}");
-        let mut simulation = prepare_clone_with_same_address(ring_size, seed);
-        // A leaf can redirect the clone to its own address, which its kernel does not route to another host.
-        (0..4).chain([CLONE]).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, CLONE));
-        simulation.cluster.start_daemon(CLONE);
-        simulation.run_for(2 * SECOND);
+        let simulation = run_clone_with_all_traffic(ring_size, seed);
         assert_eq!(count_admissions(&simulation.cluster, CLONE), 1);
         let ring = simulation.cluster.list_ring_members();
         assert!(!ring.contains(&ORIGINAL), "the shared address is on the ring {ring:?}");
@@ -300,4 +296,21 @@ fn alternating_neighbor_entries_affect_no_other_host() {
         (0..4).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, ORIGINAL));
         wait_for_cluster(&mut simulation, &HOSTS, 45 * SECOND);
     }
+}
+
+fn run_clone_with_all_traffic(ring_size: usize, seed: u64) -> Simulation {
+    let mut simulation = prepare_clone_with_same_address(ring_size, seed);
+    // A leaf can redirect the clone to its own address, which its kernel does not route to another host.
+    (0..4).chain([CLONE]).for_each(|host| simulation.cluster.set_neighbor(host, ORIGINAL, CLONE));
+    simulation.cluster.start_daemon(CLONE);
+    simulation.run_for(2 * SECOND);
+    simulation
+}
+
+/// Bug 117: the clone is admitted once the original is suspended.
+#[test]
+#[should_panic(expected = "the clone has replaced a running daemon")]
+fn clone_that_receives_every_datagram_is_not_admitted() {
+    let simulation = run_clone_with_all_traffic(3, 0);
+    assert_eq!(count_admissions(&simulation.cluster, CLONE), 0, "the clone has replaced a running daemon");
 }

@@ -74,13 +74,31 @@ fn hosts_found_a_cluster_if_every_path_loses_large_datagrams() {
 }
 
 /// Each list has a majority of running hosts, and lists a majority of the other.
+fn start_with_overlapping_lists(seed: u64) -> Simulation {
+    let mut simulation = build_simulation(7, seed);
+    configure_cluster(&mut simulation.cluster, &[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
+    configure_cluster(&mut simulation.cluster, &[3, 4, 5, 6], &[2, 3, 4, 5, 6], &[2, 3, 4, 5, 6]);
+    start_daemons(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]);
+    simulation
+}
+
+/// Bug 117: neither side can tell the other from hosts that are down.
+#[test]
+#[should_panic(expected = "both sides are active")]
+fn hosts_with_overlapping_lists_found_one_cluster_during_a_partition() {
+    let mut simulation = start_with_overlapping_lists(0);
+    simulation.cluster.inject_fault(Fault::Partition(vec![0, 1, 2]));
+    simulation.run_for(4 * SECOND);
+    assert!(
+        [0, 3].iter().any(|&host| simulation.cluster.get_status(host).state != State::Active),
+        "both sides are active"
+    );
+}
+
 #[test]
 fn hosts_with_overlapping_lists_that_start_at_once_found_one_cluster() {
     for seed in 0..10 {
-        let mut simulation = build_simulation(7, seed);
-        configure_cluster(&mut simulation.cluster, &[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4]);
-        configure_cluster(&mut simulation.cluster, &[3, 4, 5, 6], &[2, 3, 4, 5, 6], &[2, 3, 4, 5, 6]);
-        start_daemons(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]);
+        let mut simulation = start_with_overlapping_lists(seed);
         simulation.wait_until("one generation has every daemon", 4 * SECOND, |cluster| {
             cluster.iterate_nodes().all(|node| node.get_status().active_daemon_count == 7)
         });
@@ -97,6 +115,38 @@ fn retired_hosts_that_start_with_the_current_ones_found_no_cluster() {
     simulation.run_for(5 * SECOND);
     wait_for_cluster(&mut simulation, &current_hosts, SECOND);
     assert!(retired_hosts.iter().all(|&host| simulation.cluster.get_status(host).state == State::Searching));
+}
+
+#[test]
+fn retired_hosts_found_no_cluster_while_the_current_one_has_no_quorum() {
+    let (retired_hosts, current_hosts, old_list) = ([0, 1, 2, 3], [4, 5, 6, 7, 8], [0, 1, 2, 3, 4, 5]);
+    let mut simulation = build_simulation(9, 0);
+    configure_cluster(&mut simulation.cluster, &retired_hosts, &old_list, &old_list);
+    configure_cluster(&mut simulation.cluster, &current_hosts, &current_hosts, &current_hosts);
+    start_daemons(&mut simulation, &current_hosts);
+    wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
+    start_daemons(&mut simulation, &retired_hosts);
+    simulation.cluster.inject_fault(Fault::Crash(vec![6, 7, 8]));
+    simulation.run_for(25 * SECOND);
+    assert!(simulation.cluster.iterate_nodes().all(|node| node.get_state() == State::Searching));
+}
+
+/// Its process has seen a quorum use the old list, and then one use the new list.
+#[test]
+fn running_host_that_has_missed_a_change_does_not_block_a_cold_start() {
+    let mut simulation = Simulation::new(Parameters { configured_host_count: 3, ..build_parameters(9) });
+    let (all_hosts, current_hosts) = (Vec::from_iter(0..9), Vec::from_iter(1..9));
+    simulation.start_cluster(3);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+    configure_cluster(&mut simulation.cluster, &current_hosts, &all_hosts, &all_hosts);
+    simulation.cluster.restart_daemons(&current_hosts);
+    wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
+    simulation.cluster.heal_fault(partition);
+    wait_for_cluster(&mut simulation, &all_hosts, 15 * SECOND);
+    let crash = simulation.cluster.inject_fault(Fault::Crash(current_hosts.clone()));
+    simulation.run_for(12 * SECOND);
+    simulation.cluster.heal_fault(crash);
+    expect_founding(&mut simulation, &current_hosts);
 }
 
 /// A probe carries every second one of 62 entries. Those are racks 0 and 2 of 4.
