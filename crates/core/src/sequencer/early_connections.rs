@@ -14,6 +14,7 @@ use crate::datagram::compute_digest;
 use crate::item::{AdmissionState, ClusterItem};
 use crate::routing::{Route, parse_direct_name};
 
+/// Beyond this, only names in `hosts` are added.
 const MAX_NAME_COUNT: usize = 4 * MAX_DAEMON_COUNT;
 const MAX_RANGE_COUNT: usize = 8;
 /// The ids of one incarnation count up from a random value, and are closer to it than this.
@@ -38,13 +39,14 @@ impl IdRange {
 pub(super) struct EarlyConnections {
     /// The recipients that may have missed a message, by the digest of their daemon's name.
     recipients: BTreeMap<u64, Vec<IdRange>>,
+    /// Whether a recipient on an unlisted daemon is missing.
     has_overflowed: bool,
 }
 
 impl EarlyConnections {
-    fn add_recipient(&mut self, daemon_name: &str, id: u64, position: u64) {
+    fn add_recipient(&mut self, (daemon_name, is_listed): (&str, bool), id: u64, position: u64) {
         let key = compute_digest(daemon_name.bytes());
-        if self.recipients.len() >= MAX_NAME_COUNT && !self.recipients.contains_key(&key) {
+        if self.recipients.len() >= MAX_NAME_COUNT && !is_listed && !self.recipients.contains_key(&key) {
             self.has_overflowed = true;
             return;
         }
@@ -59,8 +61,8 @@ impl EarlyConnections {
         }
     }
 
-    fn list_ranges(&self, daemon_name: &str) -> Vec<(u64, u64)> {
-        if self.has_overflowed {
+    fn list_ranges(&self, daemon_name: &str, is_listed: bool) -> Vec<(u64, u64)> {
+        if self.has_overflowed && !is_listed {
             return vec![(0, u64::MAX)];
         }
         let ranges = self.recipients.get(&compute_digest(daemon_name.bytes())).into_iter().flatten();
@@ -95,7 +97,11 @@ impl Sequencer {
             let daemon = self.slots_by_name.get(daemon_name).map(|&slot| self.get_daemon(slot));
             let first_id = daemon.and_then(Daemon::get_bound_connection_id);
             if first_id.is_none_or(|first_id| id.wrapping_sub(first_id) > MAX_ID_DISTANCE) {
-                self.early_connections.add_recipient(daemon_name, id, self.position);
+                self.early_connections.add_recipient(
+                    (daemon_name, self.hosts.contains(daemon_name)),
+                    id,
+                    self.position,
+                );
             }
         }
         self.route_message(route)
@@ -104,7 +110,7 @@ impl Sequencer {
     /// Emits the first item of the daemon in `slot`.
     pub(super) fn begin_stream(&mut self, slot: Slot) {
         let identity = &self.get_daemon(slot).identity;
-        let missed_id_ranges = self.early_connections.list_ranges(&identity.name);
+        let missed_id_ranges = self.early_connections.list_ranges(&identity.name, self.hosts.contains(&identity.name));
         let state = AdmissionState { presence_position: identity.presence_position, missed_id_ranges };
         // Only a process that was restored from a memory snapshot has the connections of an earlier incarnation. Their
         // requests may have been ordered, so it must start again without them.
@@ -126,27 +132,29 @@ mod tests {
     use super::*;
 
     fn contains_id(table: &EarlyConnections, daemon_name: &str, id: u64) -> bool {
-        table.list_ranges(daemon_name).iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(&id))
+        table.list_ranges(daemon_name, false).iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(&id))
     }
 
     #[test]
     fn full_table_still_names_every_recipient() {
         let mut table = EarlyConnections::default();
         let ids = Vec::from_iter((1..=2 * MAX_RANGE_COUNT as u64).map(|index| index << 50));
-        ids.iter().for_each(|&id| table.add_recipient("first", id, 0));
-        assert_eq!(table.list_ranges("first").len(), MAX_RANGE_COUNT);
+        ids.iter().for_each(|&id| table.add_recipient(("first", false), id, 0));
+        assert_eq!(table.list_ranges("first", false).len(), MAX_RANGE_COUNT);
         assert!(ids.iter().all(|&id| contains_id(&table, "first", id)) && !contains_id(&table, "first", 0));
-        (0..MAX_NAME_COUNT).for_each(|index| table.add_recipient(&index.to_string(), 7, 0));
+        (0..MAX_NAME_COUNT).for_each(|index| table.add_recipient((&index.to_string(), false), 7, 0));
         assert_eq!(table.recipients.len(), MAX_NAME_COUNT);
         assert!(contains_id(&table, &(MAX_NAME_COUNT - 1).to_string(), 7));
+        table.add_recipient(("host", true), 7, 0);
+        assert_eq!(["host", "other host"].map(|name| table.list_ranges(name, true)), [vec![(7, 7)], vec![]]);
     }
 
     #[test]
     fn range_stays_for_a_message_after_the_admission() {
         let mut table = EarlyConnections::default();
-        table.add_recipient("daemon", 1, 9);
-        table.add_recipient("daemon", 1 << 50, 10);
+        table.add_recipient(("daemon", true), 1, 9);
+        table.add_recipient(("daemon", true), 1 << 50, 10);
         table.remove_ranges("daemon", 10);
-        assert_eq!(table.list_ranges("daemon"), [(1 << 50, 1 << 50)]);
+        assert_eq!(table.list_ranges("daemon", true), [(1 << 50, 1 << 50)]);
     }
 }

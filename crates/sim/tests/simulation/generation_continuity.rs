@@ -134,7 +134,25 @@ fn direct_message_before_the_admission_ends_only_its_recipient() {
     }
 }
 
-/// The two lists overlap in one address, at which the other cluster answers the crashed leaf's heartbeats.
+/// For the recipient's daemon, this does not differ from a cold start with an early client.
+#[test]
+#[should_panic(expected = "the recipient has missed a message")]
+fn direct_message_of_a_generation_that_ends_before_the_admission_ends_its_recipient() {
+    let mut simulation = Simulation::new(build_parameters(3));
+    simulation.start_cluster(2);
+    let cluster = &mut simulation.cluster;
+    let partition = cluster.inject_fault(Fault::Partition(vec![2]));
+    cluster.start_daemon(2);
+    let [sender, recipient] = [0, 2].map(|host| cluster.connect_client(host, "client").unwrap());
+    assert!(cluster.send_message(sender, Service::Agreed, &[&cluster.get_direct_address(recipient)], 10));
+    simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+    simulation.cluster.restart_daemons(&[0, 1]);
+    simulation.cluster.heal_fault(partition);
+    simulation.wait_until_formed();
+    assert!(!simulation.cluster.is_open(recipient), "the recipient has missed a message");
+}
+
+/// The other cluster consists of that daemon, which answers the crashed leaf's heartbeats.
 #[test]
 fn daemon_of_another_cluster_at_the_address_of_a_crashed_leaf_does_not_stop_the_ordering() {
     let mut parameters = build_ring_parameters(6, 3);
