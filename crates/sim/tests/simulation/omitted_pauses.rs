@@ -30,11 +30,14 @@ fn replace_generation(
     paused_hosts
 }
 
-fn expect_no_ordering(mut simulation: Simulation, hosts: &[HostIndex]) {
+fn expect_no_ordering(mut simulation: Simulation, hosts: &[HostIndex], service: Service) {
     let senders = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "sender").unwrap()));
-    senders.iter().for_each(|&sender| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10)));
+    senders.iter().for_each(|&sender| assert!(simulation.cluster.send_message(sender, service, &["g0"], 10)));
     simulation.run_for(3 * SECOND);
-    assert!(senders.iter().all(|&sender| simulation.cluster.get_unconfirmed_count(sender) == 1));
+    assert!(
+        senders.iter().all(|&sender| simulation.cluster.get_unconfirmed_count(sender) == 1),
+        "the replaced generation has ordered"
+    );
     simulation.finish_run();
 }
 
@@ -48,7 +51,7 @@ fn wall_clock_expires_the_lease_of_isolated_members() {
     for (mut simulation, paused_count) in form_clusters() {
         let hosts = replace_generation(&mut simulation, paused_count, true);
         simulation.cluster.inject_fault(Fault::Partition(hosts.clone()));
-        expect_no_ordering(simulation, &hosts);
+        expect_no_ordering(simulation, &hosts, Service::Agreed);
     }
 }
 
@@ -58,6 +61,27 @@ fn answer_from_the_new_generation_expires_the_lease_without_a_clock() {
     for (mut simulation, paused_count) in form_clusters() {
         let hosts = replace_generation(&mut simulation, paused_count, false);
         simulation.run_for(90 * MILLISECOND);
-        expect_no_ordering(simulation, &hosts);
+        expect_no_ordering(simulation, &hosts, Service::Agreed);
     }
+}
+
+/// No answer from the new generation arrives, and no clock shows the pause.
+fn expect_no_ordering_in_partition(service: Service) {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(7, 3));
+    let hosts = replace_generation(&mut simulation, 3, false);
+    simulation.cluster.inject_fault(Fault::Partition(hosts.clone()));
+    simulation.run_for(MILLISECOND);
+    expect_no_ordering(simulation, &hosts, service);
+}
+
+#[test]
+fn safe_message_after_a_pause_that_every_clock_omits_is_not_ordered() {
+    expect_no_ordering_in_partition(Service::Safe);
+}
+
+/// Bug 113.
+#[test]
+#[should_panic(expected = "the replaced generation has ordered")]
+fn agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered() {
+    expect_no_ordering_in_partition(Service::Agreed);
 }
