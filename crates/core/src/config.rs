@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SUPPORTED_VERSIONS, VersionRange};
+use crate::{SUPPORTED_VERSIONS, Time, VersionRange};
 
 /// Parameters that are equal on all daemons of a generation. A daemon that differs is not admitted, except in the
 /// [`DynamicSettings`](crate::DynamicSettings), for which it takes the generation's values.
@@ -68,6 +68,9 @@ pub struct Tuning {
     pub multicast_address: Option<SocketAddr>,
     /// The value of `suspicion_timeout` before a decrease that the cluster may not have completed, or zero.
     pub previous_suspicion_timeout: Duration,
+    /// Until this time on the caller's clock, a ring may count an earlier process of this daemon under a lease that exceeds
+    /// [`Config::get_lease_limit`]. The node neither founds nor joins a generation before it.
+    pub inherited_lease_end: Time,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
 }
@@ -86,6 +89,7 @@ impl Default for Tuning {
             is_accelerated: true,
             multicast_address: None,
             previous_suspicion_timeout: Duration::ZERO,
+            inherited_lease_end: Time(0),
             supported_versions: SUPPORTED_VERSIONS,
         }
     }

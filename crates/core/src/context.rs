@@ -38,6 +38,11 @@ impl Context<'_> {
         self.get_real_time() + self.omitted
     }
 
+    /// See [`Tuning::inherited_lease_end`](crate::Tuning::inherited_lease_end).
+    pub fn has_inherited_lease(&self) -> bool {
+        self.get_real_time() < self.config.tuning.inherited_lease_end
+    }
+
     /// Ends every lease that has begun, as if the caller's clock had omitted a pause.
     pub fn expire_leases(&mut self) {
         self.omitted += get_max_lease_duration(self);

@@ -322,7 +322,11 @@ impl Discovery {
         let requester = self.candidacy.get_candidate(context);
         let candidate = requester.or_else(|| (0..config.hosts.len()).find(is_candidate));
         let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
-        if !is_founder || !self.has_majority(context, hosts, applicant) || !self.has_previous_majority(context) {
+        if !is_founder
+            || context.has_inherited_lease()
+            || !self.has_majority(context, hosts, applicant)
+            || !self.has_previous_majority(context)
+        {
             (self.survey_round_count, self.path_check) = (0, None);
         } else if self.check_paths(context, requester.is_some()) && self.survey_hosts(context, applicant) {
             return true;

@@ -117,7 +117,7 @@ impl Lifecycle {
             (Control::Redirect(member), Phase::Searching(discovery)) => {
                 discovery.handle_redirect(context, applicant, member)
             }
-            (Control::Offer { generation, position }, Phase::Searching(_)) => {
+            (Control::Offer { generation, position }, Phase::Searching(_)) if !context.has_inherited_lease() => {
                 let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
                 if let Some((_, position)) = self.presence.filter(|&(previous, _)| previous == generation) {
                     participant.identity.presence_position = position;

@@ -33,12 +33,14 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn new(config: Config, now: Time, rng: &mut Rng) -> Self {
+    pub fn new(mut config: Config, now: Time, rng: &mut Rng) -> Self {
         let clock_offsets = [0u64.wrapping_sub(now.0), rng.u64(..1 << 56), rng.u64(..1 << 40)];
         let clock_offset = draw_element(rng, &clock_offsets);
+        let local_time = Time(now.0.wrapping_add(clock_offset));
+        config.tuning.inherited_lease_end = local_time + (config.tuning.inherited_lease_end - now);
         Self {
             free_bytes: config.tuning.receive_buffer_bytes,
-            node: Node::new(config, rng.u64(..), Time(now.0.wrapping_add(clock_offset))),
+            node: Node::new(config, rng.u64(..), local_time),
             clock_offset,
             receive_queue: VecDeque::new(),
             busy_until: now,

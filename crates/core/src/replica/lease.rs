@@ -16,11 +16,12 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use super::{ReplicatedState, Upstream};
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
+use crate::dynamic_settings::SettingsProposal;
 use crate::ring::{LeaseState, Ring};
 use crate::sequencer::{NonVotingMembers, Sequencer};
 use crate::status::Event;
 use crate::timeouts::Timeouts;
-use crate::{Settings, Time};
+use crate::{Config, Settings, Time};
 
 /// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
@@ -33,6 +34,17 @@ fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
 
 pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
     compute_lease_duration(&context.config.settings, context.config.settings.suspicion_timeout, MAX_DAEMON_COUNT)
+}
+
+impl Config {
+    /// Returns the longest lease under which any ring counts a daemon with this configuration for its quorum.
+    pub fn get_lease_limit(&self) -> Duration {
+        compute_lease_duration(
+            &self.settings,
+            SettingsProposal::from_config(self).max_suspicion_timeout,
+            MAX_DAEMON_COUNT,
+        )
+    }
 }
 
 fn compute_lease_duration(settings: &Settings, suspicion_timeout: Duration, host_count: usize) -> Duration {

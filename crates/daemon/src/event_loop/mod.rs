@@ -7,6 +7,7 @@ mod addresses;
 mod control;
 mod diagnosis;
 mod group_listing;
+mod lease_file;
 mod maintenance;
 mod operations;
 mod output;
@@ -28,6 +29,7 @@ use rustix::io::Errno;
 
 use self::control::CallQueue;
 use self::group_listing::GroupListings;
+use self::lease_file::LeaseFile;
 use self::maintenance::Maintenance;
 use self::output::NodeOutput;
 use self::restore::RestoreGuard;
@@ -65,6 +67,7 @@ pub struct EventLoop {
     history: History,
     priority: Priority,
     restore_guard: RestoreGuard,
+    lease_file: LeaseFile,
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
@@ -114,6 +117,8 @@ impl EventLoop {
         );
         config.log_warnings();
         let now = read_clock();
+        let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
+        node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
         Ok(Self {
             network,
             clients,
@@ -123,6 +128,7 @@ impl EventLoop {
             history: History::default(),
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
+            lease_file,
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,

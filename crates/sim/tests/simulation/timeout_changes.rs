@@ -293,3 +293,27 @@ fn random_changes_under_partitions_and_restarts_let_one_generation_order() {
         change_timeout_under_faults(seed);
     }
 }
+
+/// Restarts the leaves without `previous_suspicion_timeout`. `get_stored_limit` gives the content of their lease files.
+fn restart_leaves_with_lower_timeout(get_stored_limit: fn(&Config) -> Duration) {
+    let (mut simulation, ring, leaves) = form_small_ring(LONG_TIMEOUT);
+    let now = simulation.cluster.get_time();
+    for &host in &leaves {
+        let config = simulation.cluster.get_config_mut(host);
+        config.tuning.inherited_lease_end = now + get_stored_limit(config);
+        config.settings.suspicion_timeout = SHORT_TIMEOUT;
+    }
+    assert!(restart_leaves_beside_paused_ring(&mut simulation, [&ring, &leaves], 2 * SECOND));
+}
+
+#[test]
+fn majority_that_restarts_with_a_lower_timeout_waits_for_the_inherited_lease() {
+    restart_leaves_with_lower_timeout(Config::get_lease_limit);
+}
+
+/// Bug 110: a reboot deletes the lease files.
+#[test]
+#[should_panic(expected = "P10.1")]
+fn majority_that_reboots_with_a_lower_timeout_waits_for_the_longer_lease() {
+    restart_leaves_with_lower_timeout(|_| Duration::ZERO);
+}
