@@ -20,7 +20,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1)]
     count: u64,
     /// The difference between two seeds. With 32, `--first 1` selects the runs with two generations, 11 those with many clients on a daemon,
-    /// 22 those with slow links, and 15 those with faults of followers.
+    /// 22 those with slow links, and 15 those with faults of followers. With 64, 5 selects those with broken links at the founding.
     #[arg(long, default_value_t = 1)]
     step: u64,
     /// Defaults to the number of cores.

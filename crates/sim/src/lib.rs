@@ -17,6 +17,7 @@ mod drain;
 mod event_loop;
 mod fault_export;
 mod faults;
+mod founding_faults;
 mod limits;
 mod network;
 mod ordering_intervals;

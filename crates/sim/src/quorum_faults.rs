@@ -21,6 +21,20 @@ pub(crate) fn run_quorum_faults(rng: &mut Rng, simulation: &mut Simulation) {
         begin_handover(rng, simulation, &minority, &majority);
     }
     split_generations(rng, simulation, &minority, &majority, temporary_faults);
+    if rng.bool() {
+        revive_generation(rng, simulation, &minority, &majority);
+    }
+}
+
+/// Restarts daemons of `majority` while they reach only `minority`, whose generation may have been replaced.
+fn revive_generation(rng: &mut Rng, simulation: &mut Simulation, minority: &[HostIndex], majority: &[HostIndex]) {
+    let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
+    let restarted_count = rng.usize(majority.len().min(1)..=majority.len());
+    let restarted_hosts = draw_subset(rng, majority, restarted_count);
+    let partition = simulation.cluster.inject_fault(Fault::Partition([minority, &restarted_hosts].concat()));
+    simulation.cluster.restart_daemons(&restarted_hosts);
+    simulation.run_for(draw_duration(rng, 5 * suspicion_timeout, 25 * suspicion_timeout));
+    simulation.cluster.heal_fault(partition);
 }
 
 /// Partitions the two sides, heals `temporary_faults`, and restarts daemons of `majority`.

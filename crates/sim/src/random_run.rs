@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ordercast_core::{Settings, Tuning};
 
+use crate::founding_faults::run_founding_faults;
 use crate::quorum_faults::run_quorum_faults;
 use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::random_faults::FaultSchedule;
@@ -43,6 +44,9 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     let bulk_client_count = if has_bulk_clients { rng.usize(33..=80) } else { 0 };
     if matches!(seed % 32, 1 | 13) {
         return run_two_generations(rng, parameters);
+    }
+    if seed % 64 == 5 {
+        return run_partial_links(rng, parameters);
     }
     if seed % 32 == 22 {
         return run_slow_links(rng, parameters);
@@ -120,6 +124,24 @@ fn run_two_generations(rng: &mut Rng, mut parameters: Parameters) -> Report {
     };
     let mut simulation = start_loaded_cluster(parameters, workload);
     run_quorum_faults(rng, &mut simulation);
+    simulation.finish_run()
+}
+
+/// Runs a small cluster, with or without followers, whose first hosts often have broken links.
+fn run_partial_links(rng: &mut Rng, mut parameters: Parameters) -> Report {
+    let (ring_size, suspicion_timeout) = (draw_element(rng, &[3, 5, 9]), parameters.settings.suspicion_timeout);
+    parameters.host_count = rng.usize(3..=24);
+    parameters.configured_host_count = parameters.host_count;
+    let (commit_copies, removal_timeout) = (ring_size / 2 + 1, suspicion_timeout * rng.u32(25..=40));
+    parameters.settings = Settings { ring_size, commit_copies, removal_timeout, ..parameters.settings };
+    parameters.tuning.replica_count = draw_replica_count(rng, parameters.host_count);
+    parameters.network.delay = suspicion_timeout / rng.u32(40..1000);
+    parameters.network.jitter = parameters.network.delay / 2;
+    let workload =
+        WorkloadParameters { mean_interval: suspicion_timeout / 10, ..WorkloadParameters::new(parameters.host_count) };
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_workload(workload);
+    run_founding_faults(rng, &mut simulation);
     simulation.finish_run()
 }
 
