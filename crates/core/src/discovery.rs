@@ -55,6 +55,8 @@ pub(crate) struct Discovery {
     previous_founding_votes: BTreeMap<usize, Time>,
     /// When each host last answered as a daemon of a running cluster with another list or key.
     vetoes: BTreeMap<usize, Time>,
+    /// The sender of the last [`QuorumMark`], until [`Self::take_marking_host`] is called.
+    marking_index: Option<usize>,
     /// When a host last answered that it is searching with another list, and with one that has precedence.
     contested_at: Option<Time>,
     yielded_at: Option<Time>,
@@ -115,6 +117,7 @@ impl Discovery {
             founding_votes: vec![None; host_count],
             previous_founding_votes: BTreeMap::new(),
             vetoes: BTreeMap::new(),
+            marking_index: None,
             contested_at: None,
             yielded_at: None,
             path_check: None,
@@ -237,8 +240,15 @@ impl Discovery {
 
     pub fn handle_quorum_mark(&mut self, hosts: &[Host], source: SocketAddr, mark: QuorumMark) {
         let is_sender = |host: &Host| host.address == Some(source) && compute_quorum_mark(&host.name) == mark;
+        self.marking_index = hosts.iter().position(is_sender);
         // The next round is less than one interval away.
-        self.vetoes.extend(hosts.iter().position(is_sender).map(|index| (index, self.probe_at)));
+        self.vetoes.extend(self.marking_index.map(|index| (index, self.probe_at)));
+    }
+
+    /// Returns the host whose mark has just vetoed a founding. A daemon that no other host answers has only a wrong key.
+    pub fn take_marking_host<'a>(&mut self, context: &Context<'a>) -> Option<&'a Host> {
+        let (index, hosts) = (self.marking_index.take()?, &context.config.hosts);
+        (0..hosts.len()).any(|other_index| self.is_searching(context, other_index)).then(|| &hosts[index])
     }
 
     /// Whether this daemon and its founding votes are a majority. After a veto only the daemons with a confirmed list count:

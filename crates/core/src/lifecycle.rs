@@ -133,7 +133,7 @@ impl Lifecycle {
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {
-        self.admission.poll_output(context, &self.phase);
+        self.admission.poll_output(context, &mut self.phase);
         let applicant = &self.admission.applicant;
         if let Phase::Searching(discovery) = &mut self.phase
             && discovery.poll_founding(context, &self.hosts, applicant)

@@ -135,3 +135,33 @@ fn daemon_that_restarts_with_a_lower_timeout_waits_for_the_lease_of_its_previous
     cluster.wait_for_status(0, "an uptime of 1 s", |report| report.uptime_ms >= 1000);
     assert_eq!(cluster.query_status(0).unwrap().status.state, State::Searching);
 }
+
+/// Bug 725. The two other daemons report the veto, and cannot tell it from one against an outdated list and key.
+#[test]
+#[should_panic(expected = "the majority has founded no cluster")]
+fn cluster_starts_although_a_listed_host_serves_another_one_with_another_key() {
+    let mut cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    ordercast_daemon::create_key_file(&cluster.directory.path().join("other.key")).unwrap();
+    cluster.edit_config(2, |config| {
+        config.key_file = Some("other.key".into());
+        config.hosts.drain(..2);
+    });
+    cluster.restart_daemon(2).unwrap();
+    cluster.wait_for_status(2, "a cluster of one", |report| report.status.state == State::Active);
+    // The first host by name has the veto before the second one completes a majority.
+    cluster.restart_daemon(0).unwrap();
+    cluster.wait_for_status(0, "a running daemon", |_| true);
+    wait_until("answers of daemon-3", || cluster.query_metrics(0).network.authentication_failure_count >= 4);
+    cluster.restart_daemon(1).unwrap();
+    for index in 0..2 {
+        cluster.wait_for_status(index, "the veto", |report| {
+            report.status.refusals.iter().any(|refusal| refusal.daemon == "daemon-3")
+        });
+    }
+    cluster.wait_for_status(1, "an uptime of 1 s", |report| report.uptime_ms >= 1000);
+    assert_eq!(cluster.query_status(0).unwrap().status.state, State::Active, "the majority has founded no cluster");
+}

@@ -91,8 +91,15 @@ impl Admission {
     }
 
     #[inline]
-    pub fn poll_output(&mut self, context: &mut Context, phase: &Phase) {
+    pub fn poll_output(&mut self, context: &mut Context, phase: &mut Phase) {
         self.refusals.poll_expiry(context);
+        if let Phase::Searching(discovery) = phase
+            && let Some(&Host { ref name, address: Some(address) }) = discovery.take_marking_host(context)
+        {
+            let refusal =
+                Refusal { is_received: true, daemon: name.clone(), address, reason: RefusalReason::OtherCluster };
+            self.refusals.record_refusal(context, refusal);
+        }
         let Phase::Participating(participant) = phase else { return };
         let applicant = &mut self.applicant;
         if participant.is_admitted() && applicant.last_generation != Some(participant.generation) {
