@@ -291,3 +291,45 @@ impl Lifecycle {
         context.send_control(source, &Control::JoinReply { incarnation, is_refused });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::discovery::Discovery;
+    use crate::timeouts::Timeouts;
+    use crate::transcript::{Environment, get_address};
+
+    /// Returns whether the first of three hosts founds, while the second votes and the third refuses with `search_state`.
+    fn run_discovery(search_state: Option<SearchState>) -> bool {
+        let mut environment = Environment::default();
+        let build_host = |(index, name): (usize, &str)| Host { name: name.into(), address: Some(get_address(index)) };
+        environment.config.hosts = ["daemon", "second", "third"].into_iter().enumerate().map(build_host).collect();
+        let (hosts, applicant) =
+            (HostList::new(&environment.config.hosts), Admission::new(&environment.config, 0).applicant);
+        let voter = Applicant { name: "second".into(), ..applicant.clone() };
+        let reply = RefusalReply {
+            process_id: 0,
+            reason: RefusalReason::UnsupportedVersion,
+            name: "third".into(),
+            hosts_digest: !hosts.digest,
+            settings: Settings::default(),
+            search_state: Suffix(search_state),
+        };
+        let mut discovery = Discovery::new(environment.now, hosts.len());
+        (0..1000).any(|_| {
+            environment.now = environment.now + environment.create_context().get_duration(Timeouts::DISCOVERY_INTERVAL);
+            let context = &mut environment.create_context();
+            discovery.handle_probe(context, &hosts, get_address(1), &voter, true);
+            discovery.handle_refusal(context, &hosts, get_address(2), &reply);
+            discovery.poll_founding(context, &hosts, &applicant)
+        })
+    }
+
+    /// Bug 726: version 6 sends no `search_state`.
+    #[test]
+    #[should_panic(expected = "a refusal without search_state is a veto")]
+    fn searching_host_of_version_6_does_not_veto_a_founding() {
+        assert!(run_discovery(Some(SearchState::default())));
+        assert!(run_discovery(None), "a refusal without search_state is a veto");
+    }
+}

@@ -149,6 +149,15 @@ mod tests {
         assert_eq!(["host", "other host"].map(|name| table.list_ranges(name, true)), [vec![(7, 7)], vec![]]);
     }
 
+    /// Bug 682.
+    #[test]
+    #[should_panic(expected = "the table names an unaddressed connection")]
+    fn overflow_does_not_affect_an_unaddressed_non_voter() {
+        let mut table = EarlyConnections::default();
+        (0..=MAX_NAME_COUNT).for_each(|index| table.add_recipient((&index.to_string(), false), 7, 0));
+        assert!(!contains_id(&table, "non-voter", 1 << 50), "the table names an unaddressed connection");
+    }
+
     #[test]
     fn range_stays_for_a_message_after_the_admission() {
         let mut table = EarlyConnections::default();

@@ -172,8 +172,7 @@ fn daemon_of_another_cluster_at_the_address_of_a_crashed_leaf_does_not_stop_the_
 }
 
 /// The snapshot has a connection, which the lost past has then used.
-#[test]
-fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
+fn restore_to_before_admission(restarted_hosts: &[HostIndex]) {
     let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
         let mut simulation = Simulation::new(build_ring_parameters(5, 3));
         simulation.start_cluster(4);
@@ -183,8 +182,21 @@ fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
     });
     simulation.cluster.send_unrecorded_message(0, b"add one pallet");
     simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(0) == 0);
+    simulation.cluster.restart_daemons(restarted_hosts);
     simulation.restore_snapshot(snapshot, SECOND);
     simulation.wait_until("the client has a notice", SECOND, |cluster| !cluster.is_open(0));
     assert!(simulation.cluster.events.iter().any(|reported| reported.event == Event::StateRollback));
     simulation.finish_run();
+}
+
+#[test]
+fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
+    restore_to_before_admission(&[]);
+}
+
+/// Bug 112.
+#[test]
+#[should_panic(expected = "the client has a notice")]
+fn daemon_that_is_restored_into_a_later_generation_ends_its_connections() {
+    restore_to_before_admission(&[0, 1, 2, 3]);
 }
