@@ -1,0 +1,15 @@
+# 407: one crash disconnected every client of three hosts
+
+**Found by** an independent test of the known issues (a model), with `small_ring_single_crash`.
+
+**Symptom.** The generation ended if the crash followed repeated pauses, a broken link or the founding.
+
+**Cause.** A backoff or a broken link left a ring of two, and a new cluster has a ring of one.
+
+**Fix.** 5b3f724: a backoff keeps no ring below its minimum, and a ring of two has a third host as a witness in reformations. With 2418840, clients also survive a founder's crash before its first promotion.
+
+**Cost.** In a small cluster, a host that keeps failing is promoted more often.
+
+**Test.** `ring_handover::three_hosts_*` and `ring_loss::crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client`. They were not run against the code without the fix.
+
+**Script runs.** It held in 3 of 3 after pauses, and in 2 of 2 with a broken link. At the founding it failed in 2 of 2: both clients stayed connected, but not both received the message.
