@@ -13,9 +13,9 @@ use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::session::FRAGMENT_BYTES;
 
-use super::Clients;
-use super::connection::Phase;
+use super::connection::{Connection, Phase};
 use super::output::{MAX_BACKLOG_BYTES, Output};
+use super::{ClientLimits, Clients};
 
 /// A frame up to this size does not count against `COPY_BUDGET_BYTES`, unless it follows a deferred one.
 const SMALL_FRAME_BYTES: usize = 4 << 10;
@@ -33,6 +33,17 @@ pub const SHARING_UNREAD_BYTES: usize = 256 << 10;
 /// doubles from the first value to the second, and starts again when the reader has emptied its queue.
 pub const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(50);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+
+impl Connection {
+    /// Returns the kernel memory of all clients up to which this one's queue can grow. A reader that has emptied its
+    /// blocked queue gets half of the reserve, which stalled readers cannot take.
+    #[inline]
+    fn get_max_queue_bytes(&self, limits: &ClientLimits) -> usize {
+        let (max_bytes, has_emptied_queue) =
+            (limits.get_max_queue_bytes(), self.sharing_limit_bytes > SHARING_UNREAD_BYTES);
+        if has_emptied_queue { max_bytes.midpoint(limits.get_max_kernel_bytes()) } else { max_bytes }
+    }
+}
 
 impl Clients {
     /// Whether copies of a backlog could take the memory that the shared frames need.
@@ -213,7 +224,8 @@ impl Clients {
     /// Pushes the next frame or fragment. Returns its size and whether it is a fragment, or `None` if the queue is blocked.
     fn copy_next_to_queue(&mut self, key: ClientKey) -> Result<Option<(usize, bool)>, QueueError> {
         let frame_bytes = self.connections[key].deferred.get_first_frame_bytes();
-        let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes > self.options.limits.get_max_queue_bytes();
+        let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes
+            > self.connections[key].get_max_queue_bytes(&self.options.limits);
         let uses_reserve = is_at_limit && self.can_use_reserve(key, frame_bytes);
         let prefers_shared_frames = self.prefers_shared_frames();
         let connection = &mut self.connections[key];

@@ -99,6 +99,14 @@ fn flood_of_1_mib_messages_at_most_doubles_the_p99() {
     assert_flood_is_isolated(Flood { payload_bytes: 1 << 20, min_ordered_count: 5, ..SMALL_FLOOD });
 }
 
+/// The open part of bug 212.
+#[test]
+#[should_panic(expected = "the p99 rose")]
+fn safe_flood_of_1_mib_messages_at_most_doubles_the_p99() {
+    let (service, payload_bytes) = (Service::Safe, 1 << 20);
+    assert_flood_is_isolated(Flood { service, payload_bytes, min_ordered_count: 5, ..SMALL_FLOOD });
+}
+
 /// The simulator's deliveries take no time, so this checks the rate at which they are admitted.
 #[test]
 fn flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its_sender() {

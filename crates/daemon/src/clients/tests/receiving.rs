@@ -110,11 +110,15 @@ fn evicted_readers_that_stay_open_cost_others_neither_their_connection_nor_their
 
 #[test]
 fn evicted_readers_that_stay_open_do_not_evict_a_polling_reader() {
-    for (transport, poll_bytes) in
-        [(Transport::Socket, 120_000), (Transport::SharedMemory, 600_000), (Transport::SharedMemory, 1_600_000)]
-    {
-        let mut fixture = create_fixture(2 * MIB, 32 * MIB);
-        let mut stalled_readers = fixture.connect_readers(Transport::SharedMemory, 10);
+    // 5 stalled readers take half of the budget, and 72 all that queues can have.
+    for (transport, poll_bytes, stalled_count) in [
+        (Transport::Socket, 120_000, 5),
+        (Transport::SharedMemory, 600_000, 5),
+        (Transport::SharedMemory, 1_600_000, 5),
+        (Transport::SharedMemory, 400_000, 72),
+    ] {
+        let mut fixture = create_fixture(2 * MIB, 16 * MIB);
+        let mut stalled_readers = fixture.connect_readers(Transport::SharedMemory, stalled_count);
         fixture.deliver_messages(&mut stalled_readers, 1000, 3 * MIB);
         let mut readers = fixture.connect_readers(transport, 1);
         for _ in 0..40 {
