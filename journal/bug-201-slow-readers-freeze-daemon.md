@@ -17,3 +17,5 @@ The references of evicted readers are freed 1 MiB per iteration, because the rea
 **Cost.** A frame that waits needs two allocations, and 8 bytes for each recipient. A socket that gets over 65 KiB in one iteration is written more than once in it.
 
 **Test.** `backlog_of_stalled_socket_readers_is_stored_once`: 20 readers of 6 MiB had 170 MB without the fix, against a limit of 23 MB.
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs.

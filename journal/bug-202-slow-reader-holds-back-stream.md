@@ -12,3 +12,5 @@ The stop of the stream near a client's limit is gone. It protected a fast reader
 **Cost.** A stalled reader can exceed its limit by the frames that were pending when its output filled. It is then evicted at the next growth by its limit, or after 5 s.
 
 **Tests.** Without the fix, `frames_for_a_stalled_reader_never_hold_back_the_stream` saw `High`, and `frames_that_wait_for_the_daemon_hold_back_the_stream_and_evict_nobody` saw `Full` after one message.
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs.

@@ -20,3 +20,5 @@ Frames that wait in that time are stored once and added to the reader's allowanc
 **Limit.** A partition that is shorter than `suspicion_timeout` shows no sign of a fault, so its events count against the limit. With the default of 100 ms, that needs 80 MB/s to one client.
 
 **Tests.** Without the fix, `catch_up_is_stored_once_and_evicts_only_the_readers_that_do_not_shrink_it` had 4 of 4 readers evicted, and `burst_after_a_stall_is_a_catch_up_only_after_a_fault` failed at its first fault.
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs.

@@ -16,3 +16,5 @@
 **Cost.** The same events count for more, so the budget evicts a little earlier.
 
 **Test.** `readers_of_separate_groups_stay_within_the_budget`: without the fix, the total exceeded the budget with sockets and 40,000 bytes.
+
+**Runs.** On cd8798c, the reproducer held in 3 of 3 runs.

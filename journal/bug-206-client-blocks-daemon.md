@@ -36,3 +36,5 @@ Receiving the descriptors was rejected on paper, because the kernel closes those
 | `mmap`, `mremap` | Seals fix the files' sizes, and allow no further seal |
 | `MADV_REMOVE`, `fallocate` | **Open.** They take the file's lock, which a client holds during a `write` to it. It can prolong that with a buffer in a FUSE mount of its own |
 | The close of the listener, and before Linux 6.9 the kernel's collection of descriptors in flight | **Open.** Either can make the last close of a passed descriptor. The first happens only at the exit, or after the socket file was deleted |
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs. The tests fail with the fix disabled.

@@ -13,3 +13,5 @@ A blocked queue is tried again after 50 µs if its reader had emptied it, and ot
 **Cost.** Under memory pressure, an evicted shared-memory reader has a shorter prefix, and a fast one causes more iterations.
 
 **Test.** `evicted_readers_that_stay_open_cost_others_neither_their_connection_nor_their_rate`.
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs.

@@ -11,3 +11,5 @@
 **Cost.** None. A stalled writer is still evicted after 5 to 6 s.
 
 **Test.** `pause_of_the_daemon_does_not_count_against_an_incomplete_frame`: without the fix, the first iteration after the pause evicted the writer.
+
+**Runs.** On cd8798c, the reproducer held in 3 of 3 runs.

@@ -11,3 +11,5 @@
 **Cost.** One more lookup for a direct message.
 
 **Test.** `only_the_exact_direct_address_reaches_a_connection`.
+
+**Runs.** On cd8798c, the reproducer held in 3 of 3 runs. The test fails with the fix disabled.

@@ -11,3 +11,5 @@
 **Cost.** Two copies of the group's name for each unordered join or leave.
 
 **Tests.** `repeated_join_at_the_membership_limit_has_no_effect` and `repeated_join_after_a_reload_that_denies_it_has_no_effect`.
+
+**Runs.** On cd8798c, each reproducer held in 3 of 3 runs. The tests fail with the fix disabled.

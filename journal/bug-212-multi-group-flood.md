@@ -15,6 +15,8 @@
 
 **Cost.** The upstream looks up the groups of each message that has several. A connection has at most 1,366 unordered small messages to three groups, and 64 to 64 groups.
 
-**Left open.** A flood of safe 1 MiB messages still raises the others' p99 about tenfold. See [floods](floods.md).
+**Left open.** A flood of safe 1 MiB messages still raises the others' p99 about tenfold, so `safe_flood_of_1_mib_messages_at_most_doubles_the_p99` is expected to fail. See [floods](floods.md).
 
 **Test.** `flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its_sender`.
+
+**Runs.** On cd8798c, the reproducer held in 3 of 3 runs. The test fails with the fix disabled.

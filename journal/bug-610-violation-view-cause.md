@@ -11,3 +11,4 @@
 **Cost.** The view no longer tells a slow reader from an invalid client. The notice and the log do.
 
 **Test.** `view_of_a_protocol_violation_differs_from_that_of_a_close`.
+It fails with the fix disabled.

@@ -11,3 +11,4 @@
 **Cost.** One system call for each socket client at a reload.
 
 **Test.** `request_has_the_access_rules_of_its_acceptance`.
+It fails with the fix disabled.

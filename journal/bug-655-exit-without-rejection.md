@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `exit_rejects_incomplete_handshakes_and_the_accept_backlog`.
+It fails with the fix disabled.

@@ -12,3 +12,4 @@ Counting all messages after any resumption was rejected on paper: one unstable d
 **Cost.** During those periods, each delivery decodes the sender's name and looks it up.
 
 **Test.** `burst_is_a_catch_up_only_just_after_the_resumption_of_its_origin`.
+It fails with the fix disabled. The reproducer held in its one run, on cd8798c.

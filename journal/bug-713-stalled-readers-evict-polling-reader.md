@@ -12,3 +12,4 @@ That left the fault in place once the queues had three quarters, so such a reade
 **Cost.** During a catch-up, a reader that empties its queue can have a private copy of up to `receive_limit_bytes`.
 
 **Test.** `evicted_readers_that_stay_open_do_not_evict_a_polling_reader`.
+It fails with any of the three parts disabled. The reproducer held in its one run, on cd8798c.

@@ -11,3 +11,4 @@
 **Cost.** A stalled client with a backlog in the daemon delays the exit by 10 s instead of 2 s. The daemon has left the cluster by then.
 
 **Test.** `stop_waits_for_the_first_read_of_a_backlog`.
+It fails with the fix disabled. The reproducer held in its one run, on cd8798c.
