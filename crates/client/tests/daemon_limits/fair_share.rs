@@ -41,9 +41,12 @@ fn connection_within_its_share_is_not_refused_beside_busy_senders() {
 fn requests_that_a_busy_sender_leaves_at_its_exit_cause_no_refusal() {
     let daemon = TestDaemon::start(&create_pair_configs(CONFIG)[0]);
     let mut busy_senders = [(); 4].map(|()| RawClient::connect(&daemon, Transport::Socket).unwrap());
-    for sender in &mut busy_senders {
-        sender.stream.write_all(&encode_send("g", &[0; 4000]).repeat(40)).unwrap();
-    }
+    let frames = encode_send("g", &[0; 4000]).repeat(20);
+    let mut write_frames = || busy_senders.iter_mut().for_each(|sender| sender.stream.write_all(&frames).unwrap());
+    // Each sender has its share before the threshold is reached. Shares that start after that would fill the whole buffer.
+    write_frames();
+    wait_until(|| get_counter(&daemon, "clients", "sent_count") == 80);
+    write_frames();
     drop(busy_senders);
     wait_until(|| get_counter(&daemon, "clients", "request_memory_bytes") > 200_000);
     wait_until(|| get_counter(&daemon, "protocol", "send_buffer_bytes") > 350_000);
