@@ -8,4 +8,4 @@
 
 **Fix.** None, and none was attempted. If the clocks are restored too, both daemons have exactly the state and the inputs of a run in which one host crashed and the restored one only paused, and there they must continue. So a complete fix needs state outside the snapshot, such as the hypervisor's generation id. If a clock shows the gap, a partial fix is possible: that member would count in a recovery quorum only when all members answer. A pause beside a crash would then end the generation.
 
-**Test.** Only the script shows it.
+**Test.** `snapshots::restored_member_causes_no_gap_at_a_stale_member`, an expected failure.

@@ -214,3 +214,29 @@ fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
         run_restore_into_old_generation(pause_ms * MILLISECOND);
     }
 }
+
+/// Bug 111. The restored member has forgotten an epoch, and is a majority of the previous one with the stale member.
+#[test]
+#[should_panic(expected = "missed a message without a notice")]
+fn restored_member_causes_no_gap_at_a_stale_member() {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::form_cluster(build_ring_parameters(3, 3));
+        for host in [0, 1] {
+            let client = simulation.cluster.connect_client(host, "client").unwrap();
+            simulation.cluster.join_group(client, "g0");
+        }
+        simulation.run_for(2 * SECOND);
+        (simulation, 2)
+    });
+    let (sender, stale_client) = (0, 1);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![1]));
+    simulation.run_for(500 * MILLISECOND);
+    send_messages(&mut simulation.cluster, sender, 1);
+    simulation.wait_until("the message is flushed", SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+    simulation.cluster.inject_fault(Fault::PowerLoss(vec![0]));
+    simulation.restore_snapshot(snapshot, Duration::ZERO);
+    simulation.cluster.heal_fault(partition);
+    simulation.run_for(25 * SECOND);
+    // No running daemon has the message.
+    assert!(!simulation.cluster.is_open(stale_client), "stale_client has missed a message without a notice");
+}
