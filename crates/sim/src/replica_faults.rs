@@ -10,12 +10,13 @@ use fastrand::Rng;
 use ordercast_checker::End;
 use ordercast_core::status::{Role, State};
 use ordercast_core::{Settings, Time, Tuning};
+use ordercast_wire::request::Service;
 
 use crate::random::{draw_chance, draw_duration, draw_element, draw_log_duration, draw_subset, draw_weighted};
 use crate::random_parameters::draw_workload;
 use crate::{
-    Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, Simulation, Trigger,
-    WorkloadParameters, parse_host_name,
+    Cluster, ConnectionIndex, Fault, FaultId, Filter, HostIndex, Impairment, LinkRule, Parameters, Report, Simulation,
+    Trigger, WorkloadParameters, parse_host_name,
 };
 
 const REPLICA_KINDS: [&str; 5] = ["Link", "Link", "FeedDown", "FeedUp", "TransferDown"];
@@ -48,10 +49,17 @@ pub(crate) fn run_replica_faults(rng: &mut Rng, mut parameters: Parameters) -> R
     simulation.run_for(suspicion_timeout * draw_element(rng, &[4, 12, 12]));
     simulation.start_workload(workload);
     simulation.run_for(suspicion_timeout);
-    let exempt_hosts = match draw_chance(rng, 0.25) {
+    let mut exempt_hosts = match draw_chance(rng, 0.25) {
         true => run_mass_failure(rng, &mut simulation),
         false => run_schedule(rng, &mut simulation),
     };
+    let survivors = match draw_chance(rng, 0.5) {
+        true => run_holder_loss(rng, &mut simulation, &mut exempt_hosts),
+        false => Vec::new(),
+    };
+    for connection in survivors {
+        assert!(simulation.cluster.is_open(connection), "connection {connection} ended after a loss of holders");
+    }
     let report = simulation.finish_run();
     for connection in report.analysis.get_connections() {
         let host = parse_host_name(&connection.daemon_name);
@@ -124,6 +132,61 @@ fn run_mass_failure(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<Host
     simulation.cluster.heal_fault(pause);
     simulation.run_for(draw_duration(rng, Duration::ZERO, removal_timeout));
     BTreeSet::from_iter(crashed_hosts)
+}
+
+/// Stops, retires or crashes followers while a paused leaf needs messages. Returns the leaf's connection if that must stay
+/// open: the handover must protect every payload, and the origin those of a crash.
+fn run_holder_loss(
+    rng: &mut Rng,
+    simulation: &mut Simulation,
+    exempt_hosts: &mut BTreeSet<HostIndex>,
+) -> Vec<ConnectionIndex> {
+    let Settings { suspicion_timeout, removal_timeout, .. } = simulation.cluster.parameters.settings;
+    simulation.cluster.heal_all_faults();
+    simulation.wait_until_formed();
+    let all_hosts = Vec::from_iter(0..simulation.cluster.hosts.len());
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let [sender_host, recipient_host] = draw_subset(rng, &leaves, leaves.len().min(2))[..] else { return Vec::new() };
+    let cluster = &mut simulation.cluster;
+    let [sender, recipient] = [sender_host, recipient_host]
+        .map(|host| cluster.connect_client(host, "holder-loss").expect("an active daemon accepts clients"));
+    cluster.join_group(recipient, "holder-loss");
+    simulation.run_for(15 * suspicion_timeout);
+    let resume_at = simulation.cluster.now + draw_duration(rng, 8 * suspicion_timeout, removal_timeout / 2);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![recipient_host]));
+    for _ in 0..rng.usize(1..20) {
+        simulation.cluster.send_message(sender, Service::Agreed, &["holder-loss"], rng.usize(..20_000));
+    }
+    simulation.run_for(draw_duration(rng, Duration::ZERO, 3 * suspicion_timeout));
+    // The others must keep their quorum without the paused leaf.
+    let count = rng.usize(1..=(all_hosts.len() - 3) / 2);
+    let mut hosts = draw_followers(rng, &simulation.cluster, count, None);
+    hosts.retain(|host| ![sender_host, recipient_host].contains(host));
+    exempt_hosts.extend(&hosts);
+    let kind = rng.u8(..3);
+    match kind {
+        0 => _ = simulation.cluster.inject_fault(Fault::Stop(hosts.clone())),
+        1 => _ = simulation.cluster.inject_fault(Fault::PowerLoss(hosts.clone())),
+        _ => {
+            let listed_hosts = Vec::from_iter(all_hosts.iter().copied().filter(|host| !hosts.contains(host)));
+            for &host in &all_hosts {
+                simulation.cluster.change_hosts(host, &listed_hosts, &all_hosts).expect("the daemon accepts the list");
+            }
+        }
+    }
+    let mut is_running = kind == 2;
+    while simulation.cluster.now < resume_at {
+        simulation.run_for(suspicion_timeout / 4);
+        let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+        // An operator switches retired hosts off once they have no role.
+        if is_running && hosts.iter().all(|host| leaves.contains(host)) {
+            simulation.cluster.inject_fault(Fault::PowerLoss(hosts.clone()));
+            is_running = false;
+        }
+    }
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(removal_timeout + 10 * suspicion_timeout);
+    vec![recipient]
 }
 
 /// Draws up to `count` followers, often consecutive ones in the order of admission, as a holder group has.

@@ -10,6 +10,8 @@ use crate::{Cluster, Fault, HostIndex, Simulation};
 
 /// In suspicion timeouts: how long after the end of its fault a replica's payloads may still lack a new holder.
 const REPLACEMENT_TIMEOUT_COUNT: u32 = 5;
+/// In removal timeouts: how long after that a recipient can be away, and then wait for the payload.
+const REMOVAL_TIMEOUT_COUNT: u32 = 3;
 
 impl Cluster {
     /// Returns the running daemons that have `role` in their own view.
@@ -46,9 +48,14 @@ impl Cluster {
 
     /// Returns the daemons that were removed for a payload that enough concurrent faults have destroyed, each with its time.
     pub(crate) fn list_payload_removals(&self) -> Vec<(HostIndex, Time)> {
-        let first_loss = self.faults.iter().find(|record| self.can_lose_payloads(record));
-        let removals = self.payload_losses.removals.iter().copied();
-        removals.filter(|&(_, removed_at)| first_loss.is_some_and(|record| record.start <= removed_at)).collect()
+        let max_delay = REMOVAL_TIMEOUT_COUNT * self.parameters.settings.removal_timeout;
+        let losses = Vec::from_iter(self.faults.iter().filter(|record| self.can_lose_payloads(record)));
+        let is_explained = |&(_, removed_at): &(HostIndex, Time)| {
+            losses
+                .iter()
+                .any(|record| record.start <= removed_at && record.end.is_none_or(|end| removed_at < end + max_delay))
+        };
+        self.payload_losses.removals.iter().copied().filter(is_explained).collect()
     }
 }
 

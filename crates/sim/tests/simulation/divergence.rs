@@ -166,3 +166,15 @@ fn replica_stops_by_itself_and_its_leaf_is_removed_although_both_miss_the_announ
         setup.finish_run();
     }
 }
+
+/// The replica acknowledges the messages that it omits, and fails before a checkpoint reveals that.
+#[test]
+#[should_panic(expected = "did not receive, although it was eligible")]
+fn leaf_of_a_diverged_replica_that_crashes_gets_its_messages_or_a_notice() {
+    let mut setup = Setup::start_cluster(Target::Follower, 19, 0);
+    setup.lose_memberships();
+    setup.send_messages(30 * MILLISECOND);
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
+    setup.send_messages(SECOND);
+    setup.simulation.finish_run();
+}

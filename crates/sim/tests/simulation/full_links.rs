@@ -275,10 +275,19 @@ fn streams_rarely_overflow_the_transmit_queue_under_overload() {
 
 #[test]
 fn distant_leaves_do_not_starve_near_ones_after_a_loss() {
+    assert_near_leaves_are_served(disable_followers);
+}
+
+#[test]
+fn distant_leaves_of_followers_do_not_starve_near_ones_after_a_loss() {
+    assert_near_leaves_are_served(std::convert::identity);
+}
+
+fn assert_near_leaves_are_served(set_topology: fn(Parameters) -> Parameters) {
     let mut parameters = build_fast_parameters(39);
     (parameters.settings.ring_size, parameters.settings.commit_copies) = (3, 2);
     parameters.network = NetworkParameters::default();
-    let mut loaded = LoadedCluster::start_with_groups(disable_followers(parameters), 1);
+    let mut loaded = LoadedCluster::start_with_groups(set_topology(parameters), 1);
     let distant_leaves = loaded.leaves[3..].to_vec();
     let delay = Impairment::Delay { probability: 1.0, min: 10 * MILLISECOND, max: 10 * MILLISECOND };
     let rules = LinkRule::impair_inbound(&distant_leaves, Filter::All, delay).add_reverse_direction();

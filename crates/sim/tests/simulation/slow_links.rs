@@ -2,8 +2,10 @@
 
 use ordercast_core::status::{Event, ReformationReason, SuspensionReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters, parse_host_name,
+    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
+    parse_host_name,
 };
+use ordercast_wire::request::Service;
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
@@ -230,4 +232,26 @@ fn leaf_whose_path_to_a_promoted_member_stalls_stays_active() {
     let rules = LinkRule::impair_pair(leaf, upstream, Filter::All, BLOCKED).add_reverse_direction();
     loaded.run_fault(Fault::Noise(rules), 200 * MILLISECOND);
     assert_eq!(Outcome { start, ..loaded.finish_run() }.count_suspensions(), 0);
+}
+
+/// One copy for each other ring member takes 4.4 s on a link of 16 Mbit/s. Retransmissions then keep a link full: see
+/// `journal/bug-415-large-message-on-slow-links.md`.
+#[test]
+#[should_panic(expected = "timed out waiting until the message is ordered")]
+fn large_message_is_ordered_on_slow_links() {
+    for seed in 0..16 {
+        let mut parameters = Parameters { seed, ..build_parameters(11) };
+        parameters.settings.max_datagram_bytes = 1344;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(2 * SECOND);
+        let cluster = &mut simulation.cluster;
+        let sender = cluster.connect_client(cluster.list_ring_members()[1], "sender").unwrap();
+        let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 1_500_000 };
+        cluster.inject_fault(Fault::SlowLink((0..11).collect(), capacity));
+        assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 1 << 20));
+        simulation.wait_until("the message is ordered", 20 * SECOND, |cluster| {
+            cluster.is_open(sender) && cluster.get_unconfirmed_count(sender) == 0
+        });
+        simulation.finish_run();
+    }
 }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, WorkloadParameters};
 
 use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, disable_followers};
 
 const HOST_COUNT: usize = 25;
+const TOPOLOGIES: [fn(Parameters) -> Parameters; 2] = [disable_followers, std::convert::identity];
 
 /// Starts a ring of 5, under 24 MB/s that reach few leaves.
-fn start_cluster() -> LoadedCluster {
-    let mut parameters = disable_followers(build_ring_parameters(HOST_COUNT, 5));
+fn start_cluster(set_topology: fn(Parameters) -> Parameters) -> LoadedCluster {
+    let mut parameters = set_topology(build_ring_parameters(HOST_COUNT, 5));
     (parameters.settings.commit_copies, parameters.settings.max_datagram_bytes) = (3, 8900);
     let workload = WorkloadParameters {
         group_count: 50,
@@ -41,8 +42,8 @@ fn wait_until_replaced(loaded: &mut LoadedCluster, member: HostIndex, timeout: D
 
 #[test]
 fn slow_member_or_leader_is_replaced_within_1_s() {
-    for index in [0, 2] {
-        let mut loaded = start_cluster();
+    for (set_topology, index) in TOPOLOGIES.into_iter().flat_map(|each| [(each, 0), (each, 2)]) {
+        let mut loaded = start_cluster(set_topology);
         let member = loaded.ring[index];
         loaded.simulation.cluster.inject_fault(build_slowdown(member));
         wait_until_replaced(&mut loaded, member, SECOND);
@@ -57,7 +58,10 @@ fn slow_member_or_leader_is_replaced_within_1_s() {
 
 #[test]
 fn replacements_back_off_if_every_candidate_is_slow() {
-    let mut loaded = start_cluster();
+    TOPOLOGIES.into_iter().map(start_cluster).for_each(assert_replacements_back_off);
+}
+
+fn assert_replacements_back_off(mut loaded: LoadedCluster) {
     let (mut member, mut durations, mut slow_members) = (loaded.ring[2], Vec::new(), Vec::new());
     for _ in 0..7 {
         let ring = loaded.simulation.cluster.list_ring_members();

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use ordercast_checker::End;
 use ordercast_core::status::{Event, RemovalReason, Role, State, SuspensionReason};
-use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, get_host_name};
+use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, Simulation, get_host_name};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
 use super::holders::{MESSAGE_COUNT, add_local_recipient, expect_retained_messages, retain_messages};
-use super::setup::{Client, GROUP, LINK, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, list_waits};
+use super::setup::{
+    Client, GROUP, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count,
+    build_replica_parameters, list_waits,
+};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND};
 
 /// Orders a message of the first holder that no other daemon has, and then injects `build_fault` on them.
@@ -113,6 +116,20 @@ fn loss_of_a_payload_that_most_daemons_need_keeps_the_generation() {
         assert_eq!(get_end(&outcome, recipient, "recipient"), End::Notice(NoticeReason::DaemonRemoved));
         [origin, sender].into_iter().for_each(|client| assert_delivery_count(&outcome, client, recipient, 0));
     }
+}
+
+/// No leaf can be promoted, and the followers that can are lost with the payload.
+#[test]
+fn ring_whose_members_all_need_a_lost_payload_gives_notices() {
+    let mut simulation = Simulation::new(build_replica_parameters());
+    (REPLICA_COUNT..24).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    let recipients = Vec::from_iter(cluster.ring.clone().into_iter().map(|member| cluster.add_recipient(member)));
+    let followers = cluster.followers.clone();
+    fail_holders(&mut cluster, |_| Fault::PowerLoss(followers));
+    recipients.into_iter().for_each(|recipient| _ = wait_until_disconnected(&mut cluster, recipient, 20 * SECOND));
+    let sender = cluster.sender;
+    assert_eq!(get_end(&cluster.finish_run(), sender, "sender"), End::Drained);
 }
 
 #[test]

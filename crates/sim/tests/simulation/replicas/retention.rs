@@ -42,3 +42,24 @@ fn small_payload_counts_with_its_entry_in_the_table() {
     assert!((450_000..700_000).contains(&retained_bytes), "retained_bytes = {retained_bytes}");
     cluster.finish_run().assert_no_disconnect();
 }
+
+/// The limit applies separately to the archive and to the origin's copies. See `journal/bug-209-retention-memory.md`.
+#[test]
+#[should_panic(expected = "the archive and the origin's copies exceed the limit")]
+fn replica_with_a_sender_retains_at_most_the_limit() {
+    let mut parameters = build_replica_parameters();
+    parameters.tuning.retention_bytes = 2 * RETENTION_BYTES;
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let (host, recipient) = (cluster.holders[0], cluster.add_remote_recipient());
+    cluster.sender = cluster.connect_client(host, "origin");
+    cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.run_for(SUSPENSION_TIME);
+    for _ in 0..950 {
+        cluster.send_agreed_messages(1, 16_000);
+        cluster.run_for(MILLISECOND);
+    }
+    let origin_bytes = cluster.simulation.cluster.get_node(host).unwrap().get_retained_message_bytes();
+    let total_bytes = origin_bytes + cluster.get_counters(host).retained_bytes as usize;
+    let max_bytes = 2 * RETENTION_BYTES + (8 << 20);
+    assert!(total_bytes <= max_bytes, "the archive and the origin's copies exceed the limit: {total_bytes} bytes");
+}

@@ -1,0 +1,17 @@
+# 104: the crash of five followers removed healthy daemons
+
+**Found by** an independent test of the known limits (a model), with the script `holder_group_crash`.
+
+**Symptom.** Under load, 6 of 24 crashes of one holder group removed 1 to 4 healthy daemons as `payload_lost`.
+
+**Cause.** A descriptor was submitted while its pushes still waited for their batch. A sender on one of the holders left an ordered message without a copy.
+
+**Fix** (b3dca8a). A batch waits until the recipients' upstreams have its payloads. If they are late, or are holders themselves, an extra replica gets a copy. No ordered message is skipped.
+
+**A regression.** The wait let a large message fill the intake's window for longer, which delayed other origins. Since ce32eef it has a batch of its own.
+
+**Not closed.** A recipient that joins while the message is on its way gets no push. If the origin and every replica with a copy then fail, it gets a notice.
+
+**Cost.** With followers, an agreed message waits for its pushes. The latency bounds of the simulator's `record_forwarding` tests rose from 13, 18 and 24 ms to 17, 20 and 26 ms. The old bounds were correct for the old protocol.
+
+**Test.** `replicas::pushes` in the simulator, and the mutations `no-push-wait` and `no-extra-replica`. The script held in 3 of 3 runs of 30 crashes each on bf408e7.
