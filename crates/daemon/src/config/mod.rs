@@ -12,7 +12,7 @@ mod tests;
 use std::fmt;
 use std::fs::File;
 use std::io::Read;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -151,9 +151,14 @@ impl ConfigSource {
             Err(error) => error.downcast::<hosts::UnidentifiedHost>()?,
         };
         let source = Self { name: Some(error.first_name.clone()), ..self.clone() };
-        // Without DNS, an address that is reserved for documentation stands for that of the first host.
-        let address = (!error.has_address).then(|| SocketAddr::from(([192, 0, 2, 1], DEFAULT_PORT)));
-        Ok((source.load_adjusted_config(address, |_| Ok(()))?, Some(error.to_string())))
+        // Without DNS, an address that is reserved for documentation stands for that of the first host,
+        // whose IP version is unknown.
+        let load_at = |ip: IpAddr| {
+            source.load_adjusted_config((!error.has_address).then_some((ip, DEFAULT_PORT).into()), |_| Ok(()))
+        };
+        let config = load_at([192, 0, 2, 1].into())
+            .or_else(|ipv4_error| load_at([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into()).or(Err(ipv4_error)))?;
+        Ok((config, Some(error.to_string())))
     }
 
     /// Returns the client socket of a daemon with this configuration, without validating the other keys.

@@ -260,6 +260,14 @@ fn file_and_key_are_checked_although_no_name_resolves() {
 }
 
 #[test]
+fn ipv6_multicast_address_is_accepted_although_no_name_resolves() {
+    let fixture = Fixture::new();
+    let text = "key_file = 'cluster.key'\nmulticast_address = '[ff15::1]:4804'\nhosts = ['a..invalid', 'b..invalid']";
+    fixture.assert_error(text, "a..invalid");
+    assert!(fixture.source.check_config().unwrap().1.is_some());
+}
+
+#[test]
 fn half_of_the_ring_in_one_failure_domain_is_a_risk() {
     let format_host = |index| format!("{{ address = '203.0.113.{index}', failure_domain = 'rack-{}' }}", index % 3);
     let hosts = Vec::from_iter((1..=9).map(format_host)).join(", ");
