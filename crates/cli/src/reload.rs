@@ -16,6 +16,9 @@ use crate::output::write_output;
 use crate::socket::SocketArgs;
 use crate::wait::retry_until_timeout;
 
+/// The protocol version of the first build whose status has `config_path`.
+const CONFIG_PATH_MIN_VERSION: u8 = 7;
+
 #[derive(clap::Args)]
 pub struct ReloadArgs {
     #[command(flatten)]
@@ -64,11 +67,15 @@ fn find_daemon(config_path: &Path) -> anyhow::Result<SocketArgs> {
     };
     let find_selected_daemon = || {
         let daemon = SocketArgs { socket: ConfigSource::read_socket_path(config_path)? };
-        let other_path = daemon.query_status()?.config_path.filter(|path| !is_same_file(path));
+        let report = daemon.query_status()?;
         // A file that has lost its `socket_path` selects the default socket.
-        match other_path.filter(|_| daemon.socket == default_socket) {
+        if daemon.socket != default_socket || report.build_info.protocol_versions.max < CONFIG_PATH_MIN_VERSION {
+            return Ok(daemon);
+        }
+        match report.config_path {
+            Some(path) if is_same_file(&path) => Ok(daemon),
             Some(path) => bail!("the daemon at {default_socket:?} reads {path:?}, and not {config_path:?}"),
-            None => Ok(daemon),
+            None => bail!("the daemon at {default_socket:?} reads no file, so it cannot apply {config_path:?}"),
         }
     };
     find_selected_daemon().or_else(|error| {

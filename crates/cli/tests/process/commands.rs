@@ -47,6 +47,11 @@ fn daemon_without_a_file_serves_clients_and_notifies_systemd() {
     run_command(&mut build_local_command(&["daemon"]), b"").expect_failure(&["daemon.sock"]);
     assert_eq!(query_json_status(&socket_path)["process_id"], daemon.child.id());
 
+    let config_path = directory.path().join("unused.toml");
+    fs::write(&config_path, "hosts = []").unwrap();
+    run_command(build_local_command(&["reload", "--config"]).arg(&config_path), b"")
+        .expect_failure(&["reads no file", "unused.toml"]);
+
     daemon.send_signal(Signal::SIGTERM);
     wait_for_notification("STOPPING=1");
     daemon.wait_for_exit().expect_success();

@@ -120,3 +120,15 @@ fn host_that_returns_at_another_address_is_looked_up_again() {
     cluster.wait_for_daemons(&[3, 2, 1]);
     wait_until("the new address", || cluster.run_command(1, &["hosts"]).expect_success().contains("10.0.3.103"));
 }
+
+#[test]
+fn daemon_on_a_loopback_record_exits_once_another_kind_of_address_resolves() {
+    let Some(mut cluster) = RoutedCluster::create("name = 'h1'") else { return };
+    cluster.publish_records("127.0.1.1 h1\n");
+    cluster.start_daemon(1);
+    wait_until("the daemon's socket", || cluster.get_socket_path(1).exists());
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n10.0.3.2 h3\n");
+    cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["127.0.1.1", "must start again"]);
+    cluster.start_daemon(1);
+    wait_until("the address of the new record", || cluster.run_command(1, &["status"]).stdout.contains("10.0.1.2"));
+}

@@ -112,7 +112,7 @@ fn run_lookups(
 }
 
 /// Selects independently of the resolver's order, so that all daemons agree.
-pub(super) fn select_address(candidates: &[SocketAddr], is_ipv4: bool) -> anyhow::Result<SocketAddr> {
+pub(crate) fn select_address(candidates: &[SocketAddr], is_ipv4: bool) -> anyhow::Result<SocketAddr> {
     let of_version = candidates.iter().filter(|address| address.is_ipv4() == is_ipv4);
     let Some(&address) = of_version.min_by_key(|address| (address.ip().is_loopback(), **address)) else {
         bail!("the host has no IPv{} address, and all hosts must use one IP version", if is_ipv4 { 4 } else { 6 });

@@ -333,10 +333,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the daemon starts at a loopback address that it never leaves")]
-    fn start_fails_if_the_only_record_is_the_own_name_on_loopback() {
+    fn start_on_loopback_fails_once_another_kind_of_address_resolves() {
         assert!(select_own_address([&["127.0.1.1"], &["192.0.2.2"], &[]]).is_err());
-        let result = select_own_address([&["127.0.1.1"], &[], &[]]);
-        assert!(result.is_err(), "the daemon starts at a loopback address that it never leaves");
+        assert!(select_own_address([&["127.0.1.1"], &[], &[]]).is_ok());
     }
 }

@@ -7,7 +7,7 @@ use ordercast_core::status::State;
 
 use super::EventLoop;
 use super::output::NodeOutput;
-use crate::config::{Config, Endpoint, is_local, select_reachable_address};
+use crate::config::{Config, Endpoint, is_local, select_address, select_reachable_address};
 use crate::resolver::{Lookup, Priorities};
 
 impl EventLoop {
@@ -26,6 +26,7 @@ impl EventLoop {
             if returned_names.contains(&lookup.request.0) {
                 self.history.removed_names.remove(&lookup.request.0);
             }
+            self.check_loopback_address(&lookup);
             has_changed |= self.apply_lookup(lookup);
         }
         if has_changed {
@@ -50,6 +51,24 @@ impl EventLoop {
         }
         let names = self.node.get_status().daemons.into_iter().map(|daemon| daemon.name);
         names.filter(|name| removed_names.contains(name)).collect()
+    }
+
+    /// Stops a daemon that searches at a loopback address once a name resolves to another kind of address, with which it
+    /// would not have started there. It cannot move instead, because the default `mtu` depends on that kind.
+    fn check_loopback_address(&mut self, Lookup { request, candidates }: &Lookup) {
+        let own_address = self.config.node.address;
+        if own_address.ip().is_loopback()
+            && self.node.get_state() == State::Searching
+            && !self.is_stopping
+            && self.config.endpoints.contains(request)
+            && let Ok(candidates) = candidates
+            && let Ok(address) = select_address(candidates, own_address.is_ipv4())
+            && !address.ip().is_loopback()
+        {
+            self.restart_cause =
+                Some(format!("it has the loopback address {own_address}, but {:?} resolves to {address}", request.0));
+            self.begin_stop();
+        }
     }
 
     /// Returns whether a host's address has changed. After a failed lookup, the host keeps its last address.

@@ -73,6 +73,8 @@ pub struct EventLoop {
     clients_deadline: Time,
     max_check_age: Duration,
     is_stopping: bool,
+    /// Why the daemon began its stop by itself. It then exits with a failure, so that its supervisor starts it again.
+    restart_cause: Option<String>,
     is_aborted: bool,
     iteration_count: u64,
     started_at: Time,
@@ -134,6 +136,7 @@ impl EventLoop {
             clients_deadline: now,
             max_check_age: node_config.settings.suspicion_timeout / CHECK_AGE_DIVISOR,
             is_stopping: false,
+            restart_cause: None,
             is_aborted: false,
             iteration_count: 0,
             started_at: now,
@@ -158,6 +161,9 @@ impl EventLoop {
         scheduling::lower_timer_slack();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
+        }
+        if let Some(cause) = self.restart_cause {
+            anyhow::bail!("the daemon must start again: {cause}");
         }
         let request_count = self.node.count_discarded_requests();
         if request_count > 0 {
