@@ -15,7 +15,8 @@ use crate::{Config, Host};
 pub enum HostChangeError {
     #[error(
         "hosts adds {added:?} and removes {removed_count} of the cluster's {host_count} names; \
-         to change more than one name, set previous_hosts to the list that the cluster uses"
+         to change more than one name, set previous_hosts to the list that the cluster uses; \
+         if the cluster has already adopted these hosts, restart this daemon instead"
     )]
     SeveralNames { added: Vec<String>, removed_count: usize, host_count: usize },
     #[error("hosts: the cluster has not adopted the previous change; reload every daemon with that one first")]
@@ -33,11 +34,11 @@ struct Proposal {
 #[derive(Clone)]
 pub(crate) struct HostChange {
     /// The list of the last generation in which this daemon has seen a quorum, or else its initial list.
-    cluster_hosts: HostList,
+    pub cluster_hosts: HostList,
     /// Whether this daemon has loaded its list since `cluster_hosts` last changed. Otherwise it has missed a change.
     is_own_list_newer: bool,
-    /// The list of the last daemon that has refused this one as a foreign daemon, until this one sees a quorum. After
-    /// missing a large change, a daemon learns of the cluster's list only in this way.
+    /// The last other list of a daemon that has refused this one for any reason, until this one sees a quorum. A refused
+    /// daemon that has missed a change learns of the cluster's list only in this way.
     pub refuser_digest: Option<u64>,
     /// `None` until this process has seen a quorum.
     proposal: Option<Proposal>,

@@ -7,7 +7,7 @@ use nix::sys::stat::Mode;
 use ordercast_daemon::admin::State;
 use ordercast_daemon::config::LogLevel;
 
-use crate::support::{Outcome, TestCluster, build_command, run_command, wait_until};
+use crate::support::{Outcome, TIMEOUT, TestCluster, build_command, run_command, wait_until};
 
 fn run_short_wait(cluster: &TestCluster, index: usize) -> Outcome {
     run_command(&mut cluster.build_command(index, &["wait", "--timeout", "300ms"]), b"")
@@ -153,4 +153,26 @@ fn non_voters_do_not_count_as_missing_hosts() {
     });
     run_command(&mut cluster.build_command(0, &["wait", "--daemons", "3", "--timeout", "1s"]), b"").expect_failure(&[]);
     wait_until("the count of hosts", || cluster.query_metrics(0).active_host_count == 2);
+}
+
+/// Bug 730. Without a common key, no refusal tells the daemon which list the cluster uses.
+#[test]
+#[should_panic(expected = "restart this daemon instead")]
+fn daemon_that_has_missed_a_change_of_hosts_and_of_the_key_accepts_the_current_files() {
+    let mut cluster = TestCluster::start(5, &["removal_timeout_ms=3000"]);
+    ordercast_daemon::create_key_file(&cluster.directory.path().join("next.key")).unwrap();
+    for index in 0..5 {
+        cluster.edit_config(index, |config| {
+            config.key_file = Some("next.key".into());
+            config.hosts.truncate(3);
+        });
+    }
+    for index in [0, 1, 3, 4] {
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    cluster.wait_for_status(2, "the end of the generation", |report| report.status.state == State::Searching);
+    [0, 1].into_iter().for_each(|index| cluster.restart_daemon(index).unwrap());
+    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
+    cluster.run_command(2, &["reload"], b"");
 }

@@ -232,7 +232,7 @@ impl Lifecycle {
             Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
                 let RefusalReply { reason, .. } = reply;
                 report_refusal(context, source, reason, &reply.settings);
-                if reason == RefusalReason::OtherCluster {
+                if reply.hosts_digest != admission.applicant.hosts_digest {
                     self.host_change.refuser_digest = Some(reply.hosts_digest);
                 }
                 admission.applicant.is_duplicate |=

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ordercast_core::status::State;
+use ordercast_core::status::{RefusalReason, State};
 use ordercast_core::{Config, HostChangeError};
 use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
@@ -284,6 +284,30 @@ fn daemon_that_has_never_seen_a_quorum_accepts_any_list() {
     simulation.cluster.start_daemon(0);
     simulation.run_for(SECOND);
     assert_eq!(simulation.cluster.change_hosts(0, &list_hosts(0..7), &[]), Ok(()));
+}
+
+/// The cluster refuses the daemon for its timeout, and not for its list.
+#[test]
+fn daemon_that_has_missed_a_change_of_hosts_and_a_higher_timeout_accepts_the_current_file() {
+    let mut simulation = form_partial_cluster(build_parameters(7), 5);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![4]));
+    simulation.run_for(12 * SECOND);
+    let (other_hosts, raise_timeout) =
+        ([0, 1, 2, 3, 5, 6], |config: &mut Config| config.settings.suspicion_timeout *= 2);
+    for host in other_hosts {
+        simulation.cluster.change_hosts(host, &list_hosts(0..7), &list_hosts(0..5)).unwrap();
+        simulation.cluster.reload_settings(host, raise_timeout).unwrap();
+        simulation.cluster.start_daemon(host);
+    }
+    wait_for_adoption(&mut simulation, &other_hosts, 7);
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.heal_fault(partition);
+    simulation.run_for(SECOND);
+    let refusals = simulation.cluster.get_status(4).refusals;
+    assert!(!refusals.is_empty() && refusals.iter().all(|refusal| refusal.reason == RefusalReason::OtherSettings));
+    assert_eq!(simulation.cluster.change_hosts(4, &list_hosts(0..7), &[]), Ok(()));
+    simulation.cluster.reload_settings(4, raise_timeout).unwrap();
+    wait_for_adoption(&mut simulation, &list_hosts(0..7), 7);
 }
 
 #[test]
