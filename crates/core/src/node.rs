@@ -17,7 +17,7 @@ use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::placement::compute_replica_count;
-use crate::replica::{Replica, Upstream, estimate_voter_wait};
+use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
@@ -277,6 +277,12 @@ impl Node {
         self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         Ok(())
+    }
+
+    /// Like [`Config::get_lease_limit`], for the present proposal, and also for the host list that the cluster uses.
+    pub fn get_lease_limit(&self) -> Duration {
+        let Lifecycle { admission, host_change, .. } = &self.lifecycle;
+        compute_lease_limit(&self.config, admission.applicant.proposal, host_change.cluster_hosts.len())
     }
 
     /// See [`Status::settings`].

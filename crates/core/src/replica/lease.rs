@@ -39,12 +39,16 @@ pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
 impl Config {
     /// Returns the longest lease under which any ring counts a daemon with this configuration for its quorum.
     pub fn get_lease_limit(&self) -> Duration {
-        compute_lease_duration(
-            &self.settings,
-            SettingsProposal::from_config(self).max_suspicion_timeout,
-            MAX_DAEMON_COUNT,
-        )
+        compute_lease_limit(self, SettingsProposal::from_config(self), 0)
     }
+}
+
+/// `cluster_host_count` is the length of the generation's list, which can differ from those in `config`.
+pub(crate) fn compute_lease_limit(config: &Config, proposal: SettingsProposal, cluster_host_count: usize) -> Duration {
+    // With the default `ring_size`, no change of a list then changes the limit.
+    let min_host_count = Settings::default().ring_size;
+    let host_count = cluster_host_count.max(config.hosts.len()).max(config.previous_hosts.len()).max(min_host_count);
+    compute_lease_duration(&config.settings, proposal.max_suspicion_timeout, host_count)
 }
 
 fn compute_lease_duration(settings: &Settings, suspicion_timeout: Duration, host_count: usize) -> Duration {

@@ -34,7 +34,7 @@ use crate::timeouts::Timeouts;
 use follower::Follower;
 use incremental_drop::IncrementalDrop;
 use lease::NewVoters;
-pub(crate) use lease::{estimate_voter_wait, get_max_lease_duration};
+pub(crate) use lease::{compute_lease_limit, estimate_voter_wait, get_max_lease_duration};
 pub(crate) use member::Member;
 use succession::Succession;
 use transfer::Learner;

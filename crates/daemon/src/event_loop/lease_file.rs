@@ -13,8 +13,6 @@ use tempfile::NamedTempFile;
 pub(super) struct LeaseFile {
     path: PathBuf,
     stored_limit: Duration,
-    /// [`ordercast_core::Config::get_lease_limit`] of the configuration in use.
-    lease_limit: Duration,
     /// See [`ordercast_core::Tuning::inherited_lease_end`].
     pub inherited_lease_end: Time,
 }
@@ -52,21 +50,15 @@ impl LeaseFile {
             );
             inherited_lease_end = now + stored_limit;
         }
-        let mut file = Self { path, stored_limit, lease_limit, inherited_lease_end };
-        file.store_limit(now);
+        let mut file = Self { path, stored_limit, inherited_lease_end };
+        file.store_limit(lease_limit, now);
         file
     }
 
-    /// Call this before the node proposes the settings from which `lease_limit` derives.
-    pub fn set_limit(&mut self, lease_limit: Duration, now: Time) {
-        self.lease_limit = lease_limit;
-        self.store_limit(now);
-    }
-
     /// Writes `lease_limit` if it has changed. A lower value waits for `inherited_lease_end`.
-    pub fn store_limit(&mut self, now: Time) {
-        let limit =
-            if now < self.inherited_lease_end { self.lease_limit.max(self.stored_limit) } else { self.lease_limit };
+    /// Call this before the node proposes the settings from which `lease_limit` derives.
+    pub fn store_limit(&mut self, lease_limit: Duration, now: Time) {
+        let limit = if now < self.inherited_lease_end { lease_limit.max(self.stored_limit) } else { lease_limit };
         if std::mem::replace(&mut self.stored_limit, limit) != limit
             && let Err(error) = write_limit(&self.path, limit)
         {
@@ -86,11 +78,11 @@ mod tests {
     fn each_restart_with_a_lower_limit_waits_until_one_process_has_outlasted_the_lease() {
         let directory = tempfile::tempdir().unwrap();
         let (socket_path, now) = (directory.path().join("daemon.sock"), Time(1));
-        LeaseFile::open(&socket_path, SHORT_LIMIT, now).set_limit(LONG_LIMIT, now);
+        LeaseFile::open(&socket_path, SHORT_LIMIT, now).store_limit(LONG_LIMIT, now);
         for lifetime in [LONG_LIMIT / 2, LONG_LIMIT] {
             let mut file = LeaseFile::open(&socket_path, SHORT_LIMIT, now);
             assert_eq!(file.inherited_lease_end, now + LONG_LIMIT);
-            file.store_limit(now + lifetime);
+            file.store_limit(SHORT_LIMIT, now + lifetime);
         }
         for lease_limit in [SHORT_LIMIT, LONG_LIMIT] {
             assert_eq!(LeaseFile::open(&socket_path, lease_limit, now).inherited_lease_end, Time(0));

@@ -24,7 +24,7 @@ impl EventLoop {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
         self.refresh_addresses(now);
         self.apply_timeouts();
-        self.lease_file.store_limit(now);
+        self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).collect();
         if faults != self.maintenance.faults {

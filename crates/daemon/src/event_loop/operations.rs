@@ -160,7 +160,7 @@ impl EventLoop {
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         self.node.set_settings(&config.node)?;
-        self.lease_file.set_limit(config.node.get_lease_limit(), read_clock());
+        self.lease_file.store_limit(self.node.get_lease_limit(), read_clock());
         self.config.node.settings.set_dynamic_settings(config.node.settings.get_dynamic_settings());
         self.node_deadline = Time(0);
         set_log_level(config.file.log_level);

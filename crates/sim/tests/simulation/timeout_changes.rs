@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::status::{RefusalReason, State};
-use ordercast_core::{Config, SettingsChangeError};
+use ordercast_core::{Config, Settings, SettingsChangeError};
 use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
@@ -316,4 +316,24 @@ fn majority_that_restarts_with_a_lower_timeout_waits_for_the_inherited_lease() {
 #[should_panic(expected = "P10.1")]
 fn majority_that_reboots_with_a_lower_timeout_waits_for_the_longer_lease() {
     restart_leaves_with_lower_timeout(|_| Duration::ZERO);
+}
+
+/// A process waits for the stored limit if that exceeds its own.
+#[test]
+fn lease_limit_of_a_flat_ring_depends_on_the_host_count() {
+    for (host_count, expected_limit_ms) in [(5, 1300), (40, 1700)] {
+        let mut simulation = Simulation::new(build_ring_parameters(host_count, Settings::FLAT_RING));
+        assert_eq!(simulation.cluster.get_config_mut(0).get_lease_limit(), expected_limit_ms * MILLISECOND);
+    }
+}
+
+#[test]
+fn lease_limit_covers_the_longer_host_list_of_the_generation() {
+    let mut simulation = Simulation::new(build_ring_parameters(16, Settings::FLAT_RING));
+    simulation.start_cluster(15);
+    simulation.cluster.get_config_mut(15).hosts.remove(0);
+    simulation.cluster.start_daemon(15);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.cluster.get_config_mut(15).get_lease_limit(), 1300 * MILLISECOND);
+    assert_eq!(simulation.cluster.get_node(15).unwrap().get_lease_limit(), 1400 * MILLISECOND);
 }
