@@ -151,7 +151,10 @@ def test_listener_does_not_count_as_a_replica(start_cluster, start_replica):
 
 def test_restarted_replica_does_not_count_twice(start_cluster, start_replica):
     cluster = start_cluster(3, "removal_timeout_ms = 600000")
-    paths = cluster.socket_paths
+    # Of equal tables, that of the highest connection id continues. It must not be the crashed replica's.
+    with ordercast.connect(cluster.socket_paths[0]) as first, ordercast.connect(cluster.socket_paths[1]) as second:
+        crashed_index = int(second.member.connection_id < first.member.connection_id)
+    paths = [cluster.socket_paths[index] for index in (1 - crashed_index, crashed_index, 2)]
     with ordercast.connect(paths[0]) as client:
         replicas = [start_replica(path, 3) for path in paths]
         wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
@@ -166,13 +169,13 @@ def test_restarted_replica_does_not_count_twice(start_cluster, start_replica):
         replicas[:2] = [start_replica(path, 3) for path in paths[:2]]
         wait_until(lambda: len(list_member_names(paths[0])) == 3)
         time.sleep(1)
-        cluster.kill_daemon(1)
+        cluster.kill_daemon(crashed_index)
         replicas[1].kill_process()
         replicas[1] = start_replica(paths[0], 3)
         wait_until(lambda: len(list_member_names(paths[0])) == 4)
         time.sleep(1.5)
         assert not any(replica.is_synchronized() for replica in replicas[:2])
-        cluster.restart_daemon(1)
+        cluster.restart_daemon(crashed_index)
         replicas[2].process.send_signal(signal.SIGCONT)
         assert request_row(client, b"set a 0 -") == "a 1 t1"
 

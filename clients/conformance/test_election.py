@@ -180,3 +180,38 @@ def test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader(
         for _ in range(2):
             rival.send(GROUP, struct.pack("<QI", token + 1, 300))
         assert leader.receive(10) == {"type": "deposed", "election": "dispatch", "token": token}
+
+
+def test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead(start_cluster, connect_client):
+    cluster = start_cluster(3, "removal_timeout_ms = 2500")
+    paths, tokens = cluster.socket_paths, [FUTURE_TOKEN]
+
+    def run_candidate():
+        client, token = open_leader(connect_client, paths[0])
+        client.kill_process()
+        assert tokens[-1] < token < FUTURE_TOKEN + 10_000
+        tokens.append(token)
+
+    with ordercast.connect(paths[1]) as holder:
+        holder.join(GROUP)
+        # The daemon changes no message of a plain connection, and no message can exhaust the tokens.
+        claims = [struct.pack("<QI", token, 50) for token in (FUTURE_TOKEN, 1, (1 << 63) - 2)]
+        for claim in claims:
+            holder.send(GROUP, claim, service=ordercast.Service.SAFE, timeout=TIMEOUT)
+            assert next(event.payload for event in holder if type(event) is ordercast.Message) == claim
+    run_candidate()
+    other_candidate = connect_client(paths[1], command="open")
+    other_candidate.run_command("join_election", name="other", lease=LEASE)
+    assert other_candidate.receive_type("elected")["token"] < FUTURE_TOKEN
+    other_candidate.kill_process()
+    cluster.restart_daemon(0)
+    cluster.wait_until_formed()
+    run_candidate()
+
+    # The founder of the next generation has restarted, and only one other daemon takes part.
+    with ordercast.connect(paths[1]) as observer, cluster.pause_daemons(2):
+        cluster.kill_daemon(0)
+        with pytest.raises(ordercast.DisconnectedError, match="NO_QUORUM"):
+            observer.receive(TIMEOUT)
+        cluster.restart_daemon(0)
+        run_candidate()

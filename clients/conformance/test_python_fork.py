@@ -141,14 +141,23 @@ def test_child_cannot_reconnect(start_cluster):
             assert isinstance(connection.receive(TIMEOUT), expected_type)
 
 
-def test_exit_disconnects_while_child_lives(start_cluster):
+def check_exit_while_child_lives(start_cluster, fork, timeout):
     (socket_path,) = start_cluster().socket_paths
 
     def exit_without_close():
         with connect_member(socket_path):
-            start_idle_child(os.fork, exit_pipe)
+            start_idle_child(fork, exit_pipe)
             os._exit(0)
 
     with connect_member(socket_path) as observer, open_pipe() as exit_pipe:
         run_in_child(os.fork, exit_without_close)
-        assert [observer.receive(TIMEOUT).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]
+        assert [observer.receive(timeout).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]
+
+
+def test_exit_disconnects_while_child_lives(start_cluster):
+    check_exit_while_child_lives(start_cluster, os.fork, TIMEOUT)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 317: the child's copy keeps the socket open")
+def test_exit_disconnects_while_child_of_a_raw_fork_lives(start_cluster):
+    check_exit_while_child_lives(start_cluster, ctypes.PyDLL(None).fork, timeout=2)

@@ -192,3 +192,19 @@ def test_join_on_an_ended_connection_outlasts_its_remaining_events(start_cluster
     client.run_command("join", group=group)
     client.receive_type("connected")
     assert client.receive(10)["group"] == group
+
+
+def test_request_succeeds_after_messages_have_ended_a_rejoin(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    groups = [f"g{index:03}" for index in range(300)]
+    with ordercast.connect(socket_path, receive_own_messages=False) as sender:
+        sender.join(groups[0])
+        sender.receive(TIMEOUT)
+        client = open_member(connect_client, socket_path, groups, receive_limit_bytes=128 << 10)
+        assert sender.receive(TIMEOUT).cause is ordercast.ViewCause.JOIN
+        for _ in range(100):
+            sender.send(groups[0], bytes(30_000), timeout=TIMEOUT)
+        assert sender.receive(TIMEOUT).cause is ordercast.ViewCause.SLOW_READER
+    client.receive_type("connected")
+    client.send(groups[-1:], b"ready")
+    assert client.receive_payload() == b"ready"

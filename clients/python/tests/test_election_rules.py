@@ -6,6 +6,7 @@ import pytest
 
 from ordercast import Deposed, Elected, Member, Message, Service, View, ViewCause
 from ordercast._election import Election
+from ordercast._reconnector import DEFAULT_LEASE
 
 OWN, RIVAL = Member(1, "own@d0"), Member(2, "rival@d1")
 
@@ -118,3 +119,53 @@ def test_candidate_with_unread_events_claims_only_while_it_keeps_receiving():
     candidate.deliver_message(OWN, 2)
     deferrals = [candidate.election.defer_claim(now) for now in (2.9, 3, 4.3, 5.6, 5.7, 5.8)]
     assert deferrals == [False, True, True, True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("rival_token", "expected_service", "expected_token"), [(562, Service.AGREED, 563), (563, Service.SAFE, 9000)]
+)
+def test_late_safe_claim_is_repeated_as_agreed_with_a_reserved_token(rival_token, expected_service, expected_token):
+    candidate = Candidate()
+    election = candidate.election
+    election.handle_message(Message(0, OWN, Service.SAFE, (), struct.pack("<QI", 500, 1000)), OWN.connection_id, 2)
+    deliver_payload(candidate, RIVAL, struct.pack("<QI", rival_token, 1000), 2)
+    assert election.get_service(3) is expected_service
+    election.handle_time(3, 9000, lambda payload: candidate.payloads.append(payload) is None)
+    candidate.deliver_message(OWN, 3.1)
+    assert candidate.events == [Elected("e", expected_token)]
+    assert election.get_service(5) is Service.SAFE
+
+
+def start_term(lease, join_time):
+    """Returns an election that receives no message of the rival, and so leads from one `lease` after `join_time`."""
+    election = Election("e", lease, lambda event: None)
+    election.handle_view(View(0, 0, ViewCause.JOIN, "", (OWN,), (OWN, RIVAL)), OWN.connection_id, join_time)
+    exchange_message(election, join_time + lease, delay=0)
+    return election
+
+
+def exchange_message(election, send_time, delay):
+    payloads = []
+    election.handle_time(send_time, 100, lambda payload: payloads.append(payload) is None)
+    election.handle_message(Message(0, OWN, Service.AGREED, (), payloads[0]), OWN.connection_id, send_time + delay)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: a new candidate waits only for its own lease")
+def test_candidate_with_a_shorter_lease_waits_for_a_paused_leader():
+    elections = [start_term(lease=3, join_time=0), start_term(lease=0.3, join_time=3.1)]
+    assert None in [election.get_token(3.5) for election in elections]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: only the leader's clock ends its term")
+def test_leader_has_no_token_after_a_pause_that_its_clock_omits():
+    leader, successor = start_term(lease=1, join_time=0), start_term(lease=1, join_time=1.1)
+    now, omitted_time = 2.2, 1.1
+    assert None in [leader.get_token(now - omitted_time), successor.get_token(now)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317: the default lease has a margin of 220 ms")
+def test_default_lease_outlasts_a_member_failure_under_load():
+    election = start_term(DEFAULT_LEASE, join_time=0)
+    renewal_time, stall_duration = election.get_deadline(), 0.26
+    exchange_message(election, renewal_time, stall_duration)
+    assert election.get_token(renewal_time + stall_duration) is not None

@@ -11,7 +11,7 @@ use ordercast_shm::DESCRIPTOR_COUNT;
 use ordercast_wire::DecodeError;
 use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
-    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, capability, check_client_name,
+    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
 };
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix};
@@ -27,7 +27,9 @@ let reply = query_daemon(socket_path, br#""clients""#, std::time::Duration::from
 assert!(reply.starts_with(br#"{"clients":"#));
 "##)]
 pub fn query_daemon(socket_path: impl AsRef<Path>, query_json: &[u8], timeout: Duration) -> Result<Vec<u8>> {
-    let exchange = exchange_frames(socket_path.as_ref(), Opening::Query(query_json), timeout, ProcessSocket::new)?;
+    let mut frame = Vec::new();
+    Opening::Query(query_json).write(&mut frame);
+    let exchange = exchange_frames(socket_path.as_ref(), &frame, timeout, ProcessSocket::new)?;
     match decode_answer(&exchange.answer_frame)? {
         Answer::Reply(body) => Ok(body.to_vec()),
         _ => Err(DecodeError::UnexpectedFrame(WELCOME_FRAME).into()),
@@ -49,7 +51,9 @@ pub fn register_client(
         receive_limit_bytes: options.receive_limit_bytes.unwrap_or(0).try_into().unwrap_or(u32::MAX),
         name: options.name.as_deref().unwrap_or(""),
     };
-    let exchange = exchange_frames(socket_path, Opening::Hello(hello), options.timeout, create_socket)?;
+    let mut frame = Vec::new();
+    hello.write_with_capabilities(options.capabilities, &mut frame);
+    let exchange = exchange_frames(socket_path, &frame, options.timeout, create_socket)?;
     let Answer::Welcome(welcome) = decode_answer(&exchange.answer_frame)? else {
         return Err(DecodeError::UnexpectedFrame(REPLY_FRAME).into());
     };
@@ -72,15 +76,10 @@ fn decode_answer(frame: &[u8]) -> Result<Answer<'_>> {
 
 fn exchange_frames(
     socket_path: &Path,
-    opening: Opening,
+    frame: &[u8],
     timeout: Duration,
     create_socket: impl FnOnce() -> io::Result<ProcessSocket>,
 ) -> Result<Exchange> {
-    let mut frame = Vec::new();
-    match opening {
-        Opening::Hello(hello) => hello.write_with_capabilities(capability::DENIALS, &mut frame),
-        Opening::Query(_) => opening.write(&mut frame),
-    }
     if frame.len() > MAX_OPENING_FRAME_BYTES {
         let message = format!("the query has {} bytes, expected at most {MAX_OPENING_FRAME_BYTES}", frame.len());
         return Err(Error::InvalidArgument(message));
@@ -90,7 +89,7 @@ fn exchange_frames(
         let address = SocketAddrUnix::new(socket_path)?;
         // The write timeout also bounds `connect`, which blocks while the listener's backlog is full.
         socket.run_call(|stream| rustix::net::connect(stream, &address))?;
-        write_opening(&socket, &frame)?;
+        write_opening(&socket, frame)?;
         let (answer_frame, descriptors) = read_answer(&mut socket)?;
         Ok(Exchange { stream, answer_frame, descriptors })
     });

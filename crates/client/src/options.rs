@@ -4,6 +4,8 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use ordercast_wire::handshake::capability;
+
 use crate::fork::ProcessSocket;
 use crate::{Connection, Result, Transport, example, handshake};
 
@@ -36,6 +38,7 @@ pub struct ConnectOptions {
     pub(crate) transport: Transport,
     pub(crate) tracks_views: bool,
     pub(crate) timeout: Duration,
+    pub(crate) capabilities: u32,
 }
 
 impl Default for ConnectOptions {
@@ -47,6 +50,7 @@ impl Default for ConnectOptions {
             transport: Transport::SharedMemory,
             tracks_views: true,
             timeout: Duration::from_secs(10),
+            capabilities: capability::DENIALS,
         }
     }
 }

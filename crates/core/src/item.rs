@@ -16,6 +16,7 @@ use crate::dynamic_settings::SettingsState;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
 use crate::sequencer::Readiness;
+use crate::sequencer::TokenTable;
 use crate::status::{Event, ReformationReason};
 
 /// A group's index, its name and its members. It precedes the first join on a daemon.
@@ -121,6 +122,8 @@ pub(crate) enum ClusterItem {
     Handover(Option<u64>),
     /// Every active daemon has its items up to this position. Only to the origins of the safe messages among those.
     Acknowledged(u64),
+    /// The token of a claim, or the generation's tokens after an admission.
+    FencingTokens(TokenTable),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

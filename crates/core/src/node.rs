@@ -204,6 +204,11 @@ impl Node {
         self.lifecycle.clients.submit_request(&self.config, client, request, delivery)
     }
 
+    /// Returns at least the fencing token of each claim to `group` that precedes an event that this daemon has delivered.
+    pub fn get_highest_token(&self, group: &str) -> u64 {
+        self.lifecycle.clients.fencing_tokens.get_highest_token(group)
+    }
+
     /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.
     pub fn is_joined(&self, client: ClientKey, group: &str) -> bool {
         let delivery = self.lifecycle.get_participant().map(|participant| &participant.delivery);

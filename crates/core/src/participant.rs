@@ -85,6 +85,7 @@ impl Participant {
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
             offer_position,
+            fencing_tokens: clients.fencing_tokens.clone(),
             presence_position: u64::MAX,
             proposal: applicant.proposal,
         };

@@ -77,6 +77,8 @@ pub mod capability {
     /// [`SendDenial`](crate::session::SendDenial), [`JoinRefusal::AccessDenied`](crate::session::JoinRefusal) and
     /// [`Credit::denied_send_count`](crate::session::Credit).
     pub const DENIALS: u32 = 1;
+    /// The daemon may raise the token in each of the client's [claims](crate::lease::LeaseMessage::decode_claim).
+    pub const CLAIMS: u32 = 2;
 }
 
 impl Hello<'_> {

@@ -9,6 +9,8 @@ use crate::request::{Content, Service};
 pub const GROUP_SUFFIX: &str = "#election";
 pub const MIN_LEASE: Duration = Duration::from_millis(50);
 pub const MAX_LEASE: Duration = Duration::from_secs(3600);
+/// A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
+pub const RESERVED_TOKEN_COUNT: u64 = 64;
 /// Tokens fit in a signed 64-bit integer, such as a database column.
 const MAX_TOKEN: u64 = i64::MAX as u64;
 
@@ -35,11 +37,12 @@ impl LeaseMessage {
         (is_valid && reader.0.is_empty()).then_some(message)
     }
 
-    /// Returns the lease message if `content` is a claim: a safe one, to an election's group alone.
+    /// Returns the group and the lease message if `content` is a claim: a safe one, to an election's group alone.
     #[inline]
-    pub fn decode_claim(mut content: Content) -> Option<Self> {
+    pub fn decode_claim(mut content: Content<'_>) -> Option<(&str, Self)> {
         let message = Self::decode((content.service == Service::Safe).then_some(content.payload)?)
             .filter(|&message| message != Self::RELEASE)?;
-        (content.groups.next()?.ends_with(GROUP_SUFFIX) && content.groups.next().is_none()).then_some(message)
+        let group = content.groups.next()?;
+        (group.ends_with(GROUP_SUFFIX) && content.groups.next().is_none()).then_some((group, message))
     }
 }

@@ -21,8 +21,7 @@ WELCOME, REJECT, CREDIT, FRAGMENT = 0x20, 0x21, 0x23, 0x24
 HEADER: Final = struct.Struct("<IB")
 LENGTH_BYTES: Final = 4
 _HELLO_FIELDS: Final = struct.Struct("<IB?IB")
-# The bit `denials`.
-_CAPABILITIES: Final = struct.pack("<I", 1)
+_DENIALS_CAPABILITY, _CLAIMS_CAPABILITY = 1, 2
 _FLUSH_FRAME: Final = struct.Struct("<IBQ")
 _VIEW_FIELDS: Final = struct.Struct("<QQB")
 _MEMBER_FIELDS: Final = struct.Struct("<Q?")
@@ -47,14 +46,17 @@ def _encode_frame(frame_type: int, body: bytes) -> bytes:
     return HEADER.pack(len(body) + 1, frame_type) + body
 
 
-def encode_hello(name: str | None, receive_own_messages: bool, receive_limit_bytes: int | None) -> bytes:
+def encode_hello(
+    name: str | None, receive_own_messages: bool, receive_limit_bytes: int | None, sends_claims: bool = False
+) -> bytes:
     encoded_name = b"" if name is None else _encode_name(name, "name", MAX_CLIENT_NAME_BYTES)
     if b"@" in encoded_name:
         raise ValueError(f"name {name!r} contains '@'")
     if receive_limit_bytes is not None and not 1 <= receive_limit_bytes < 1 << 32:
         raise ValueError(f"receive_limit_bytes is {receive_limit_bytes}, expected 1 to {(1 << 32) - 1}")
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
-    return _encode_frame(HELLO, fields + encoded_name + _CAPABILITIES)
+    capabilities = struct.pack("<I", _DENIALS_CAPABILITY | _CLAIMS_CAPABILITY * sends_claims)
+    return _encode_frame(HELLO, fields + encoded_name + capabilities)
 
 
 @lru_cache(maxsize=_MAX_CACHE_ENTRY_COUNT)

@@ -19,6 +19,8 @@ _MESSAGE_FIELDS: Final = struct.Struct("<QI")
 # States that the sender's claim has failed, so that nobody waits for it.
 _RELEASE_MESSAGE: Final = _MESSAGE_FIELDS.pack(0, 0)
 _MAX_TOKEN: Final = (1 << 63) - 1
+# A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
+_RESERVED_TOKEN_COUNT: Final = 64
 _RENEWALS_PER_LEASE: Final = 6
 # The last tenth allows for clock drift, and lets the application stop before a successor starts.
 _TERM_FRACTION: Final = 0.9
@@ -32,6 +34,10 @@ class Election:
     ) -> None:
         self._name, self._lease, self._report_event = name, lease, report_event
         self.highest_token = highest_token
+        # The daemons raise every later safe claim to at least this token.
+        self._reserved_end_token = 0
+        # Whether a claim of the current connection has arrived after its expiry, with no term since.
+        self._has_late_claim = False
         self._member_ids: set[int] = set()
         # Infinite outside the candidate's own join and leave views.
         self._next_send_time = math.inf
@@ -58,10 +64,12 @@ class Election:
         """Ends the candidacy on the current connection."""
         self._end_term(now)
         self._next_send_time, self._pending_send_time, self._is_claim_contested = math.inf, None, False
+        self._has_late_claim = False
 
     def get_service(self, now: float) -> Service:
         """Returns the service of the next lease message. A claim is safe, so that the daemons remember its token."""
-        return Service.SAFE if self.get_token(now) is None and not self._is_claim_contested else Service.AGREED
+        is_claim = self.get_token(now) is None and not self._is_claim_contested
+        return Service.SAFE if is_claim and self._get_reserved_token() is None else Service.AGREED
 
     def defer_claim(self, now: float) -> bool:
         """Returns whether a claim is due, but must wait for the unread events, which can invalidate it.
@@ -79,7 +87,7 @@ class Election:
         if now >= self._expiry_time:
             self._end_term(now)
         if now >= self._get_send_time():
-            token = max(wall_clock_us, self.highest_token + 1) if self._token is None else self._token
+            token = self._token or self._get_reserved_token() or max(wall_clock_us, self.highest_token + 1)
             if self._is_claim_contested:
                 if send_message(_RELEASE_MESSAGE):
                     self._pending_send_time, self._is_claim_contested = -math.inf, False
@@ -124,6 +132,8 @@ class Election:
         if token >= _MAX_TOKEN or not MIN_LEASE <= sender_lease_ms / 1000 <= MAX_LEASE:
             return
         self.highest_token = max(self.highest_token, token)
+        if message.service is Service.SAFE:
+            self._reserved_end_token = max(self._reserved_end_token, token + _RESERVED_TOKEN_COUNT)
         if now >= self._expiry_time:
             self._end_term(now)
         if sender_id != own_id:
@@ -141,6 +151,8 @@ class Election:
             self._end_pending(now)
         elif self._pending_send_time is not None:
             expiry_time, self._pending_send_time = self._pending_send_time + self._lease * _TERM_FRACTION, None
+            if expiry_time > -math.inf and self._token is None:
+                self._has_late_claim = now >= expiry_time
             if now >= expiry_time:
                 self._delay_claim(now)
                 return
@@ -155,6 +167,11 @@ class Election:
             self._is_claim_contested = False
             self._delay_claim(now)
         self._pending_send_time = None
+
+    def _get_reserved_token(self) -> int | None:
+        """Returns the token for an agreed claim. While one active daemon is slow, every safe claim would be late."""
+        token = self.highest_token + 1
+        return token if self._has_late_claim and token < self._reserved_end_token else None
 
     def _get_send_time(self) -> float:
         if self._pending_send_time is not None:

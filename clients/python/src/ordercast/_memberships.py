@@ -7,6 +7,8 @@ from ._events import Event, JoinRefused, View, ViewCause
 
 # Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 _MAX_JOIN_WINDOW: Final = 256
+# Each overflow divides the window by 4. Messages can cause one too, so requests fail only after three in a row.
+_MIN_UNPACED_JOIN_WINDOW: Final = 16
 
 
 class Memberships:
@@ -46,8 +48,8 @@ class Memberships:
             self._join_window = max(self._join_window // 4, 1)
 
     def is_join_due(self, is_before_request: bool) -> bool:
-        """A request need not wait for the application to receive views, unless a rejoin has overflowed."""
-        is_unpaced = is_before_request and self._join_window == _MAX_JOIN_WINDOW
+        """A request need not wait for the application to receive views, unless rejoins keep overflowing."""
+        is_unpaced = is_before_request and self._join_window >= _MIN_UNPACED_JOIN_WINDOW
         return bool(self.pending_joins) and (is_unpaced or len(self._unanswered_joins) < self._join_window)
 
     def record_join(self, group: str) -> None:

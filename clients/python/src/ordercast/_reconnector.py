@@ -107,7 +107,7 @@ class Reconnector:
     ) -> None:
         # The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
         name = f"client-{secrets.token_hex(8)}" if name is None else name
-        hello = _codec.encode_hello(name, receive_own_messages, receive_limit_bytes)
+        hello = _codec.encode_hello(name, receive_own_messages, receive_limit_bytes, sends_claims=True)
         get_deadline(timeout)
         self._connect_arguments = (socket_path, hello, timeout)
         self._calls = calls

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use ordercast_wire::handshake::capability;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
@@ -31,6 +32,7 @@ pub struct Connector {
 
 impl Connector {
     pub fn new(socket_path: PathBuf, mut options: ConnectOptions) -> io::Result<Self> {
+        options.capabilities |= capability::CLAIMS;
         if options.name.is_none() {
             // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
             let mut random_bytes = [0; 8];

@@ -10,7 +10,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ordercast_wire::lease::LeaseMessage;
+use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
 
 use crate::{Service, View, ViewCause};
 
@@ -39,6 +39,10 @@ struct Term {
 pub struct Election {
     lease: Duration,
     pub highest_token: u64,
+    /// The daemons raise every later safe claim to at least this token.
+    reserved_end_token: u64,
+    /// Whether a claim of the current connection has arrived after its expiry, with no term since.
+    has_late_claim: bool,
     member_ids: HashSet<u64>,
     /// The earliest time of the next lease message. `None` outside the candidate's own join and leave views.
     next_send_at: Option<Duration>,
@@ -59,6 +63,8 @@ impl Election {
         Self {
             lease,
             highest_token,
+            reserved_end_token: 0,
+            has_late_claim: false,
             member_ids: HashSet::new(),
             next_send_at: None,
             rival_expiries: HashMap::new(),
@@ -87,12 +93,21 @@ impl Election {
     pub fn withdraw_candidacy(&mut self, now: Duration) -> Option<Transition> {
         let transition = self.end_term(now);
         (self.next_send_at, self.pending, self.is_claim_contested) = (None, None, false);
+        self.has_late_claim = false;
         transition
     }
 
     /// Returns the service of the next lease message. A claim is safe, so that the daemons remember its token.
     pub fn get_service(&self) -> Service {
-        if self.term.is_none() && !self.is_claim_contested { Service::Safe } else { Service::Agreed }
+        let is_claim = self.term.is_none() && !self.is_claim_contested;
+        if is_claim && self.get_reserved_token().is_none() { Service::Safe } else { Service::Agreed }
+    }
+
+    /// Records the tokens that a safe message to the election's group has reserved.
+    pub fn record_reservation(&mut self, payload: &[u8]) {
+        if let Some(claim) = LeaseMessage::decode(payload) {
+            self.reserved_end_token = self.reserved_end_token.max(claim.token + RESERVED_TOKEN_COUNT);
+        }
     }
 
     /// Returns whether a claim is due, but must wait for the unread events, which can invalidate it.
@@ -111,7 +126,8 @@ impl Election {
         if self.get_send_time().is_none_or(|send_time| now < send_time) {
             return;
         }
-        let token = self.term.map_or(wall_clock_us.max(self.highest_token + 1), |term| term.token);
+        let claim_token = self.get_reserved_token().unwrap_or(wall_clock_us.max(self.highest_token + 1));
+        let token = self.term.map_or(claim_token, |term| term.token);
         let message =
             if self.is_claim_contested { LeaseMessage::RELEASE } else { LeaseMessage { token, lease: self.lease } };
         if send_message(&message.encode()) {
@@ -180,6 +196,9 @@ impl Election {
         }
         // The last tenth allows for clock drift, and lets the application stop before a successor starts.
         let expires_at = pending.sent_at + self.lease * 9 / 10;
+        if pending.is_valid && self.term.is_none() {
+            self.has_late_claim = now >= expires_at;
+        }
         if !pending.is_valid || now >= expires_at {
             self.delay_claim(now);
             return expiry;
@@ -193,6 +212,11 @@ impl Election {
             self.is_claim_contested = false;
             self.delay_claim(now);
         }
+    }
+
+    /// Returns the token for an agreed claim. While one active daemon is slow, every safe claim would be late.
+    fn get_reserved_token(&self) -> Option<u64> {
+        Some(self.highest_token + 1).filter(|&token| self.has_late_claim && token < self.reserved_end_token)
     }
 
     fn get_send_time(&self) -> Option<Duration> {

@@ -8,7 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::ReconnectingEvent;
 use super::election::{Election, Transition};
-use crate::{Connection, Event};
+use crate::{Connection, Event, Service};
 
 /// A scan visits every election, so deadlines that are this close share one.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
@@ -105,6 +105,9 @@ impl Elections {
         }
         let Some(election) = self.by_group.get_mut(group) else { return true };
         if let Event::Message(message) = event {
+            if message.service == Service::Safe {
+                election.record_reservation(&message.payload);
+            }
             let transition =
                 election.handle_message(&message.payload, message.sender.connection_id, own_id, read_clock());
             self.events.extend(create_event(group, transition));

@@ -8,6 +8,8 @@ use crate::{Event, ViewCause};
 
 /// Each join's view lists the whole group, so the views of unpaced joins can exceed the receive limit.
 const MAX_JOIN_WINDOW: usize = 256;
+/// Each overflow divides the window by 4. Messages can cause one too, so requests fail only after three in a row.
+const MIN_UNPACED_JOIN_WINDOW: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct Memberships {
@@ -49,9 +51,9 @@ impl Memberships {
         }
     }
 
-    /// A request need not wait for the application to receive views, unless a rejoin has overflowed.
+    /// A request need not wait for the application to receive views, unless rejoins keep overflowing.
     pub fn get_due_join(&self, is_before_request: bool) -> Option<&String> {
-        let is_unpaced = is_before_request && self.reduced_join_window.is_none();
+        let is_unpaced = is_before_request && self.get_join_window() >= MIN_UNPACED_JOIN_WINDOW;
         self.pending_joins.last().filter(|_| is_unpaced || self.unanswered_joins.len() < self.get_join_window())
     }
 

@@ -15,6 +15,7 @@ use crate::placement::CheckMessage;
 use crate::record::StopReport;
 use crate::reformation::{ReformationMessage, WitnessRequest};
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
+use crate::sequencer::TokenTable;
 
 /// What a daemon states about itself when it asks for admission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub(crate) struct Identity {
     pub is_leaf_only: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
+    /// What the process has learned in earlier incarnations. The sequencer empties it at the admission.
+    pub fencing_tokens: TokenTable,
     /// The process has been in no other generation since this position. The sequencer lowers it to that of the admission.
     pub presence_position: u64,
     pub proposal: SettingsProposal,
@@ -52,6 +55,7 @@ impl Identity {
             first_connection_id: 0,
             is_leaf_only: false,
             offer_position: 0,
+            fencing_tokens: TokenTable::default(),
             presence_position: u64::MAX,
             proposal: Default::default(),
         }

@@ -316,6 +316,7 @@ impl Delivery {
                 self.has_seen_quorum |= self.has_quorum() && self.founding_deadline.is_none();
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
+            ClusterItem::FencingTokens(tokens) => _ = clients.fencing_tokens.merge_table(&tokens),
             ClusterItem::Followers(followers) => {
                 clients.origin.retained.is_enabled |= !followers.is_empty();
                 self.followers = followers;

@@ -3,7 +3,7 @@
 //! A claim is a safe message, so every active daemon has its token before a term starts. Each daemon states its tokens at
 //! its next admission, and a generation orders nothing until it has admitted a majority. So tokens outlast a generation.
 
-use ordercast_wire::lease::LeaseMessage;
+use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
 use ordercast_wire::request::Content;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::datagram::compute_digest;
 use crate::item::ClusterItem;
 use crate::routing::split_member;
 
-/// The year 4253 in microseconds. Above it a token rises only by steps of 1, so no message can exhaust the tokens.
+/// The year 4253 in microseconds. Above it a token rises only in small steps, so no message can exhaust the tokens.
 const MAX_CLOCK_TOKEN: u64 = 1 << 56;
 /// A request for admission carries the table, and must fit one datagram.
 const MAX_ENTRY_COUNT: usize = 8;
@@ -75,7 +75,7 @@ impl Sequencer {
         let content = split_member(body).ok().and_then(|(_, reader)| Content::decode(reader.0).ok());
         let Some((group, LeaseMessage { token, .. })) = content.and_then(LeaseMessage::decode_claim) else { return };
         let claim = TokenTable::from_claim(group, token);
-        if token <= MAX_CLOCK_TOKEN.max(self.safe.tokens.get_highest_token(group) + 1)
+        if token <= MAX_CLOCK_TOKEN.max(self.safe.tokens.get_highest_token(group) + RESERVED_TOKEN_COUNT)
             && self.safe.tokens.merge_table(&claim)
         {
             self.emit_cluster_item(ClusterItem::FencingTokens(claim), None);

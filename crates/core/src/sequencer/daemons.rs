@@ -209,6 +209,7 @@ impl Sequencer {
             self.emit_cluster_item(self.describe_followers(), Some(slot));
         }
         self.send_large_groups(slot);
+        self.exchange_tokens(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();

@@ -3,6 +3,7 @@
 //! It turns records into items, each with a position and a set of destination daemons. It reads no clock, and never
 //! iterates over a hash map where the order matters.
 
+mod claims;
 mod continuity;
 mod corruption;
 mod daemons;
@@ -48,6 +49,7 @@ use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, spli
 use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
+pub(crate) use claims::TokenTable;
 use continuity::Continuity;
 pub use corruption::Corruption;
 use daemons::Removal;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::Sequencer;
+use super::{Sequencer, TokenTable};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
 use crate::item::{ClusterItem, SAFE_PAYLOAD_ITEM};
@@ -45,6 +45,8 @@ pub(crate) struct SafeMessages {
     waiting_payloads: HashSet<PayloadId>,
     /// The position and the origin of each released message that some active daemon has not acknowledged. Ascending.
     unacknowledged: VecDeque<(u64, Slot)>,
+    /// The fencing tokens of the claims among the safe messages.
+    pub(super) tokens: TokenTable,
 }
 
 impl SafeMessages {
@@ -101,6 +103,7 @@ impl Sequencer {
             return self.safe.push_waiting_record(origin, connection_id, WaitingRecord::Inline(record_type, body));
         }
         self.safe.waiting_records.entry((origin, connection_id)).or_default().push_back(Vec::new());
+        self.record_claim(&body);
         let id = self.position + 1;
         debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
         self.safe.unreleased.push_back(UnreleasedMessage {

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::delivery::{Delivery, Traffic};
 use crate::record::{RecordType, encode_disconnects};
 use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
+use crate::sequencer::TokenTable;
 use crate::{ClientKey, Config, Output, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -141,6 +142,8 @@ pub(crate) struct Clients {
     pub caller_time: Time,
     /// The position of the item that is being handled.
     pub position: u64,
+    /// Of every generation that this process has been in.
+    pub fencing_tokens: TokenTable,
     pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
@@ -175,6 +178,7 @@ impl Clients {
             buffer_limit: SendBufferLimit::default(),
             caller_time: Time(0),
             position: 0,
+            fencing_tokens: TokenTable::default(),
             traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
@@ -527,6 +531,7 @@ impl Clients {
             id_count: self.id_count,
             discarded_request_count,
             caller_time: self.caller_time,
+            fencing_tokens: std::mem::take(&mut self.fencing_tokens),
             ..Self::new(self.first_id, self.origin.next_seq)
         };
     }

@@ -20,6 +20,8 @@ pub struct AccessState {
     permissions: Option<Rc<Permissions>>,
     /// Whether the client has announced the capability `DENIALS`.
     pub accepts_denials: bool,
+    /// Whether it has announced `CLAIMS`.
+    pub accepts_raised_claims: bool,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
     pub denied_send_count: u64,

@@ -160,7 +160,9 @@ impl Clients {
         };
         match Opening::decode(&frame).map_err(InputError::from)? {
             Opening::Hello(hello) => {
-                connection.access.accepts_denials = hello.read_capabilities(&frame) & capability::DENIALS != 0;
+                let capabilities = hello.read_capabilities(&frame);
+                connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
+                connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
                 self.register_client(key, hello, node)
             }
             Opening::Query(body) => {

@@ -2,7 +2,8 @@
 
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::NoticeReason;
-use ordercast_wire::request::Request;
+use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
+use ordercast_wire::request::{Content, Request};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
 use super::Clients;
@@ -175,6 +176,11 @@ impl Clients {
             }
             return Ok(cost_bytes);
         }
+        let raised_claim = access.accepts_raised_claims.then(|| raise_claim(request, node)).flatten();
+        let request = match &raised_claim {
+            Some(encoded) => Request::Send(Content::decode(encoded)?),
+            None => request,
+        };
         match (request, node.submit_request(key, request)) {
             (Request::Send(_), result) => {
                 result.expect("only a join can fail");
@@ -207,4 +213,15 @@ impl Clients {
             }
         }
     }
+}
+
+/// If `request` is a claim, returns its content with a token above those that `node` knows. A new candidate has
+/// received no earlier token, and its clock can be behind that of an earlier leader.
+#[inline]
+fn raise_claim(request: Request, node: &Node) -> Option<Vec<u8>> {
+    let Request::Send(content) = request else { return None };
+    let (group, claim) = LeaseMessage::decode_claim(content)?;
+    let payload =
+        LeaseMessage { token: claim.token.max(node.get_highest_token(group) + RESERVED_TOKEN_COUNT), ..claim }.encode();
+    Some([&content.encoded[..content.encoded.len() - payload.len()], &payload].concat())
 }

@@ -194,3 +194,21 @@ fn each_exit_of_a_leader_gives_a_successor_at_once() {
     }
     assert_eq!(exit_times_ms, [1000, 1010, 1020, 1030]);
 }
+
+#[test]
+fn late_safe_claim_is_repeated_as_agreed_with_a_reserved_token() {
+    let lease = Duration::from_secs(1);
+    let encode_message = |token| LeaseMessage { token, lease }.encode();
+    for (rival_token, expected_service, expected_token) in [(562, Service::Agreed, 563), (563, Service::Safe, 9000)] {
+        let mut election = create_election(lease);
+        election.send_if_due(Duration::ZERO, 500, |_| true);
+        election.record_reservation(&encode_message(500));
+        assert_eq!(election.handle_message(&encode_message(500), 1, 1, lease), None);
+        election.handle_message(&encode_message(rival_token), 2, 1, lease);
+        assert_eq!(election.get_service(), expected_service);
+        let mut claim = None;
+        election.send_if_due(lease * 2, 9000, |payload| claim.replace(payload.to_vec()).is_none());
+        let transition = election.handle_message(&claim.unwrap(), 1, 1, lease * 2);
+        assert_eq!(transition, Some(Transition::Elected(expected_token)));
+    }
+}

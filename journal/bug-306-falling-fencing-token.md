@@ -1,0 +1,18 @@
+# 306: a later leader got a lower fencing token
+
+**Found by** independent tests of the known bugs and of earlier leads (models), on 1f108d6, with the scripts `falling_fencing_token` and `rejoined_election_lowers_token`.
+
+**Symptom.** After a leader whose clock was 5 s ahead, a new candidate's token was lower by 4.5 million.
+
+**Cause.** A new candidate had only its wall clock, and `leave_election` forgot the tokens received.
+
+**Fix.** The libraries keep their highest token across leaves (e5aaabc). A claim is a safe message, whose token the sequencer passes to every daemon. Each daemon states its tokens at its next admission, so they outlast a generation.
+The candidate's daemon raises the token in a claim above those that it knows, but only on a connection with the capability `claims`. So no plain payload changes, and the lease message keeps its encoding.
+
+**Rejected.** A generation's base plus the position would fall behind the tokens of 1f108d6. A first version kept one token for all elections, so one wrong clock raised the tokens of every election, which a full stop then lowered. The eight highest are now separate.
+
+**Cost.** A claim waits for every active daemon (see bug 714), and adds one item for each. A request for admission grows by up to about 110 bytes.
+
+**Remaining.** Daemons store nothing on disk. After a stop of the whole cluster or a restart of its majority, a candidate that has received no token has only its clock.
+
+**Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.

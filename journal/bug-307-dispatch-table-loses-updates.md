@@ -1,0 +1,13 @@
+# 307: the dispatch table lost confirmed updates
+
+**Found by** independent tests of failover and of earlier leads (models), on 1f108d6, with the scripts `table_counts_replica_twice`, `denied_rows_empty_table` and `sole_replica_confirms_update`.
+
+**Symptom.** The leader confirmed `load-42 2 cancelled`, and a later one answered `load-42 1 truck-7`, or had an empty table.
+
+**Cause.** The recovery counted a crashed replica's connection and its restart as two replicas. A transfer accepted missing rows, and a denial ended the donor. The leader replied while no other replica had a table.
+
+**Fix** (ebafc39). A recovery needs answers to one request from all replicas, which shows that they ran at the same time. The recipient verifies the sum of the versions, and a denial is retried. The leader replies once a second replica has acknowledged the update.
+
+**Cost.** A reply takes one more round trip, and each standby sends one message per update. See also bug 712.
+
+**Test.** `test_restarted_replica_does_not_count_twice`, `test_denied_rows_neither_end_the_donor_nor_give_an_empty_table` and `test_reply_waits_until_a_second_replica_has_the_update`. The first passed without the fix at first, and now crashes the replica with the lower connection id.
