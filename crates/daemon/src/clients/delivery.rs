@@ -17,8 +17,8 @@ use super::socket_buffer::{ENLARGED_BUFFER_BYTES, enlarge_buffer};
 
 /// How often the daemon checks whether a client has read events that precede its notice.
 const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Unless the client has caused the notice, they stay in the daemon for this long after its last read, or else after
-/// the session's end. A library reads 64 KiB at once, however slowly its caller receives.
+/// Unless the client has caused the notice, they stay in the daemon for this long after the session's end, and after
+/// each later read. A library reads 64 KiB at once, however slowly its caller receives.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// They are discarded after this long in any case, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -107,7 +107,7 @@ impl Clients {
             self.copy_frames(key);
             let connection = &self.connections[key];
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
-            let deadline = read_at.unwrap_or(connection.ended_at) + READ_TIMEOUT;
+            let deadline = read_at.map_or(connection.ended_at, |time| time.max(connection.ended_at)) + READ_TIMEOUT;
             let timeout = deadline.min(connection.ended_at + MAX_NOTICE_TIMEOUT) - self.now;
             if !timeout.is_zero() {
                 return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));

@@ -267,15 +267,20 @@ fn stop_waits_for_a_reader_while_it_reads_and_has_a_bound() {
 
 #[test]
 fn stop_waits_for_the_first_read_of_a_backlog() {
-    for transport in TRANSPORTS {
+    for (transport, has_earlier_backlog) in TRANSPORTS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
         let mut fixture = create_fixture(MIB, 512 * MIB);
         let mut readers = fixture.connect_readers(transport, 1);
+        if has_earlier_backlog {
+            deliver_catch_up(&mut fixture, &mut readers, 1000);
+            fixture.drain_reader(&mut readers[0]);
+            (0..11).for_each(|_| fixture.run_iterations(SECOND));
+        }
         deliver_catch_up(&mut fixture, &mut readers, 1000);
         fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
         (0..9).for_each(|_| fixture.run_iterations(SECOND));
         while readers[0].receive_messages(u64::MAX).is_ok() {
             fixture.run_iterations(Duration::from_millis(2));
         }
-        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "{transport}, {has_earlier_backlog}");
     }
 }
