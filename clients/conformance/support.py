@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -10,6 +11,8 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 TIMEOUT = 60
+# Below Linux's ephemeral range, so that the kernel does not assign the port of a stopped daemon to another socket.
+PORTS = range(16384, 32768)
 
 
 def wait_until(condition):
@@ -21,6 +24,17 @@ def wait_until(condition):
     return value
 
 
+def reserve_port(port_locks):
+    """Returns a free UDP port, which other clusters skip until `port_locks` is closed, even while no daemon has it."""
+    for port in random.sample(PORTS, len(PORTS)):
+        with suppress(OSError), ExitStack() as stack, socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+            stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)).bind(f"\0ordercast-port-{port}")
+            udp_socket.bind(("127.0.0.1", port))
+            port_locks.push(stack.pop_all())
+            return port
+    raise OSError(f"no UDP port in {PORTS} is free")
+
+
 class Cluster:
     """Daemons `d0`, `d1`, ... on free loopback ports."""
 
@@ -28,11 +42,8 @@ class Cluster:
         self.executable = executable
         self.socket_paths = [str(directory / f"d{index}.sock") for index in range(daemon_count)]
         self.processes = []
-        with ExitStack() as stack:
-            sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(daemon_count)]
-            for udp_socket in sockets:
-                udp_socket.bind(("127.0.0.1", 0))
-            ports = [udp_socket.getsockname()[1] for udp_socket in sockets]
+        self.port_locks = ExitStack()
+        ports = [reserve_port(self.port_locks) for _ in range(daemon_count)]
         hosts = ", ".join(f'{{ name = "d{index}", address = "127.0.0.1:{port}" }}' for index, port in enumerate(ports))
         subprocess.run([executable, "keygen", directory / "cluster.key"], check=True)
         for index, socket_path in enumerate(self.socket_paths):
@@ -74,6 +85,7 @@ class Cluster:
     def kill_daemons(self):
         for index in range(len(self.processes)):
             self.kill_daemon(index)
+        self.port_locks.close()
 
 
 class ClientError(Exception):
