@@ -34,7 +34,19 @@ Receiving the descriptors was rejected on paper, because the kernel closes those
 | --- | --- |
 | `send`, `shutdown`, `setsockopt`, `poll`, `FIONREAD`, `epoll_ctl`, `flock` | None waits for the client |
 | `mmap`, `mremap` | Seals fix the files' sizes, and allow no further seal |
-| `MADV_REMOVE`, `fallocate` | **Open.** They take the file's lock, which a client holds during a `write` to it. It can prolong that with a buffer in a FUSE mount of its own |
-| The close of the listener, and before Linux 6.9 the kernel's collection of descriptors in flight | **Open.** Either can make the last close of a passed descriptor. The first happens only at the exit, or after the socket file was deleted |
+| `MADV_REMOVE`, `fallocate` | **Open.** They take the file's lock, which a client holds during a `write` to it. It can prolong that with a buffer in a FUSE mount of its own, or under `userfaultfd` if it has that privilege |
+| The close of the listener | It closed the descriptors in its accept backlog. The exit and the repair of a deleted socket file now accept that backlog first. Test: `repair_of_the_socket_file_keeps_the_accept_backlog`, which blocked for 30 s without the fix |
+| Before Linux 6.9, the kernel's collection of descriptors in flight | **Open.** Any close of a Unix socket can run it, and it can make the last close of a passed descriptor. No test can show it on the project's machines, whose kernels run it in a worker thread |
+
+## The file lock, which stays open
+
+`test_stalled_write_of_a_client_does_not_block_the_daemon` in `clients/conformance/test_queue_files.py` is an expected failure. The same write to another file is its control.
+No client library calls `write` on a queue file. No fix was built:
+
+| Option | Why it was rejected on paper |
+| --- | --- |
+| A read-only descriptor, or `F_SEAL_FUTURE_WRITE` | Released libraries need a writable mapping of both queues |
+| A check of the lock before the call | Linux has none, and the client could win the race |
+| Freeing pages in another thread | It would erase frames, unless the queue avoids the range until the call returns. One stalled client would also stop that thread for all others, so each call needs its own |
 
 **Runs.** On cd8798c, each reproducer held in 3 of 3 runs. The tests fail with the fix disabled.

@@ -98,7 +98,7 @@ impl Clients {
         }
     }
 
-    fn add_connection(&mut self, stream: ClientSocket) {
+    pub(super) fn add_connection(&mut self, stream: ClientSocket) {
         let (deadline, max_count) = (self.now + HANDSHAKE_TIMEOUT, self.options.limits.get_max_connection_count());
         let key = self.connections.insert(Connection::new(stream, self.now, deadline));
         let connection = &mut self.connections[key];

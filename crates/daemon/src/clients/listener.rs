@@ -88,22 +88,22 @@ impl Listener {
         read_file_id(&self.path).is_ok_and(|file_id| file_id == self.file_id)
     }
 
-    /// Binds the path again if its file was deleted or replaced. Fails if no client can connect.
-    fn repair_socket(&mut self, epoll: &Epoll) -> anyhow::Result<()> {
+    /// Binds the path again if its file was deleted or replaced, and then returns the previous listener.
+    /// Fails if no client can connect.
+    fn repair_socket(&mut self, epoll: &Epoll) -> anyhow::Result<Option<Self>> {
         // A handshake opens a stream and a channel.
         let stream = create_socket().map_err(io::Error::from);
         stream.and_then(|_stream| DaemonChannel::new(0, 0)).context("no descriptor is available for a new client")?;
         if self.has_own_file() {
-            return Ok(());
+            return Ok(None);
         }
         let listener = Self::bind(&self.path, self.mode, epoll)
             .with_context(|| format!("cannot restore the socket file {:?}", self.path))?;
         // Closing would neither end the registration nor refuse connections: other threads have the descriptor too.
         _ = epoll.delete(&self.socket);
         _ = socket::shutdown(self.socket.as_raw_fd(), Shutdown::Both);
-        *self = listener;
         tracing::warn!(socket_path = %self.path.display(), "restored the socket file, which was deleted or replaced");
-        Ok(())
+        Ok(Some(std::mem::replace(self, listener)))
     }
 
     /// Returns a non-blocking stream, or `None` if no connection is waiting.
@@ -156,7 +156,12 @@ impl Listener {
 impl Clients {
     /// Restores the listening socket if necessary. The error says why no new client can connect.
     pub fn repair_listener(&mut self) -> anyhow::Result<()> {
-        self.listener.repair_socket(&self.epoll)
+        let Some(previous_listener) = self.listener.repair_socket(&self.epoll)? else { return Ok(()) };
+        // Closing it with an accept backlog would close the descriptors that those clients have passed, which can block.
+        while let Ok(Some(stream)) = previous_listener.accept_stream() {
+            self.add_connection(stream);
+        }
+        Ok(())
     }
 }
 

@@ -77,6 +77,21 @@ fn passed_descriptor_ends_only_its_connection() {
 }
 
 #[test]
+fn repair_of_the_socket_file_keeps_the_accept_backlog() {
+    let mut fixture = Fixture::new(ClientLimits::default());
+    let (server, socket_path) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), fixture.clients.options.socket_path.clone());
+    let streams = [(); 2].map(|()| UnixStream::connect(&socket_path).unwrap());
+    pass_lingering_socket(&streams[0], &server);
+    std::fs::remove_file(socket_path).unwrap();
+    let start = Instant::now();
+    fixture.clients.repair_listener().unwrap();
+    fixture.run_iterations(Duration::ZERO);
+    assert!(start.elapsed() < LINGER_TIMEOUT, "the event loop has closed a passed descriptor");
+    assert_eq!((fixture.clients.get_counters().rejected_connection_count, fixture.clients.connections.len()), (1, 1));
+}
+
+#[test]
 fn request_has_the_access_rules_of_its_acceptance() {
     for transport in TRANSPORTS {
         let mut fixture = Fixture::new(ClientLimits::default());
