@@ -8,6 +8,6 @@
 
 **Fix** (80f9cb0). Another generation needs a majority outside this one at one time. The sequencer therefore counts a new daemon only once half of the hosts, as daemons that already count, have consumed its admission (`sequencer/continuity.rs`). A generation ends at once if the daemons without that proof are a majority.
 
-**Cost.** A restart of a majority at once ends the generation, and thereby the other daemons' connections, even if no other generation has existed.
+**Cost.** A reboot of a majority at once ends the generation, and thereby the other daemons' connections, even if no other generation has existed. So did every restart, until the fix of [740](bug-740-restart-ends-generation.md).
 
 **Tests.** `generation_continuity::replaced_generation_does_not_order_again_after_a_restart`, and for the opposite error `absence_of_a_minority_with_one_restart_disconnects_only_the_restarted_daemon`. The check of P10.1 now rejects turns, and the random schedule with two generations tries to revive the old one. The models cover one generation, so they cannot show this bug.

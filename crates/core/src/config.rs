@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SUPPORTED_VERSIONS, Time, VersionRange};
+use crate::{Presence, SUPPORTED_VERSIONS, Time, VersionRange};
 
 /// Parameters that are equal on all daemons of a generation. A daemon that differs is not admitted, except in the
 /// [`DynamicSettings`](crate::DynamicSettings), for which it takes the generation's values.
@@ -71,6 +71,9 @@ pub struct Tuning {
     /// Until this time on the caller's clock, a ring may count an earlier process of this daemon under a lease that exceeds
     /// [`Config::get_lease_limit`]. The node neither founds nor joins a generation before it.
     pub inherited_lease_end: Time,
+    /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
+    /// it, the daemon counts for quorum only once half of the hosts have consumed its admission.
+    pub inherited_presence: Option<Presence>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
 }
@@ -90,6 +93,7 @@ impl Default for Tuning {
             multicast_address: None,
             previous_suspicion_timeout: Duration::ZERO,
             inherited_lease_end: Time(0),
+            inherited_presence: None,
             supported_versions: SUPPORTED_VERSIONS,
         }
     }

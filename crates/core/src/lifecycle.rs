@@ -24,6 +24,13 @@ pub(crate) enum Phase {
     Stopped,
 }
 
+/// States that a daemon has been in no other generation since `position` of `generation`. See `sequencer/continuity.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Presence {
+    pub generation: u64,
+    pub position: u64,
+}
+
 pub(crate) struct Lifecycle {
     pub phase: Phase,
     pub hosts: HostList,
@@ -35,8 +42,8 @@ pub(crate) struct Lifecycle {
     /// When it last was, or when its clients last got a notice.
     pub available_at: Time,
     pub host_change: HostChange,
-    /// The last generation that has admitted this process, and its `presence_position` there.
-    presence: Option<(u64, u64)>,
+    /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
+    pub previous_presence: Option<Presence>,
 }
 
 impl Lifecycle {
@@ -52,7 +59,7 @@ impl Lifecycle {
             is_available: false,
             available_at: now,
             host_change,
-            presence: None,
+            previous_presence: None,
         }
     }
 
@@ -61,6 +68,16 @@ impl Lifecycle {
             Phase::Participating(participant) => Some(participant),
             _ => None,
         }
+    }
+
+    /// See [`Node::get_presence`](crate::Node::get_presence).
+    #[inline]
+    pub fn get_presence(&self) -> Option<Presence> {
+        let Some(participant) = self.get_participant() else { return self.previous_presence };
+        let generation = participant.generation;
+        let presence = participant.delivery.presence_position.map(|position| Presence { generation, position });
+        (presence.or(self.previous_presence))
+            .filter(|presence| presence.generation == generation && !participant.is_rolled_back())
     }
 
     #[inline]
@@ -119,8 +136,8 @@ impl Lifecycle {
             }
             (Control::Offer { generation, position }, Phase::Searching(_)) if !context.has_inherited_lease() => {
                 let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
-                if let Some((_, position)) = self.presence.filter(|&(previous, _)| previous == generation) {
-                    participant.identity.presence_position = position;
+                if let Some(presence) = self.previous_presence.filter(|presence| presence.generation == generation) {
+                    participant.identity.presence_position = presence.position;
                 }
                 self.phase = Phase::Participating(Box::new(participant));
             }
@@ -197,9 +214,9 @@ impl Lifecycle {
         }
         if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
             // Daemons that return after their timeout must not keep a generation without a quorum alive.
-            self.presence = None;
+            self.previous_presence = None;
         } else if let Some(position) = participant.delivery.presence_position {
-            self.presence = Some((participant.generation, position));
+            self.previous_presence = Some(Presence { generation: participant.generation, position });
         }
         if participant.delivery.has_seen_quorum {
             self.clients.end_clients(context.output, reason);

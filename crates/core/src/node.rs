@@ -15,7 +15,7 @@ use crate::dynamic_settings::SettingsProposal;
 use crate::group_table::GroupCursor;
 use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
-use crate::lifecycle::{Lifecycle, Phase};
+use crate::lifecycle::{Lifecycle, Phase, Presence};
 use crate::placement::compute_replica_count;
 use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
@@ -60,7 +60,8 @@ impl Node {
         let mut random = fastrand::Rng::with_seed(seed);
         let clients = Clients::new(random.u64(..), config.initial_counter);
         let admission = Admission::new(&config, seed);
-        let lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), admission, clients);
+        let mut lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), admission, clients);
+        lifecycle.previous_presence = config.tuning.inherited_presence;
         Self {
             config,
             counters: Counters::default(),
@@ -110,6 +111,13 @@ impl Node {
                 context.counters.malformed_datagram_count += 1;
             }
         });
+    }
+
+    /// Returns the [`Tuning::inherited_presence`](crate::Tuning::inherited_presence) of this daemon's next process. A caller
+    /// that stores the value must replace it after each [`Node::poll_output`] that changes it, before any further input.
+    #[inline]
+    pub fn get_presence(&self) -> Option<Presence> {
+        self.lifecycle.get_presence()
     }
 
     /// Returns what a daemon with a quorum states in plain text, to a peer whose datagrams it cannot decrypt.

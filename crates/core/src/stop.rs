@@ -114,6 +114,7 @@ impl Lifecycle {
             self.clients.release_confirmations(context.output, u64::MAX);
         }
         self.clients.end_clients(context.output, reason);
+        self.previous_presence = self.get_presence();
         self.phase = Phase::Stopped;
     }
 

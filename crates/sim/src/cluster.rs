@@ -203,6 +203,7 @@ impl Cluster {
     pub(crate) fn remove_process(&mut self, host: HostIndex) {
         let Some(process) = self.hosts[host].process.take() else { return };
         self.wakeups.remove(&(process.wake_time, host));
+        self.hosts[host].config.tuning.inherited_presence = process.node.get_presence();
         check_counters(&process.node, &self.hosts[host].config, self.parameters.allows_malformed_input);
         for connection in self.clients.list_open_connections(host) {
             if !self.clients.connections[connection].is_unrecorded {

@@ -69,6 +69,7 @@ impl Cluster {
                     self.remove_process(host);
                     if matches!(fault, Fault::PowerLoss(_)) {
                         self.transport.discard_datagrams(host);
+                        self.hosts[host].config.tuning.inherited_presence = None;
                     }
                 }
             }
@@ -154,6 +155,12 @@ impl Cluster {
     pub fn restart_daemons(&mut self, hosts: &[HostIndex]) {
         let crash = self.inject_fault(Fault::Crash(hosts.to_vec()));
         self.heal_fault(crash);
+    }
+
+    /// Like [`Self::restart_daemons`], but the new processes have no `inherited_presence`.
+    pub fn reboot_hosts(&mut self, hosts: &[HostIndex]) {
+        let power_loss = self.inject_fault(Fault::PowerLoss(hosts.to_vec()));
+        self.heal_fault(power_loss);
     }
 
     pub fn heal_all_faults(&mut self) {

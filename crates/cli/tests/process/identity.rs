@@ -10,7 +10,8 @@ use ordercast_daemon::admin::{Query, Reply, State, StatusReport, query_daemon};
 use ordercast_daemon::config::{ConfigFile, HostEntry};
 
 use crate::support::{
-    Process, TIMEOUT, TestCluster, assert_contains, build_command, fetch_page, run_command, wait_for_value, wait_until,
+    Load, Process, TIMEOUT, TestCluster, assert_contains, build_command, fetch_page, run_command, wait_for_value,
+    wait_until,
 };
 
 /// A daemon with the key of a [`TestCluster`], and another `hosts`.
@@ -134,6 +135,24 @@ fn daemon_that_restarts_with_a_lower_timeout_waits_for_the_lease_of_its_previous
     wait_until("the warning in the log", || cluster.read_log(0).contains("wait_ms=260000"));
     cluster.wait_for_status(0, "an uptime of 1 s", |report| report.uptime_ms >= 1000);
     assert_eq!(cluster.query_status(0).unwrap().status.state, State::Searching);
+}
+
+/// `removal_timeout_ms` outlasts the test, so that only the first generation can serve the client.
+#[test]
+fn restart_of_a_majority_keeps_the_clients_of_the_other_daemon() {
+    let mut cluster = TestCluster::start(3, &["ring_size=1", "commit_copies=1", "removal_timeout_ms=600000"]);
+    let statuses = [0, 1, 2].map(|index| cluster.query_status(index).unwrap().status);
+    let (members, leaves): (Vec<_>, Vec<_>) =
+        (0..3).partition(|&index| statuses[0].ring.contains(&statuses[index].name));
+    let load = Load::start([cluster.get_socket_path(members[0])]);
+    for &index in &leaves {
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    cluster.restart_daemon(leaves[0]).unwrap();
+    cluster.wait_for_status(leaves[0], "a quorum", |report| report.status.state == State::Active);
+    load.wait_for_progress();
+    assert_eq!(load.stop_and_check(), 1);
 }
 
 /// Bug 725. The two other daemons report the veto, and cannot tell it from one against an outdated list and key.

@@ -3,6 +3,7 @@
 //! Another generation orders only after a majority of the hosts has been in it at one time. A daemon is in no other
 //! generation from its `presence_position` until it consumes an item. So while such intervals of half of the hosts overlap
 //! without a gap, no majority was outside. A daemon counts for quorum only once the proof has reached its own interval.
+//! The interval continues across a restart if the process inherits a [`Presence`](crate::Presence).
 
 use serde::{Deserialize, Serialize};
 

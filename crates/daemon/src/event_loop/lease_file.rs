@@ -25,9 +25,10 @@ fn read_limit(path: &Path) -> io::Result<Duration> {
     Ok(Duration::from_millis(limit_ms.into()))
 }
 
-fn write_limit(path: &Path, limit: Duration) -> io::Result<()> {
+/// Atomically replaces the content of `path` with `line`.
+pub(super) fn replace_file(path: &Path, line: &str) -> io::Result<()> {
     let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
-    writeln!(file, "{}", limit.as_millis())?;
+    writeln!(file, "{line}")?;
     file.persist(path)?;
     Ok(())
 }
@@ -60,7 +61,7 @@ impl LeaseFile {
     pub fn store_limit(&mut self, lease_limit: Duration, now: Time) {
         let limit = if now < self.inherited_lease_end { lease_limit.max(self.stored_limit) } else { lease_limit };
         if std::mem::replace(&mut self.stored_limit, limit) != limit
-            && let Err(error) = write_limit(&self.path, limit)
+            && let Err(error) = replace_file(&self.path, &limit.as_millis().to_string())
         {
             tracing::warn!(path = %self.path.display(), %error, "cannot store the quorum lease for the next process");
         }

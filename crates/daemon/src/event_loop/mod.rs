@@ -11,6 +11,7 @@ mod lease_file;
 mod maintenance;
 mod operations;
 mod output;
+mod presence_file;
 mod restore;
 mod scheduling;
 
@@ -32,6 +33,7 @@ use self::group_listing::GroupListings;
 use self::lease_file::LeaseFile;
 use self::maintenance::Maintenance;
 use self::output::NodeOutput;
+use self::presence_file::PresenceFile;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
 use crate::admin::{VariantName, get_build_info};
@@ -68,6 +70,7 @@ pub struct EventLoop {
     priority: Priority,
     restore_guard: RestoreGuard,
     lease_file: LeaseFile,
+    presence_file: PresenceFile,
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
@@ -121,6 +124,8 @@ impl EventLoop {
         let now = read_clock();
         let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
+        let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name);
+        node_config.tuning.inherited_presence = presence;
         Ok(Self {
             network,
             clients,
@@ -131,6 +136,7 @@ impl EventLoop {
             priority: Priority::new(config.file.tuning.ring_member_nice),
             restore_guard: RestoreGuard::new(now),
             lease_file,
+            presence_file,
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,
@@ -209,6 +215,7 @@ impl EventLoop {
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
+        self.presence_file.store_presence(self.node.get_presence());
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.apply_role();

@@ -20,8 +20,8 @@ fn count_open_connections(cluster: &Cluster, connections: &[ConnectionIndex]) ->
     connections.iter().filter(|&&connection| cluster.is_open(connection)).count()
 }
 
-#[test]
-fn replaced_generation_does_not_order_again_after_a_restart() {
+/// `restart_hosts` moves one host from the newer generation to the replaced one.
+fn assert_replaced_generation_ends(restart_hosts: fn(&mut Cluster, &[HostIndex])) {
     let (mut simulation, minority, majority) = form_two_sides();
     let old_senders = send_periodically(&mut simulation, &minority, 100 * MILLISECOND);
     let partition = simulation.cluster.inject_fault(Fault::Partition(minority.clone()));
@@ -30,7 +30,7 @@ fn replaced_generation_does_not_order_again_after_a_restart() {
     assert!(simulation.cluster.get_unconfirmed_count(new_senders[0]) < 10, "the new generation does not order");
     simulation.cluster.heal_fault(partition);
     simulation.cluster.inject_fault(Fault::Partition([&minority[..], &majority[..1]].concat()));
-    simulation.cluster.restart_daemons(&majority[..1]);
+    restart_hosts(&mut simulation.cluster, &majority[..1]);
     assert!(simulation.cluster.send_message(old_senders[0], Service::Agreed, &["g0"], 10));
     simulation.run_for(2 * SECOND);
     let [old_generation, joined_generation] =
@@ -40,6 +40,59 @@ fn replaced_generation_does_not_order_again_after_a_restart() {
     simulation.run_for(7 * SECOND);
     assert_eq!(count_open_connections(&simulation.cluster, &old_senders), 0);
     simulation.finish_run();
+}
+
+#[test]
+fn replaced_generation_does_not_order_again_after_a_restart() {
+    assert_replaced_generation_ends(Cluster::restart_daemons);
+}
+
+#[test]
+fn replaced_generation_does_not_order_again_after_a_reboot() {
+    assert_replaced_generation_ends(Cluster::reboot_hosts);
+}
+
+/// Crashes one of three hosts, then stops a second one and starts it again. Returns whether the third has kept its clients.
+fn restart_second_of_three_hosts(is_reboot: bool) -> bool {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    simulation.run_for(SECOND);
+    let senders = send_periodically(&mut simulation, &[0], SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![2]));
+    simulation.run_for(12 * SECOND);
+    let stop = simulation.cluster.inject_fault(Fault::Stop(vec![1]));
+    simulation.wait_until("the daemon has exited", 5 * SECOND, |cluster| cluster.get_node(1).is_none());
+    if is_reboot {
+        simulation.cluster.reboot_hosts(&[1]);
+    }
+    simulation.cluster.heal_fault(stop);
+    assert!(simulation.cluster.send_message(senders[0], Service::Agreed, &["g0"], 10));
+    simulation.run_for(3 * SECOND);
+    let is_served = simulation.cluster.is_open(senders[0]) && simulation.cluster.get_unconfirmed_count(senders[0]) == 0;
+    simulation.finish_run();
+    is_served
+}
+
+#[test]
+fn restart_while_one_of_three_hosts_is_down_keeps_the_generation() {
+    assert!(restart_second_of_three_hosts(false), "the generation has not resumed");
+}
+
+/// Bug 740. The first host has the same inputs if the other two have meanwhile ordered in a generation of their own.
+#[test]
+#[should_panic(expected = "the generation has not resumed")]
+fn reboot_while_one_of_three_hosts_is_down_keeps_the_generation() {
+    assert!(restart_second_of_three_hosts(true), "the generation has not resumed");
+}
+
+#[test]
+fn restart_of_a_majority_keeps_the_generation() {
+    for build_fault in [Fault::Crash, Fault::Stop] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
+        let restarted_hosts = loaded.leaves[..5].to_vec();
+        loaded.run_fault(build_fault(restarted_hosts.clone()), 100 * MILLISECOND);
+        loaded.simulation.run_for(12 * SECOND);
+        loaded.finish_run().assert_only_affected(&restarted_hosts);
+    }
 }
 
 #[test]
@@ -60,10 +113,22 @@ fn absence_of_a_minority_with_one_restart_disconnects_only_the_restarted_daemon(
 }
 
 #[test]
-fn restart_of_a_majority_ends_the_generation_without_a_timeout() {
+fn absence_of_a_minority_with_one_reboot_disconnects_only_the_rebooted_host() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(11, 5));
+    let (rebooted_host, absent_hosts) = (loaded.leaves[0], loaded.leaves[1..].to_vec());
+    let partition = loaded.simulation.cluster.inject_fault(Fault::Partition(absent_hosts));
+    loaded.simulation.run_for(500 * MILLISECOND);
+    loaded.run_fault(Fault::PowerLoss(vec![rebooted_host]), 100 * MILLISECOND);
+    loaded.simulation.run_for(4400 * MILLISECOND);
+    loaded.simulation.cluster.heal_fault(partition);
+    assert_eq!(loaded.finish_run().list_disconnected_hosts(), [rebooted_host].into());
+}
+
+#[test]
+fn reboot_of_a_majority_ends_the_generation_without_a_timeout() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
     let old_generation = loaded.simulation.cluster.get_status(loaded.ring[0]).generation;
-    loaded.simulation.cluster.restart_daemons(&loaded.leaves[..5]);
+    loaded.simulation.cluster.reboot_hosts(&loaded.leaves[..5]);
     loaded.simulation.wait_until("a new generation has every host", 2 * SECOND, |cluster| {
         cluster.is_formed() && cluster.get_status(0).generation != old_generation
     });
@@ -71,10 +136,10 @@ fn restart_of_a_majority_ends_the_generation_without_a_timeout() {
 }
 
 #[test]
-fn restarts_of_one_half_after_the_other_keep_the_generation() {
+fn reboots_of_one_half_after_the_other_keep_the_generation() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(8, 3));
     for hosts in [loaded.leaves[..4].to_vec(), loaded.leaves[1..].to_vec()] {
-        loaded.simulation.cluster.restart_daemons(&hosts);
+        loaded.simulation.cluster.reboot_hosts(&hosts);
         loaded.simulation.run_for(2 * SECOND);
     }
     let leaves = loaded.leaves.clone();

@@ -1,0 +1,95 @@
+//! Tells the next process of this daemon which generation this one was last in.
+//!
+//! That generation then counts the next process for its quorum without the proof of other hosts. A stale value could
+//! revive a replaced generation, so a process removes the file before it acknowledges an item in another generation.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use ordercast_core::Presence;
+
+use super::lease_file::replace_file;
+
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The file `SOCKET_PATH.generation`, with one line: the generation, the position and `owner`.
+pub(super) struct PresenceFile {
+    path: PathBuf,
+    /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
+    owner: Option<String>,
+    stored_presence: Option<Presence>,
+}
+
+fn parse_presence(text: &str, owner: &str) -> Option<Presence> {
+    let (generation, rest) = text.strip_suffix('\n')?.split_once(' ')?;
+    let (position, _) = rest.split_once(' ').filter(|&(_, stored_owner)| stored_owner == owner)?;
+    Some(Presence { generation: generation.parse().ok()?, position: position.parse().ok()? })
+}
+
+impl PresenceFile {
+    /// Removes the file, and also returns its value. The caller has bound `socket_path`, so the previous process has ended.
+    pub fn open(socket_path: &Path, daemon_name: &str) -> (Self, Option<Presence>) {
+        let mut path = socket_path.to_owned();
+        path.as_mut_os_string().push(".generation");
+        let owner = std::fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim()));
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        let file = Self { path, owner, stored_presence: None };
+        let owner = file.write_presence(None).then_some(file.owner.as_deref()).flatten();
+        let presence = owner.and_then(|owner| parse_presence(&text, owner));
+        (file, presence)
+    }
+
+    /// Writes `presence` if it has changed.
+    #[inline]
+    pub fn store_presence(&mut self, presence: Option<Presence>) {
+        if std::mem::replace(&mut self.stored_presence, presence) != presence {
+            self.write_presence(presence);
+        }
+    }
+
+    /// Returns whether it has succeeded. The removal comes first, because it needs neither space nor a descriptor.
+    #[cold]
+    fn write_presence(&self, presence: Option<Presence>) -> bool {
+        let result: io::Result<()> = match (std::fs::remove_file(&self.path), presence.zip(self.owner.as_ref())) {
+            (Err(error), _) if error.kind() != ErrorKind::NotFound => Err(error),
+            (_, Some((Presence { generation, position }, owner))) => {
+                replace_file(&self.path, &format!("{generation} {position} {owner}"))
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = &result {
+            tracing::warn!(path = %self.path.display(), %error, "cannot store the generation for the next process");
+        }
+        result.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PRESENCE: Option<Presence> = Some(Presence { generation: u64::MAX, position: 7 });
+
+    #[test]
+    fn only_the_next_process_inherits_the_last_value() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon");
+        open_file().0.store_presence(PRESENCE);
+        assert_eq!([open_file().1, open_file().1], [PRESENCE, None]);
+        let (mut file, _) = open_file();
+        [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence));
+        assert_eq!(open_file().1, None);
+    }
+
+    #[test]
+    fn file_of_another_daemon_or_boot_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = |name| PresenceFile::open(&directory.path().join("daemon.sock"), name);
+        open_file("other").0.store_presence(PRESENCE);
+        let (mut file, presence) = open_file("daemon");
+        assert_eq!(presence, None);
+        file.owner = Some("other-boot-id daemon".into());
+        file.store_presence(PRESENCE);
+        assert_eq!(open_file("daemon").1, None);
+    }
+}
