@@ -6,7 +6,7 @@
 
 **Cause.** The lease showed only that no other generation orders *now*. The simulator's check of P10.1 explicitly allowed generations to order in turns, so no seed failed.
 
-**Fix** (80f9cb0). Another generation needs a majority outside this one at one time. The sequencer therefore counts a new daemon only once half of the hosts, as daemons that already count, have consumed its admission (`sequencer/continuity.rs`). A generation ends at once if the daemons without that proof are a majority.
+**Fix** (80f9cb0). Another generation needs a majority outside this one at one time. The sequencer therefore counts a new daemon only once half of the hosts, as daemons that already count, have consumed its admission (`sequencer/continuity.rs`). A generation ends at once if the daemons without that proof are a majority. Half was too few: see [842](bug-842-undone-change-revives-generation.md).
 
 **Cost.** A reboot of a majority at once ends the generation, and thereby the other daemons' connections, even if no other generation has existed. So did every restart, until the fix of [740](bug-740-restart-ends-generation.md).
 

@@ -72,7 +72,7 @@ pub struct Tuning {
     /// [`Config::get_lease_limit`]. The node neither founds nor joins a generation before it.
     pub inherited_lease_end: Time,
     /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
-    /// it, the daemon counts for quorum only once half of the hosts have consumed its admission.
+    /// it, the daemon counts for quorum only once a majority of the hosts has consumed its admission.
     pub inherited_presence: Option<Presence>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,

@@ -1,9 +1,9 @@
 //! Proves that no other generation has ordered since this one first had a quorum.
 //!
 //! Another generation orders only after a majority of the hosts has been in it at one time. A daemon is in no other
-//! generation from its `presence_position` until it consumes an item. So while such intervals of half of the hosts overlap
-//! without a gap, no majority was outside. A daemon counts for quorum only once the proof has reached its own interval.
-//! The interval continues across a restart if the process inherits a [`Presence`](crate::Presence).
+//! generation from its `presence_position` until it consumes an item. So while such intervals of a majority overlap
+//! without a gap, no majority was outside, even of a list that differs by one name. A daemon counts for quorum only once the
+//! proof has reached its own interval. That interval continues across a restart if the process inherits a [`Presence`](crate::Presence).
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub(super) struct Continuity {
     proven_position: Option<u64>,
     /// The highest `presence_position` of any admitted daemon.
     required_position: u64,
-    /// Whether the hosts that the proof does not cover are a majority. Too few witnesses then remain, for good.
+    /// Whether the proof does not cover half of the hosts. Too few witnesses then remain, for good.
     pub is_lost: bool,
 }
 
@@ -37,7 +37,7 @@ impl Continuity {
 }
 
 impl Sequencer {
-    /// Returns the last position that half of `hosts` have consumed, as daemons that the proof covers.
+    /// Returns the last position that a majority of `hosts` has consumed, as daemons that the proof covers.
     fn find_witnessed_position(&self, hosts: &HostList) -> Option<u64> {
         let witnesses = self.iterate_daemons().map(|(_, daemon)| daemon).filter(|daemon| {
             // A higher position marks an incarnation that is behind its own past.
@@ -46,7 +46,7 @@ impl Sequencer {
                 && hosts.contains(&daemon.identity.name)
         });
         let mut positions = Vec::from_iter(witnesses.map(|daemon| daemon.consumed_position));
-        let index = positions.len().checked_sub(hosts.len().div_ceil(2))?;
+        let index = positions.len().checked_sub(hosts.len() / 2 + 1)?;
         Some(*positions.select_nth_unstable(index).1)
     }
 
@@ -69,6 +69,6 @@ impl Sequencer {
     pub(super) fn update_continuity_loss(&mut self) {
         let is_uncovered = |daemon: &Daemon| daemon.is_configured && !self.continuity.covers_daemon(daemon);
         let uncovered_count = self.iterate_daemons().filter(|(_, daemon)| is_uncovered(daemon)).count();
-        self.continuity.is_lost |= self.hosts.is_majority(uncovered_count);
+        self.continuity.is_lost |= !self.hosts.is_majority(self.hosts.len().saturating_sub(uncovered_count));
     }
 }

@@ -52,6 +52,29 @@ fn replaced_generation_does_not_order_again_after_a_reboot() {
     assert_replaced_generation_ends(Cluster::reboot_hosts);
 }
 
+/// Half of an even list is a majority of a list that differs by one name.
+#[test]
+fn generation_that_was_replaced_under_another_list_does_not_order_again() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(4, 3));
+    simulation.run_for(SECOND);
+    let first_half = simulation.cluster.list_ring_members()[..2].to_vec();
+    let second_half = Vec::from_iter((0..4).filter(|host| !first_half.contains(host)));
+    let old_senders = send_periodically(&mut simulation, &first_half, 100 * MILLISECOND);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(first_half.clone()));
+    let all_hosts = simulation.cluster.get_config_mut(0).hosts.clone();
+    second_half.iter().for_each(|&host| _ = simulation.cluster.get_config_mut(host).hosts.remove(first_half[1]));
+    simulation.cluster.restart_daemons(&second_half);
+    let new_senders = send_periodically(&mut simulation, &second_half, 3 * SECOND);
+    assert!(simulation.cluster.get_unconfirmed_count(new_senders[0]) < 10, "the new generation does not order");
+    second_half.iter().for_each(|&host| simulation.cluster.get_config_mut(host).hosts.clone_from(&all_hosts));
+    simulation.cluster.heal_fault(partition);
+    simulation.cluster.restart_daemons(&second_half);
+    assert!(simulation.cluster.send_message(old_senders[0], Service::Agreed, &["g0"], 10));
+    simulation.run_for(11 * SECOND);
+    assert_eq!(count_open_connections(&simulation.cluster, &old_senders), 0);
+    simulation.finish_run();
+}
+
 /// Crashes one of three hosts, then stops a second one and starts it again. Returns whether the third has kept its clients.
 fn restart_second_of_three_hosts(is_reboot: bool) -> bool {
     let mut simulation = Simulation::form_cluster(build_parameters(3));
@@ -136,13 +159,22 @@ fn reboot_of_a_majority_ends_the_generation_without_a_timeout() {
 }
 
 #[test]
-fn reboots_of_one_half_after_the_other_keep_the_generation() {
-    let mut loaded = LoadedCluster::start_default(build_ring_parameters(8, 3));
-    for hosts in [loaded.leaves[..4].to_vec(), loaded.leaves[1..].to_vec()] {
-        loaded.simulation.cluster.reboot_hosts(&hosts);
+fn restarts_of_one_half_after_the_other_keep_the_generation() {
+    restart_four_leaves_twice(8, Cluster::restart_daemons);
+}
+
+#[test]
+fn reboots_of_one_minority_after_the_other_keep_the_generation() {
+    restart_four_leaves_twice(9, Cluster::reboot_hosts);
+}
+
+fn restart_four_leaves_twice(host_count: usize, restart_hosts: fn(&mut Cluster, &[HostIndex])) {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(host_count, 3));
+    let leaves = loaded.leaves.clone();
+    for hosts in [&leaves[..4], &leaves[leaves.len() - 4..]] {
+        restart_hosts(&mut loaded.simulation.cluster, hosts);
         loaded.simulation.run_for(2 * SECOND);
     }
-    let leaves = loaded.leaves.clone();
     loaded.finish_run().assert_only_affected(&leaves);
 }
 
