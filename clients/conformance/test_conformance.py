@@ -168,6 +168,9 @@ def test_invalid_arguments_leave_connection_usable(start_cluster, connect_client
         (["g"] * 65, b""),
         (["g", "@typo"], b""),
         (["@xyz@d0"], b""),
+        (["@4d2@d0"], b""),
+        (["@00000000000004D2@d0"], b""),
+        (["@000000000000004d2@d0"], b""),
         (["g"], bytes(MAX_PAYLOAD_BYTES + 1)),
     ]:
         with expect_error("invalid_argument"):

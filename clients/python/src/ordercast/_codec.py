@@ -29,8 +29,8 @@ _MEMBER_FIELDS: Final = struct.Struct("<Q?")
 _MESSAGE_PREFIX: Final = struct.Struct("<IBQ9xB")
 _SENDER_OFFSET: Final = 13
 _MAX_CACHE_ENTRY_COUNT: Final = 4096
-# The connection id has at most 64 bits.
-_DIRECT_ADDRESS_PREFIX: Final = re.compile(r"@0*[0-9a-fA-F]{1,16}@")
+# The daemon delivers to no other spelling of a connection id.
+_DIRECT_ADDRESS_PREFIX: Final = re.compile(r"@[0-9a-f]{16}@")
 
 
 def _encode_name(name: str, parameter: str, max_bytes: int) -> bytes:
@@ -67,7 +67,7 @@ def _encode_groups(groups: str | tuple[str, ...]) -> bytes:
     names = [_encode_name(group, "group", MAX_GROUP_NAME_BYTES) for group in groups]
     for group in groups:
         if group.startswith("@") and not _DIRECT_ADDRESS_PREFIX.match(group):
-            raise ValueError(f"group {group!r} is not a direct address, expected @CONNECTION_ID_IN_HEX@DAEMON_NAME")
+            raise ValueError(f"group {group!r} is not a direct address, expected @16_LOWER_CASE_HEX_DIGITS@DAEMON_NAME")
     return bytes([len(groups)]) + b"".join(bytes([len(name)]) + name for name in names)
 
 

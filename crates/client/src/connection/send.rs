@@ -221,7 +221,7 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
 fn check_destination(group: &str) -> Result<()> {
     check_group_name(group)?;
     if group.starts_with(DIRECT_ADDRESS_PREFIX) && parse_direct_address(group).is_none() {
-        let message = format!("{group:?} is not a direct address, expected @CONNECTION_ID_IN_HEX@DAEMON_NAME");
+        let message = format!("{group:?} is not a direct address, expected @16_LOWER_CASE_HEX_DIGITS@DAEMON_NAME");
         return Err(Error::InvalidArgument(message));
     }
     Ok(())
