@@ -1,12 +1,33 @@
-# 317: a ring member's failure can end every term, and a raw `fork` hides an exit (open)
+# 317: a raw `fork` hid an exit (fixed), and a ring member's failure can end every term (open)
 
 **Found by** a review of the journal and the measurements of 1f108d6 (a model).
 
-**Symptom.** With 1,000 elections and a paused ring member, 3 of 5 runs lost terms. After a `fork` that runs no handler, views list a killed parent until its child exits.
+## The raw `fork`
 
-**Cause.** The default lease tolerates a delay of 220 ms, and a member's failure under load delays messages by 260 to 420 ms. The child's copy keeps the socket open, and Linux has no close-on-fork flag.
+**Symptom.** After a `fork` that runs no handler, views listed a killed parent until its child exited.
 
-**Fix.** None was built. A leader cannot tell a stalled ring from its own isolation, so only a longer lease helps. One that covers 420 ms delays a failover by over 0.5 s, and would differ from the default of 1f108d6's candidates (bug 308).
-For the `fork`, the daemon could check at each heartbeat that the connecting process exists. That needs a capability, since other clients may pass their socket on.
+**Cause.** The child's copy keeps the socket open, and Linux has no close-on-fork flag.
 
-**Test.** `test_default_lease_outlasts_a_member_failure_under_load` and `test_exit_disconnects_while_child_of_a_raw_fork_lives` are expected to fail.
+**Fix.** The libraries announce the capability `single_process`, and the daemon checks at each heartbeat that the connecting process runs. Other clients may pass their socket on, so it needs the capability.
+
+**Rejected.** A pidfd in the epoll set would report the exit at once, but take one more descriptor for each connection.
+
+**Cost.** Three system calls for each client process and heartbeat. From Python they took under 10 µs together.
+
+**Remaining.** The daemon cannot check a process outside its PID namespace. It misses an `exec`, and an exit whose process id is reused within one heartbeat.
+
+**Test.** `test_exit_disconnects_while_child_lives`, also with a zombie, and `child_neither_uses_nor_keeps_inherited_connection`. The Rust test fails without the fix, and the Python test was an expected failure before it.
+`test_connection_without_the_capability_outlasts_its_process` covers other clients.
+
+## The terms
+
+**Symptom.** With 1,000 elections and a paused ring member, 3 of 5 runs lost terms. No two candidates led.
+
+**Cause.** The default lease tolerates a delay of 220 ms, and a member's failure under load delays messages by 260 to 420 ms.
+
+**No library can fix it while candidates of 1f108d6 can join.** Let a leader send its last delivered renewal at time T, and then receive nothing.
+In one run the ring stalls. In another the leader's daemon is cut off, and a candidate of 1f108d6 with the default lease joins just after that renewal. It receives no lease message, so it leads from T + 0.3 s.
+The leader sees the same in both runs, so its term must end by T + 0.3 s, whatever lease it announces. A stall of 420 ms is longer, however often it renews.
+What remains is a faster recovery of the ring, or a longer `lease` on all candidates, which the documentation recommends.
+
+**Test.** `test_default_lease_outlasts_a_member_failure_under_load` is expected to fail.

@@ -215,3 +215,15 @@ def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_
         if is_resumed:
             replicas[1].process.send_signal(signal.SIGCONT)
         assert request_row(client, b"set a 1 t1") == "a 1 t1"
+
+
+def test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alone(start_cluster, start_replica):
+    cluster = start_cluster(3, "removal_timeout_ms = 600000")
+    paths = cluster.socket_paths
+    replicas = [start_replica(path, 2) for path in paths[:2]]
+    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    with cluster.pause_daemons(1), ordercast.connect(paths[2]) as client:
+        assert request_row(client, b"set a 1 t1") == "a 1 t1"
+        replicas[0].kill_process()
+        cluster.kill_daemon(0)
+    assert read_rows(paths[2], replicas[1]) == {"a 1 t1"}

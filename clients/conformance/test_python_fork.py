@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import os
 import signal
+import socket
 import traceback
 from contextlib import contextmanager
 
@@ -17,7 +18,7 @@ FORK_FUNCTIONS = pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fo
 pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
 
 
-def run_in_child(fork, function):
+def run_in_child(fork, function, is_reaped=True):
     if (process_id := fork()) == 0:
         try:
             signal.alarm(TIMEOUT)
@@ -27,7 +28,8 @@ def run_in_child(fork, function):
             traceback.print_exc()
         finally:
             os._exit(1)
-    assert os.waitpid(process_id, 0)[1] == 0
+    result = os.waitid(os.P_PID, process_id, os.WEXITED | (0 if is_reaped else os.WNOWAIT))
+    assert (result.si_code, result.si_status) == (os.CLD_EXITED, 0)
 
 
 def start_idle_child(fork, exit_pipe):
@@ -141,23 +143,35 @@ def test_child_cannot_reconnect(start_cluster):
             assert isinstance(connection.receive(TIMEOUT), expected_type)
 
 
-def check_exit_while_child_lives(start_cluster, fork, timeout):
+@FORK_FUNCTIONS
+@pytest.mark.parametrize("is_reaped", [True, False], ids=["reaped", "zombie"])
+def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped):
     (socket_path,) = start_cluster().socket_paths
 
     def exit_without_close():
-        with connect_member(socket_path):
+        with connect_member(socket_path) as connection:
             start_idle_child(fork, exit_pipe)
+            connection.send("g", b"last")
             os._exit(0)
 
     with connect_member(socket_path) as observer, open_pipe() as exit_pipe:
-        run_in_child(os.fork, exit_without_close)
-        assert [observer.receive(timeout).cause.name for _ in range(2)] == ["JOIN", "DISCONNECT"]
+        run_in_child(os.fork, exit_without_close, is_reaped)
+        join_view, message, last_view = (observer.receive(TIMEOUT) for _ in range(3))
+        assert (join_view.cause.name, message.payload, last_view.cause.name) == ("JOIN", b"last", "DISCONNECT")
 
 
-def test_exit_disconnects_while_child_lives(start_cluster):
-    check_exit_while_child_lives(start_cluster, os.fork, TIMEOUT)
+def test_connection_without_the_capability_outlasts_its_process(start_cluster):
+    """A client that implements the protocol itself can pass its socket to another process."""
+    (socket_path,) = start_cluster(settings="removal_timeout_ms = 2500").socket_paths
 
+    def connect_shared_socket():
+        shared_socket.connect(str(socket_path))
+        # HELLO without capabilities, and a JOIN of `g`.
+        shared_socket.sendall(bytes.fromhex("0e000000 01 01000000 00 01 00000000 02 6331 02000000 04 67"))
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 317: the child's copy keeps the socket open")
-def test_exit_disconnects_while_child_of_a_raw_fork_lives(start_cluster):
-    check_exit_while_child_lives(start_cluster, ctypes.PyDLL(None).fork, timeout=2)
+    with connect_member(socket_path) as observer, socket.socket(socket.AF_UNIX) as shared_socket:
+        run_in_child(os.fork, connect_shared_socket)
+        assert observer.receive(TIMEOUT).cause.name == "JOIN"
+        # Four heartbeats.
+        with pytest.raises(TimeoutError):
+            observer.receive(1)

@@ -111,14 +111,14 @@ fn check_drop_disconnects_while_child_lives(options: &ConnectOptions, method: Fo
     wait_for_success(child);
 }
 
-fn check_exit_disconnects_while_child_lives(options: &ConnectOptions) {
+fn check_exit_disconnects_while_child_lives(options: &ConnectOptions, method: ForkMethod) {
     let daemon = TestDaemon::start("");
     let mut observer = connect_member(&daemon, options);
     let (mut exit_socket, mut child_end) = UnixStream::pair().unwrap();
     child_end.set_read_timeout(Some(2 * TIMEOUT)).unwrap();
     wait_for_success(start_child(ForkMethod::Library, || {
         std::mem::forget(connect_member(&daemon, options));
-        start_child(ForkMethod::Library, || child_end.read_exact(&mut [0]).unwrap());
+        start_child(method, || child_end.read_exact(&mut [0]).unwrap());
     }));
     expect_view(&mut observer, ViewCause::Join);
     expect_view(&mut observer, ViewCause::Disconnect);
@@ -166,9 +166,9 @@ fn child_neither_uses_nor_keeps_inherited_connection() {
         for method in [ForkMethod::Library, ForkMethod::SystemCall] {
             check_child_cannot_use_connection(&options, method);
             check_drop_disconnects_while_child_lives(&options, method);
+            check_exit_disconnects_while_child_lives(&options, method);
         }
         check_child_cannot_reconnect(&options);
-        check_exit_disconnects_while_child_lives(&options);
         check_child_drop_keeps_tokio_registration(&options);
     }
 }

@@ -79,6 +79,8 @@ pub mod capability {
     pub const DENIALS: u32 = 1;
     /// The daemon may raise the token in each of the client's [claims](crate::lease::LeaseMessage::decode_claim).
     pub const CLAIMS: u32 = 2;
+    /// Only the process that has connected uses the socket, so the daemon may end the connection once that has exited.
+    pub const SINGLE_PROCESS: u32 = 4;
 }
 
 impl Hello<'_> {

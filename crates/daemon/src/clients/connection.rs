@@ -19,6 +19,7 @@ use super::deferred::{MIN_RETRY_INTERVAL, SHARING_UNREAD_BYTES};
 use super::denials::AccessState;
 use super::input::{Input, InputError};
 use super::output::Output;
+use super::owner_process::OwnerProcess;
 use super::receive_budget::ReceiveCharge;
 use super::request_budget::RequestCharge;
 use super::shared_frames::DeferredFrames;
@@ -89,6 +90,8 @@ pub struct Connection {
     pub is_opened_in_backlog: bool,
     pub phase: Phase,
     pub stream: ClientSocket,
+    /// Present if the client has announced the capability `SINGLE_PROCESS`. Its exit counts as a hangup.
+    pub owner_process: Option<OwnerProcess>,
     /// When any phase but `Session` times out.
     pub deadline: Time,
     /// The connection's entry in the schedule's timers.
@@ -136,6 +139,7 @@ impl Connection {
             is_opened_in_backlog: false,
             phase: Phase::Handshake,
             stream,
+            owner_process: None,
             deadline,
             timer: Time::NEVER,
             name: String::new(),

@@ -21,6 +21,7 @@ use super::client_socket::ClientSocket;
 use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
 use super::output::Output;
+use super::owner_process::OwnerProcess;
 use super::request_budget::SMALL_FRAME_BYTES;
 use super::socket_buffer::resize_buffer;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
@@ -163,6 +164,9 @@ impl Clients {
                 let capabilities = hello.read_capabilities(&frame);
                 connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
+                if capabilities & capability::SINGLE_PROCESS != 0 {
+                    connection.owner_process = OwnerProcess::from_stream(&connection.stream);
+                }
                 self.register_client(key, hello, node)
             }
             Opening::Query(body) => {

@@ -17,6 +17,7 @@ mod input;
 mod listener;
 mod options;
 mod output;
+mod owner_process;
 mod receive_budget;
 mod remnants;
 mod request_budget;
@@ -32,7 +33,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use ordercast_core::{ClientKey, CopyBacklog, Node, Time};
 use ordercast_shm::{StatusPage, check_aio_support, prefetch_value};
@@ -47,6 +48,7 @@ use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};
 use output::Output;
+use owner_process::OwnerProcess;
 use receive_budget::ReceiveCharge;
 use remnants::Remnants;
 use request_budget::{RequestBudget, RequestCharge};
@@ -108,6 +110,8 @@ pub struct Clients {
     next_heartbeat_at: Time,
     /// The connections with a lower key have yet to be visited for the current heartbeat.
     sweep_key: ClientKey,
+    /// The owners of the connections that have been visited for the current heartbeat.
+    running_processes: HashSet<OwnerProcess>,
 }
 
 impl Clients {
@@ -141,6 +145,7 @@ impl Clients {
             now,
             next_heartbeat_at: now,
             sweep_key: 0,
+            running_processes: HashSet::new(),
         })
     }
 
@@ -291,6 +296,7 @@ impl Clients {
             self.request_frame.clear();
             self.request_frame.shrink_to(RETAINED_REQUEST_BYTES);
             if self.sweep_key == 0 {
+                self.running_processes.clear();
                 self.sweep_key = self.connections.iter().next_back().map_or(0, |(key, _)| key + 1);
             }
         }
@@ -302,6 +308,10 @@ impl Clients {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if !prefers_shared_frames {
                 connection.sharing_limit_bytes = deferred::SHARING_UNREAD_BYTES;
+            }
+            if connection.owner_process.take_if(|process| process.check_exit(&mut self.running_processes)).is_some() {
+                connection.handle_hangup();
+                self.schedule.mark_runnable(key, connection);
             }
             connection.release_idle_memory();
             connection.update_charge(&mut self.receive_charge);
