@@ -55,8 +55,8 @@ def encode_hello(
     if receive_limit_bytes is not None and not 1 <= receive_limit_bytes < 1 << 32:
         raise ValueError(f"receive_limit_bytes is {receive_limit_bytes}, expected 1 to {(1 << 32) - 1}")
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
-    capabilities = struct.pack("<I", _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _CLAIMS_CAPABILITY * sends_claims)
-    return _encode_frame(HELLO, fields + encoded_name + capabilities)
+    capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _CLAIMS_CAPABILITY * sends_claims
+    return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
 
 @lru_cache(maxsize=_MAX_CACHE_ENTRY_COUNT)
