@@ -59,6 +59,13 @@ impl SettingsProposal {
         self.max_suspicion_timeout > self.target.suspicion_timeout
     }
 
+    /// For the sequencer's copy, once a record was ordered under the lease of the generation with `state`. No longer lease
+    /// of another generation remains then, so the wait after a resumption need not outlast one.
+    pub fn discard_previous_timeout(&mut self, state: SettingsState) {
+        let required_timeout = self.target.suspicion_timeout.max(state.max_suspicion_timeout);
+        self.max_suspicion_timeout = self.max_suspicion_timeout.min(required_timeout);
+    }
+
     /// Returns why this daemon cannot join a generation that uses `settings`.
     pub fn find_conflict(self, settings: DynamicSettings) -> Option<RefusalReason> {
         if !self.supported_versions.contains(settings.protocol_version) {

@@ -401,8 +401,13 @@ impl Participant {
         let is_served = self.has_quorum()
             && !self.is_uplink_local
             && context.now - self.heard_at < context.config.settings.removal_timeout / 2;
-        self.is_removed |=
-            self.record_stall.check_timeout(context, clients.origin.next_seq, self.is_reported_suspended, is_served);
+        self.is_removed |= self.record_stall.check_timeout(
+            context,
+            clients.origin.next_seq,
+            self.is_reported_suspended,
+            is_served,
+            self.delivery.settings.sent_proposal,
+        );
         self.poll_origin_requests(context, clients);
         self.poll_requests(context);
         let member_epoch = self.replica.get_member().map(|member| member.ring.config.epoch);

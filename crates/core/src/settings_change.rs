@@ -30,7 +30,7 @@ pub(crate) struct SettingsExchange {
     /// It is this daemon's own target until an item states another.
     pub state: SettingsState,
     /// The last proposal that the sequencer has, or will get.
-    sent_proposal: SettingsProposal,
+    pub sent_proposal: SettingsProposal,
     /// Whether the record with that proposal has yet to be ordered.
     pub is_unconfirmed: bool,
     /// A decrease needs a record although the admission has stated it. Only a record that is ordered under this

@@ -4,6 +4,8 @@
 
 use crate::Time;
 use crate::context::Context;
+use crate::dynamic_settings::SettingsProposal;
+use crate::replica::compute_lease_limit;
 
 #[derive(Default)]
 pub(crate) struct RecordStallDetector {
@@ -21,16 +23,21 @@ impl RecordStallDetector {
     }
 
     /// Returns whether a working cluster has accepted none of the records before `end_seq` for `removal_timeout`, since
-    /// a suspension of this daemon.
+    /// a suspension of this daemon. A ring that waits for new voters accepts none either, so the timeout is at least two
+    /// of the longest leases that `proposal` allows.
     pub fn check_timeout(
         &mut self,
         context: &Context,
         end_seq: u64,
         is_suspended: bool,
         is_cluster_working: bool,
+        proposal: SettingsProposal,
     ) -> bool {
         self.stalled_since = (self.stalled_since.or(is_suspended.then_some(context.now)))
             .filter(|_| is_cluster_working && self.next_origin_seq < end_seq);
-        self.stalled_since.is_some_and(|since| context.now - since > context.config.settings.removal_timeout)
+        self.stalled_since.is_some_and(|since| {
+            let min_timeout = 2 * compute_lease_limit(context.config, proposal, 0);
+            context.now - since > context.config.settings.removal_timeout.max(min_timeout)
+        })
     }
 }

@@ -40,8 +40,10 @@ impl Sequencer {
     }
 
     pub(super) fn propose_settings(&mut self, slot: Slot, record: ProposalRecord) {
+        let state = self.settings.state;
         let identity = &mut self.get_daemon_mut(slot).identity;
         identity.proposal = record.proposal;
+        identity.proposal.discard_previous_timeout(state);
         if identity.failure_domain != record.failure_domain {
             identity.failure_domain = record.failure_domain;
             self.update_holder_order();
@@ -83,7 +85,10 @@ impl Sequencer {
         let GenerationSettings { state, changed_position } = self.settings;
         let is_pending = state.max_suspicion_timeout > state.current.suspicion_timeout && !state.is_decreasing;
         if is_pending && self.acked_floor >= changed_position {
-            self.announce_settings(SettingsState::new(state.current));
+            let state = SettingsState::new(state.current);
+            let daemons = self.daemons.iter_mut().flatten().filter(|daemon| daemon.is_confirmed);
+            daemons.for_each(|daemon| daemon.identity.proposal.discard_previous_timeout(state));
+            self.announce_settings(state);
         }
     }
 

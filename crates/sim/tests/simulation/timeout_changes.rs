@@ -337,3 +337,41 @@ fn lease_limit_covers_the_longer_host_list_of_the_generation() {
     assert_eq!(simulation.cluster.get_config_mut(15).get_lease_limit(), 1300 * MILLISECOND);
     assert_eq!(simulation.cluster.get_node(15).unwrap().get_lease_limit(), 1400 * MILLISECOND);
 }
+
+/// Returns a ring of 3 and its leaves after step 3 of a decrease from 1 s, whose lease exceeds `removal_timeout`.
+fn complete_long_decrease() -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
+    let (mut simulation, ring, leaves) = form_small_ring(SECOND);
+    let hosts = Vec::from_iter(0..9);
+    hosts.iter().for_each(|&host| reload_timeout(&mut simulation.cluster, host, [SHORT_TIMEOUT, SECOND]).unwrap());
+    wait_for_adoption(&mut simulation, &hosts, SHORT_TIMEOUT);
+    simulation.run_for(3 * SECOND);
+    (simulation, ring, leaves)
+}
+
+#[test]
+fn resumed_daemons_do_not_wait_for_the_lease_of_a_completed_decrease() {
+    let (mut simulation, ring, leaves) = complete_long_decrease();
+    for hosts in leaves.chunks(3) {
+        let pause = simulation.cluster.inject_fault(Fault::Pause(hosts.to_vec()));
+        simulation.run_for(2 * SECOND);
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(500 * MILLISECOND);
+    }
+    let sender = send_periodically(&mut simulation, &ring[..1], 3 * SECOND)[0];
+    assert!(simulation.cluster.get_unconfirmed_count(sender) < 10, "the cluster does not order");
+    simulation.finish_run();
+}
+
+#[test]
+fn resumed_daemon_keeps_its_clients_while_restarted_ones_wait_for_the_previous_lease() {
+    let (mut simulation, _, leaves) = complete_long_decrease();
+    simulation.cluster.restart_daemons(&leaves[1..]);
+    simulation.run_for(500 * MILLISECOND);
+    let sender = send_periodically(&mut simulation, &leaves[..1], 100 * MILLISECOND)[0];
+    let pause = simulation.cluster.inject_fault(Fault::Pause(leaves[..1].to_vec()));
+    simulation.run_for(500 * MILLISECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(14 * SECOND);
+    assert!(simulation.cluster.is_open(sender), "the client was disconnected");
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0);
+}
