@@ -96,6 +96,42 @@ fn flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes() {
     assert_eq!(count_deliveries(&outcome, "member"), [(leaves[1], 1)].into());
 }
 
+/// Crashes the whole ring when `observer` has delivered an unflushed safe message, and its release is on its way to a leaf.
+fn assert_leaf_gets_delivered_message(select_observer: fn(&[HostIndex], &[HostIndex]) -> HostIndex) {
+    let mut simulation = Simulation::form_cluster(build_loss_parameters(0, 9));
+    let (start, ring) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members());
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let (observer, leaf) = (select_observer(&ring, &leaves), leaves[1]);
+    let clients = [observer, leaf].map(|host| simulation.cluster.connect_client(host, "member").unwrap());
+    clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+    simulation.run_for(SECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::Kind("StreamDown"), delay);
+    simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    assert!(simulation.cluster.send_message(clients[0], Service::Safe, &["g0"], 100));
+    // The payload reaches the leaf after 20 ms, and the release after 40 ms.
+    simulation.run_for(35 * MILLISECOND);
+    simulation.cluster.inject_fault(Fault::PowerLoss(ring));
+    simulation.run_for(5 * SECOND);
+    let counts = count_deliveries(&Outcome { report: simulation.finish_without_healing(), start }, "member");
+    assert_eq!(counts[&observer], 1, "d{observer} has not delivered the message");
+    assert_eq!(counts[&leaf], 1, "d{leaf} lacks a delivered safe message");
+}
+
+/// Bug 109. Only a replica can tell which items precede the release in a leaf's stream.
+#[test]
+#[should_panic(expected = "lacks a delivered safe message")]
+fn leaves_deliver_the_same_safe_messages_when_the_whole_ring_crashes() {
+    assert_leaf_gets_delivered_message(|_, leaves| leaves[0]);
+}
+
+/// Bug 109. No survivor knows of the release.
+#[test]
+#[should_panic(expected = "lacks a delivered safe message")]
+fn leaf_delivers_a_safe_message_that_a_member_of_the_crashed_ring_has_delivered() {
+    assert_leaf_gets_delivered_message(|ring, _| ring[0]);
+}
+
 #[test]
 fn daemon_that_recovers_items_continues_its_stream_if_the_ring_returns() {
     let mut parameters = build_loss_parameters(0, 14);
