@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use super::cut::{Cut, choose_cut, is_majority, is_recovery_quorum, omit_sole_holders};
+use super::cut::{Cut, choose_cut, find_restored_members, is_majority, is_recovery_quorum, omit_sole_holders};
 use super::heartbeats::Heartbeats;
 use super::members::choose_members;
 use super::{Ballot, Broadcast, Promise, ReformationMessage};
 use crate::Time;
 use crate::context::Context;
+use crate::datagram::RingMessage;
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::status::ReformationReason;
 use crate::timeouts::Timeouts;
@@ -161,6 +162,21 @@ impl Coordinator {
             _ => return,
         }
         self.has_replied.get_mut(sender_index).into_iter().for_each(|has_replied| *has_replied = true);
+    }
+
+    /// Discards the promises of members that were restored from a memory snapshot, and shows each the hop that proves it.
+    pub fn reject_restored_members(&mut self, context: &mut Context, ring: &mut Ring) {
+        let Phase::Prepare { promises, .. } = &mut self.phase else { return };
+        let (hop, indexes) = find_restored_members(&promises[..ring.get_member_count()]);
+        for index in indexes {
+            (promises[index], self.has_replied[index]) = (None, false);
+            if ring.index == Some(index) {
+                ring.handle_progress(context.now, hop, 0);
+                context.wake_now();
+            } else {
+                ring.send_message(context, index, RingMessage::Progress { hop, commit_seq: 0, aru: 0 });
+            }
+        }
     }
 
     /// Whether each member has promised, or has been silent throughout a token timeout and one repeated request.

@@ -20,6 +20,21 @@ pub(super) fn is_recovery_quorum(has_replied: &[bool], commit_copies: usize) -> 
         && (0..member_count).all(|start| window.clone().any(|offset| has_replied[(start + offset) % member_count]))
 }
 
+/// Returns the highest hop of the members' `promises`, and the indexes of those that are behind their own past: the token
+/// has gone beyond a hop that the member must have passed, and does not know of. It may have forgotten votes and entries.
+pub(super) fn find_restored_members(promises: &[Option<Promise>]) -> (u64, Vec<usize>) {
+    let member_count = promises.len() as u64;
+    let max_hop = promises.iter().flatten().map(|promise| promise.known_hop).max().unwrap_or(0);
+    let is_restored = |&index: &usize| {
+        promises[index].as_ref().is_some_and(|promise| {
+            // The member at `index` receives hop `index + 1` in the first rotation.
+            let hops_to_visit = 1 + (index as u64 + member_count - promise.known_hop % member_count) % member_count;
+            max_hop - promise.known_hop > hops_to_visit
+        })
+    };
+    (max_hop, (0..promises.len()).filter(is_restored).collect())
+}
+
 /// A member whose large datagrams are lost holds entries that no other can fetch, so a cut at its `aru` would never get
 /// a majority. If repair is failing and the members with fewer entries form a quorum, returns only their promises.
 pub(super) fn omit_sole_holders(promises: &[Option<Promise>], commit_copies: usize) -> Option<Vec<Option<Promise>>> {

@@ -187,6 +187,7 @@ impl Reformation {
             reply => {
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_reply(context.now, sender_index, reply);
+                    coordinator.reject_restored_members(context, ring);
                 }
                 None
             }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ordercast_core::status::Event;
 use ordercast_sim::{
-    Cluster, ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Simulation, Snapshot, Trigger,
+    Cluster, ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, Snapshot,
+    Trigger,
 };
 use ordercast_wire::request::Service;
 
@@ -215,12 +216,11 @@ fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
     }
 }
 
-/// Bug 111. The restored member has forgotten an epoch, and is a majority of the previous one with the stale member.
-#[test]
-#[should_panic(expected = "missed a message without a notice")]
-fn restored_member_causes_no_gap_at_a_stale_member() {
+/// The restored member has forgotten an epoch, and is a majority of the previous one with the stale member, which is cut
+/// off `partition_delay` after the snapshot.
+fn assert_stale_member_gets_notice(seed: u64, partition_delay: Duration) {
     let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
-        let mut simulation = Simulation::form_cluster(build_ring_parameters(3, 3));
+        let mut simulation = Simulation::form_cluster(Parameters { seed, ..build_ring_parameters(3, 3) });
         for host in [0, 1] {
             let client = simulation.cluster.connect_client(host, "client").unwrap();
             simulation.cluster.join_group(client, "g0");
@@ -229,6 +229,7 @@ fn restored_member_causes_no_gap_at_a_stale_member() {
         (simulation, 2)
     });
     let (sender, stale_client) = (0, 1);
+    simulation.run_for(partition_delay);
     let partition = simulation.cluster.inject_fault(Fault::Partition(vec![1]));
     simulation.run_for(500 * MILLISECOND);
     send_messages(&mut simulation.cluster, sender, 1);
@@ -239,4 +240,16 @@ fn restored_member_causes_no_gap_at_a_stale_member() {
     simulation.run_for(25 * SECOND);
     // No running daemon has the message.
     assert!(!simulation.cluster.is_open(stale_client), "stale_client has missed a message without a notice");
+}
+
+#[test]
+fn restored_member_causes_no_gap_at_a_stale_member_that_has_seen_a_later_token() {
+    (0..16).for_each(|seed| assert_stale_member_gets_notice(seed, (60 + 7 * seed as u32) * MILLISECOND));
+}
+
+/// Bug 111. No running daemon has seen anything that the restored member did after the snapshot.
+#[test]
+#[should_panic(expected = "missed a message without a notice")]
+fn restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot() {
+    assert_stale_member_gets_notice(0, Duration::ZERO);
 }
