@@ -84,6 +84,8 @@ impl Timeouts {
     pub const CLUSTER_LAG_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// It doubles with each failure.
     pub const MIN_RESUMPTION_BACKOFF: Timeout = Timeout::from_millis(20);
+    /// After a stall of the ring, how long the stall does not count toward `removal_timeout`.
+    pub const REMOVAL_GRACE_PERIOD: Timeout = Timeout::from_millis(1000);
     /// How long the leader holds a change for others that are imminent.
     pub const MAX_CHANGE_HOLD: Timeout = Timeout::from_millis(50);
     pub const MAX_RESUMPTION_HOLD: Timeout = Timeout::from_millis(300);

@@ -35,7 +35,7 @@ const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
 pub(crate) struct LeafFailureDetector {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
-    progress_tracker: ProgressTracker,
+    pub progress_tracker: ProgressTracker,
     tick_at: Time,
     compaction_at: Time,
     /// Whether the archive was over the retention limit when the last compaction began.
@@ -64,10 +64,10 @@ fn count_due_admissions(sequencer: &Sequencer, streams: &Streams) -> usize {
 }
 
 impl LeafFailureDetector {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, progress_tracker: ProgressTracker) -> Self {
         Self {
             requests: Vec::new(),
-            progress_tracker: ProgressTracker::default(),
+            progress_tracker,
             tick_at: now,
             compaction_at: now,
             was_over_limit: false,
@@ -284,7 +284,11 @@ impl LeafFailureDetector {
         let now = context.now;
         self.detect_bursts(context, streams, conditions);
         // After a stall of the ring, this member may be the one that was cut off.
-        let has_stalled = conditions.is_stall(context, now - std::mem::replace(&mut self.visited_at, now));
+        let visited_at = std::mem::replace(&mut self.visited_at, now);
+        let has_stalled = conditions.is_stall(context, now - visited_at);
+        if has_stalled {
+            self.progress_tracker.record_ring_stall(context, visited_at);
+        }
         let is_active_leaf =
             |stream: &DaemonStream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot);
         let leaves = || streams.as_slice().iter().filter(|stream| is_active_leaf(stream));

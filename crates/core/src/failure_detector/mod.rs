@@ -13,6 +13,7 @@ mod state_change_batcher;
 
 pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
+pub(crate) use progress_tracker::ProgressTracker;
 pub(crate) use record_stall::RecordStallDetector;
 pub(crate) use silence_history::SilenceHistory;
 pub(crate) use slow_replica::SlowReplicaDetector;

@@ -8,6 +8,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 /// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
 const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
@@ -35,32 +36,73 @@ struct Progress {
     /// It also grows while the daemon is current, or receives bytes that do not yet advance `position`.
     ack_count: Observation,
     position: Observation,
+    /// How long `ack_count` had been unchanged before `ack_count.since`, according to this replica's snapshot.
+    inherited_time: Duration,
+    /// How long the ring has stalled since `ack_count.since`. No acknowledgement can be ordered meanwhile.
+    ring_stall_time: Duration,
 }
 
 #[derive(Default)]
-pub(super) struct ProgressTracker(HashMap<Slot, Progress>);
+pub(crate) struct ProgressTracker {
+    progress: HashMap<Slot, Progress>,
+    /// Until then `ring_stall_time` does not count, so that a daemon that has returned during a stall can show that.
+    grace_until: Time,
+}
 
 impl ProgressTracker {
+    /// Continues the times of [`Self::list_stall_times`], so that a change of upstream does not postpone a removal.
+    pub fn from_stall_times(now: Time, sequencer: &Sequencer, stall_times: &[(Slot, Duration)]) -> Self {
+        let mut tracker = Self::default();
+        tracker.update_progress(now, sequencer);
+        for (slot, stall_time) in stall_times {
+            tracker.progress.get_mut(slot).into_iter().for_each(|progress| progress.inherited_time = *stall_time);
+        }
+        tracker
+    }
+
+    /// Returns for how long each suspended daemon has acknowledged nothing to a working ring.
+    pub fn list_stall_times(&mut self, now: Time, sequencer: &Sequencer) -> Vec<(Slot, Duration)> {
+        self.update_progress(now, sequencer);
+        let compute_stall_time = |progress: &Progress| {
+            (now - progress.ack_count.since + progress.inherited_time).saturating_sub(progress.ring_stall_time)
+        };
+        let slots = sequencer.suspended_daemons.iterate_slots();
+        slots.map(|slot| (slot, compute_stall_time(&self.progress[&slot]))).collect()
+    }
+
     pub fn clear_progress(&mut self) {
-        self.0.clear();
+        self.progress.clear();
+    }
+
+    /// Notes that the ring has made no progress from `started_at` until now.
+    pub fn record_ring_stall(&mut self, context: &Context, started_at: Time) {
+        self.grace_until = context.now + context.get_duration(Timeouts::REMOVAL_GRACE_PERIOD);
+        for progress in self.progress.values_mut() {
+            progress.ring_stall_time += context.now - started_at.max(progress.ack_count.since);
+        }
     }
 
     pub fn update_progress(&mut self, now: Time, sequencer: &Sequencer) {
-        self.0.retain(|&slot, progress| {
+        self.progress.retain(|&slot, progress| {
             sequencer.suspended_daemons.contains(slot)
                 && sequencer.get_daemon(slot).identity.incarnation == progress.incarnation
                 && sequencer.waiting_daemons.contains(slot) == progress.is_waiting
         });
         for slot in sequencer.suspended_daemons.iterate_slots() {
             let (daemon, position) = (sequencer.get_daemon(slot), sequencer.acked_positions[usize::from(slot)]);
-            let progress = self.0.entry(slot).or_insert_with(|| Progress {
+            let progress = self.progress.entry(slot).or_insert_with(|| Progress {
                 incarnation: daemon.identity.incarnation,
                 is_waiting: sequencer.waiting_daemons.contains(slot),
                 first_attachment_number: daemon.attachment_number,
                 attachment_number: Observation { value: daemon.attachment_number, since: now },
                 ack_count: Observation { value: daemon.ack_count, since: now },
                 position: Observation { value: position, since: now },
+                inherited_time: Duration::ZERO,
+                ring_stall_time: Duration::ZERO,
             });
+            if progress.ack_count.value != daemon.ack_count {
+                (progress.inherited_time, progress.ring_stall_time) = (Duration::ZERO, Duration::ZERO);
+            }
             progress.attachment_number.update_value(now, daemon.attachment_number);
             progress.ack_count.update_value(now, daemon.ack_count);
             // In an idle cluster, a current daemon can only repeat its position.
@@ -74,16 +116,19 @@ impl ProgressTracker {
 
     /// The time that counts toward `removal_timeout`.
     pub fn get_stall_time(&self, context: &Context, slot: Slot) -> Duration {
-        self.0.get(&slot).map_or(Duration::ZERO, |Progress { attachment_number, ack_count, position, .. }| {
+        self.progress.get(&slot).map_or(Duration::ZERO, |progress| {
+            let Progress { attachment_number, ack_count, position, .. } = progress;
             // Each upstream starts at `position`, so a daemon could otherwise receive the same bytes indefinitely.
             let is_repeating = attachment_number.since > position.since + context.config.settings.removal_timeout;
-            context.now - if is_repeating { position.since } else { ack_count.since }
+            let own_time = context.now - if is_repeating { position.since } else { ack_count.since };
+            let excluded_time = progress.ring_stall_time * u32::from(context.now < self.grace_until);
+            (own_time + progress.inherited_time).saturating_sub(excluded_time)
         })
     }
 
     /// Whether the daemon has stalled with its upstream for `timeout`, or has long failed to catch up there.
     pub fn needs_other_upstream(&self, context: &Context, slot: Slot, timeout: Duration) -> bool {
-        let Some(progress) = self.0.get(&slot) else { return false };
+        let Some(progress) = self.progress.get(&slot) else { return false };
         let [attachment_age, ack_age, position_age] =
             [&progress.attachment_number, &progress.ack_count, &progress.position].map(|each| context.now - each.since);
         // The path from the first upstream may have caused the suspension, so slow progress does not count there.

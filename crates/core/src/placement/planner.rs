@@ -14,7 +14,7 @@ use crate::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::failure_domains::{count_by_domain, interleave_domains};
 use crate::record::{ControlRecord, StateChange};
 use crate::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
-use crate::replica::{ReplicatedState, Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
+use crate::replica::{Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{Daemon, Sequencer};
 use crate::status::{DemotionReason, ReformationReason};
@@ -144,9 +144,8 @@ impl Planner {
         upstream: &mut Upstream,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
-        let replicated = &mut upstream.replicated;
-        self.poll_transfers(context, ring, replicated);
-        let sequencer = &replicated.sequencer;
+        self.poll_transfers(context, ring, upstream);
+        let sequencer = &upstream.replicated.sequencer;
         let interval = context.get_duration(Timeouts::PLAN_INTERVAL);
         // The summary shows that every member of this epoch has caught up and passed the token.
         if circulation.summary.is_none()
@@ -234,9 +233,9 @@ impl Planner {
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
-            self.begin_transfers(context, ring, replicated, learners);
+            self.begin_transfers(context, ring, upstream, learners);
         }
-        let sequencer = &replicated.sequencer;
+        let sequencer = &upstream.replicated.sequencer;
         let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
         let max_lag = circulation.get_token_timeout(context) / 2;
         // One reformation then replaces the slow member, unless the transfer takes long.
@@ -359,14 +358,14 @@ impl Planner {
         }
     }
 
-    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, replicated: &mut ReplicatedState) {
-        if replicated.sequencer.is_exporting() {
-            self.snapshot_bytes += poll_export(context, ring, replicated, &mut self.transfers);
+    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, upstream: &mut Upstream) {
+        if upstream.replicated.sequencer.is_exporting() {
+            self.snapshot_bytes += poll_export(context, ring, upstream, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
         for transfer in &mut self.transfers {
             let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, &replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
+            transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
             self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
         }
@@ -412,18 +411,13 @@ impl Planner {
         });
     }
 
-    fn begin_transfers(
-        &mut self,
-        context: &mut Context,
-        ring: &Ring,
-        replicated: &mut ReplicatedState,
-        learners: Vec<Peer>,
-    ) {
+    fn begin_transfers(&mut self, context: &mut Context, ring: &Ring, upstream: &mut Upstream, learners: Vec<Peer>) {
         if learners.is_empty() || self.transfers.len() * self.snapshot_bytes >= MAX_CONCURRENT_SNAPSHOT_BYTES {
             return;
         }
-        let group_count = replicated.sequencer.begin_export();
-        self.snapshot_bytes = Snapshot::new(context, ring, replicated).byte_count;
+        let group_count = upstream.replicated.sequencer.begin_export();
+        self.snapshot_bytes = Snapshot::new(context, ring, upstream).byte_count;
+        let replicated = &upstream.replicated;
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;

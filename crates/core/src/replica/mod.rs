@@ -19,7 +19,7 @@ use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::descriptor::PayloadId;
-use crate::failure_detector::LatenessMeter;
+use crate::failure_detector::{LatenessMeter, ProgressTracker};
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::item_recovery::{ItemRequest, read_chunk};
@@ -51,11 +51,14 @@ pub(crate) struct ReplicatedState {
     /// The applied bytes of the entry after `applied_seq`.
     entry_offset: usize,
     new_voters: NewVoters,
+    /// The snapshot's stall times, until an upstream takes them over.
+    progress_tracker: ProgressTracker,
 }
 
 impl ReplicatedState {
     fn new(sequencer: Sequencer, applied_seq: u64, entry_offset: usize, new_voters: NewVoters) -> Self {
-        Self { sequencer, store: ItemStore::default(), applied_seq, entry_offset, new_voters }
+        let (store, progress_tracker) = Default::default();
+        Self { sequencer, store, applied_seq, entry_offset, new_voters, progress_tracker }
     }
 
     /// Applies committed records until they and their items amount to `budget_bytes`, and shows the items of each entry to `visit_items`.

@@ -13,15 +13,16 @@ use bytes::Bytes;
 use ordercast_wire::frame::{peek_frame, split_frame, write_frame};
 use serde::{Deserialize, Serialize};
 
-use super::ReplicatedState;
 use super::incremental_drop::IncrementalDrop;
 use super::lease::NewVoters;
+use super::{ReplicatedState, Upstream};
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed, append_encoded};
 use crate::delay_estimator::DelayEstimator;
+use crate::failure_detector::ProgressTracker;
 use crate::host_list::HostList;
 use crate::item::Item;
 use crate::ring::{Peer, Ring, RingConfig};
@@ -53,6 +54,8 @@ pub(crate) enum Part {
     StateEnd {
         entry_offset: usize,
         new_voter_times: Vec<(Slot, Duration)>,
+        /// See [`ProgressTracker::list_stall_times`].
+        stall_times: Vec<(Slot, Duration)>,
     },
     Item(Item),
     ItemsEnd,
@@ -75,14 +78,15 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn new(context: &Context, ring: &Ring, replicated: &ReplicatedState) -> Self {
-        let ReplicatedState { sequencer, store, applied_seq, entry_offset, new_voters } = replicated;
+    pub fn new(context: &Context, ring: &Ring, upstream: &mut Upstream) -> Self {
+        let ReplicatedState { sequencer, store, applied_seq, entry_offset, new_voters, .. } = &upstream.replicated;
+        let stall_times = upstream.leaf_detector.progress_tracker.list_stall_times(context.now, sequencer);
         let state = Bytes::from(sequencer.encode_snapshot());
         let (applied_seq, entry_offset) = (*applied_seq, *entry_offset);
         let start = Part::Start { config: ring.config.clone(), applied_seq, round_trip: ring.round_trip };
         let chunks = state.chunks(STATE_CHUNK_BYTES).map(|chunk| Part::StateChunk(state.slice_ref(chunk)));
         let new_voter_times = new_voters.list_remaining_times(context);
-        let end = Part::StateEnd { entry_offset, new_voter_times };
+        let end = Part::StateEnd { entry_offset, new_voter_times, stall_times };
         Self {
             parts: [start].into_iter().chain(chunks).chain([end]).collect(),
             applied_seq,
@@ -248,9 +252,10 @@ impl Transfer {
 pub(crate) fn poll_export(
     context: &mut Context,
     ring: &Ring,
-    replicated: &mut ReplicatedState,
+    upstream: &mut Upstream,
     transfers: &mut [Transfer],
 ) -> usize {
+    let replicated = &mut upstream.replicated;
     let waiting = transfers.iter_mut().filter(|transfer| transfer.consumed_seq.is_none());
     let is_diverging = replicated.sequencer.is_export_diverging();
     let has_loaded = |transfer: &Transfer| is_diverging || transfer.count_unloaded_bytes() < MAX_GROUP_BACKLOG_BYTES;
@@ -262,7 +267,7 @@ pub(crate) fn poll_export(
         return 0;
     }
     let (chunks, is_current) = replicated.sequencer.continue_export();
-    let snapshot = is_current.then(|| Snapshot::new(context, ring, replicated));
+    let snapshot = is_current.then(|| Snapshot::new(context, ring, upstream));
     for (has_loaded, transfer) in waiting {
         transfer.parts.extend(chunks.iter().cloned().map(Part::Groups));
         snapshot.iter().filter(|_| has_loaded).for_each(|snapshot| transfer.add_snapshot(snapshot));
@@ -362,12 +367,14 @@ impl Learner {
             }
             Part::StateChunk(chunk) => self.state.extend_from_slice(&chunk),
             Part::Groups(chunk) => self.importer.import_groups(&chunk)?,
-            Part::StateEnd { entry_offset, new_voter_times } => {
+            Part::StateEnd { entry_offset, new_voter_times, stall_times } => {
                 let (state, versions) = (std::mem::take(&mut self.state), context.config.tuning.supported_versions);
                 let mut sequencer = Sequencer::decode_snapshot(&state, versions)?;
                 sequencer.take_groups(&mut self.importer)?;
                 let new_voters = NewVoters::from_remaining_times(context, &new_voter_times);
-                self.replicated = Some(ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters));
+                let progress_tracker = ProgressTracker::from_stall_times(context.now, &sequencer, &stall_times);
+                let replicated = ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters);
+                self.replicated = Some(ReplicatedState { progress_tracker, ..replicated });
             }
             Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
             Part::ItemsEnd => {

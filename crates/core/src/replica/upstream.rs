@@ -54,9 +54,11 @@ impl Upstream {
     pub(super) fn new(
         context: &mut Context,
         incarnation: u64,
-        replicated: ReplicatedState,
+        mut replicated: ReplicatedState,
         exchange: PayloadExchange,
     ) -> Self {
+        let mut progress_tracker = std::mem::take(&mut replicated.progress_tracker);
+        progress_tracker.update_progress(context.now, &replicated.sequencer);
         let mut upstream = Self {
             exchange,
             digest_check: DigestCheck::default(),
@@ -67,7 +69,7 @@ impl Upstream {
             replicated,
             incarnation,
             streams: Streams::default(),
-            leaf_detector: LeafFailureDetector::new(context.now),
+            leaf_detector: LeafFailureDetector::new(context.now, progress_tracker),
             has_ack_of_unsent_data: false,
             deliverable_times: VecDeque::new(),
             departure_step_at: context.now,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::{Event, Role};
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, parse_host_name};
+use ordercast_core::status::Role;
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern};
 
 use crate::quorum_lease::send_periodically;
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -126,26 +126,6 @@ fn crash_at_a_long_round_trip_suspends_no_other_daemon() {
         let member = loaded.ring[1];
         loaded.run_fault(Fault::Crash(vec![member]), 5 * SECOND);
         loaded.finish_run().assert_only_affected(&[member]);
-    }
-}
-
-/// Bug 702. Each new upstream of the crashed daemon measures `removal_timeout` from zero.
-#[test]
-#[should_panic(expected = "the crashed daemon was not removed within 11 s")]
-fn rolling_restart_does_not_postpone_the_removal_of_a_crashed_daemon() {
-    for mut loaded in start_clusters(build_ring_parameters(7, 3)) {
-        let crashed_host = loaded.leaves[3];
-        let deadline = loaded.simulation.cluster.get_time() + 11 * SECOND;
-        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_host]));
-        for member in loaded.ring.clone() {
-            loaded.simulation.run_for(1500 * MILLISECOND);
-            loaded.run_fault(Fault::Stop(vec![member]), SECOND);
-        }
-        loaded.simulation.run_for(deadline - loaded.simulation.cluster.get_time());
-        let is_removed = loaded.simulation.cluster.events.iter().any(
-            |reported| matches!(&reported.event, Event::Removal { daemon, .. } if parse_host_name(daemon) == crashed_host),
-        );
-        assert!(is_removed, "the crashed daemon was not removed within 11 s");
     }
 }
 

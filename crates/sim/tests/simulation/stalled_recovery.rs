@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, RemovalReason, Role, State};
 use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Simulation, WorkloadParameters, get_host_name,
+    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, WorkloadParameters,
+    get_host_name, parse_host_name,
 };
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, build_uniform_loss, disable_followers,
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+    disable_followers,
 };
 
 fn pause_until_resumed(loaded: &mut LoadedCluster, leaf: usize) -> Duration {
@@ -45,6 +47,40 @@ fn backoff_before_a_resumption_decays() {
     let delay = pause_until_resumed(&mut loaded, leaf);
     assert!(delay < 200 * MILLISECOND, "delay = {delay:?}");
     loaded.finish_run().assert_no_disconnect();
+}
+
+/// The leaves are silent for 7 s. The ring stalls from 6.8 s to 10.8 s, while their upstreams keep running.
+#[test]
+fn stall_of_the_ring_removes_no_daemon_that_has_returned_in_time() {
+    for replica_count in [9, 14] {
+        let mut parameters = build_parameters(24);
+        parameters.tuning.replica_count = Some(replica_count);
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let (leaves, members) = (loaded.simulation.cluster.list_hosts_with_role(Role::Leaf), loaded.ring[4..].to_vec());
+        let leaf_pause = loaded.simulation.cluster.inject_fault(Fault::Pause(leaves[..6].to_vec()));
+        loaded.simulation.run_for(6800 * MILLISECOND);
+        let ring_pause = loaded.simulation.cluster.inject_fault(Fault::Pause(members));
+        loaded.simulation.run_for(200 * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(leaf_pause);
+        loaded.simulation.run_for(3800 * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(ring_pause);
+        loaded.simulation.run_for(2 * SECOND);
+        loaded.finish_run().assert_no_disconnect();
+    }
+}
+
+#[test]
+fn repeated_stalls_of_the_ring_postpone_a_removal_only_by_their_duration() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(5, 3));
+    let (leaf, members) = (loaded.leaves[0], loaded.ring[1..].to_vec());
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![leaf]));
+    for _ in 0..18 {
+        loaded.run_fault(Fault::Pause(members.clone()), 300 * MILLISECOND);
+        loaded.simulation.run_for(600 * MILLISECOND);
+    }
+    let removal = Event::Removal { daemon: get_host_name(leaf), reason: RemovalReason::RemovalTimeout };
+    assert!(loaded.simulation.cluster.events.iter().any(|reported| reported.event == removal), "d{leaf} remains");
+    loaded.finish_run();
 }
 
 #[test]
@@ -125,4 +161,23 @@ fn leaf_that_stops_during_a_stall_of_the_ring_is_reported_as_stopped() {
     loaded.simulation.run_for(2 * SECOND);
     let removal = Event::Removal { daemon: get_host_name(leaf), reason: RemovalReason::GracefulStop };
     assert_eq!(loaded.finish_run().count_events(|event| *event == removal), 1);
+}
+
+#[test]
+fn rolling_restart_does_not_postpone_the_removal_of_a_crashed_daemon() {
+    for seed in 0..8 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(7, 3) });
+        let crashed_host = loaded.leaves[3];
+        let deadline = loaded.simulation.cluster.get_time() + 11 * SECOND;
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_host]));
+        for member in loaded.ring.clone() {
+            loaded.simulation.run_for(1500 * MILLISECOND);
+            loaded.run_fault(Fault::Stop(vec![member]), SECOND);
+        }
+        loaded.simulation.run_for(deadline - loaded.simulation.cluster.get_time());
+        let is_removed = loaded.simulation.cluster.events.iter().any(
+            |reported| matches!(&reported.event, Event::Removal { daemon, .. } if parse_host_name(daemon) == crashed_host),
+        );
+        assert!(is_removed, "the crashed daemon was not removed within 11 s");
+    }
 }
