@@ -51,7 +51,7 @@ With 120 partitions of minorities of 16 daemons, 32% of the sends were refused a
 Without that wait, and without the resumption backoff while there is no quorum, 15 runs refused at most 7 of 200,000 sends. The longest waits were 0.68 to 0.91 s in 13, and 1.00 and 1.15 s in two.
 
 That was unsafe, and the wait is back. An independent review restored a daemon from a memory snapshot into its old generation while a newer one, which had a lease on it, was paused. The old one resumed it, and both ordered.
-`daemon_restored_into_its_old_generation_does_not_count_for_both` has the schedule. With the wait, the test's run still refuses under 0.1%, but a message waits 4.4 s. Skipping the wait after a silence too short for another generation to admit the daemon is untried.
+`daemon_restored_into_its_old_generation_does_not_count_for_both` has the schedule. With the wait, the test's run still refuses under 0.1%, but a message waits 4.4 s. Skipping the wait after a silence too short for another generation to admit the daemon came [later](bug-418-repeated-partitions.md).
 A minority that has most of the ring stops the ordering until the partition ends, which takes up to 0.9 s.
 
 Resetting the promotion backoffs once most daemons have failed did not shorten those waits. It stays, because the ring is then complete soon after the last partition.

@@ -1,5 +1,5 @@
 //! Passes the last committed items on while the ring does not work, so that the survivors of a lost ring end at the same
-//! position. See `journal/bug-109-safe-messages-after-ring-loss.md`.
+//! position. See `journal/bug-109-survivors-differ.md`.
 //!
 //! Upstreams and feeders are assigned only through the log, so without a ring a daemon asks every replica in turn for its
 //! next items. Committed items are final, so this needs no quorum. The replicas keep no state for it.

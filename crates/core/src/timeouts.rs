@@ -158,6 +158,8 @@ impl Timeouts {
     /// The lease of a ring that could run without the hosts of another generation's list.
     pub const REDUCED_LEASE: Timeout = Timeout::from_millis(400);
     pub const LEASE_ROUND_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// At the end of the wait after an admission, the daemon's echoes of older rounds than this are discarded.
+    pub const MAX_FIRST_ECHO_AGE: Timeout = Timeout::from_millis(125);
 }
 
 /// A daemon's contact with its generation.

@@ -11,8 +11,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
+use super::echo_history::EchoHistory;
 use super::{ReplicatedState, Upstream};
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
@@ -87,60 +89,78 @@ fn can_run_without_hosts(context: &Context, sequencer: &Sequencer) -> bool {
         || count + retired_count > sequencer.ring.members.len() / 2
 }
 
-/// The daemons that have recently been admitted or resumed, each with the real time until which another generation may
-/// count it too, in ascending order. No lease from before that event covers such a daemon.
+struct NewVoter {
+    slot: Slot,
+    /// The real time until which another generation may count the daemon too.
+    deadline: Time,
+    /// Whether only resumptions have caused the wait.
+    is_resumed: bool,
+}
+
+/// The daemons that have recently been admitted or resumed, by ascending deadline. No lease from before that event covers
+/// such a daemon.
 #[derive(Default)]
-pub(super) struct NewVoters(Vec<(Slot, Time)>);
+pub(super) struct NewVoters(Vec<NewVoter>);
 
 impl NewVoters {
-    pub fn from_remaining_times(context: &Context, remaining_times: &[(Slot, Duration)]) -> Self {
-        Self(
-            remaining_times
-                .iter()
-                .map(|&(slot, remaining_time)| (slot, context.get_real_time() + remaining_time))
-                .collect(),
-        )
+    pub fn from_remaining_times(context: &Context, remaining_times: &[(Slot, Duration, bool)]) -> Self {
+        let now = context.get_real_time();
+        let build_voter = |&(slot, duration, is_resumed)| NewVoter { slot, deadline: now + duration, is_resumed };
+        Self(remaining_times.iter().map(build_voter).collect())
     }
 
-    pub fn list_remaining_times(&self, context: &Context) -> Vec<(Slot, Duration)> {
-        self.0.iter().map(|&(slot, deadline)| (slot, deadline - context.get_real_time())).collect()
+    pub fn list_remaining_times(&self, context: &Context) -> Vec<(Slot, Duration, bool)> {
+        self.0.iter().map(|voter| (voter.slot, voter.deadline - context.get_real_time(), voter.is_resumed)).collect()
     }
 
-    pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
-        // Another generation can have a longer `suspicion_timeout` than this one, up to the daemon's own limit.
-        let max_timeout = sequencer.find_daemon(slot).map(|daemon| daemon.identity.proposal.max_suspicion_timeout);
-        let duration = compute_lease_duration(
-            &context.config.settings,
-            max_timeout.unwrap_or_default(),
-            sequencer.get_max_host_count(),
-        );
-        let deadline = context.get_real_time() + duration;
-        self.0.retain(|&(other_slot, _)| other_slot != slot);
-        self.0.insert(self.0.partition_point(|&(_, other_deadline)| other_deadline <= deadline), (slot, deadline));
+    pub fn add_voter(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot, is_resumed: bool) {
+        let deadline = context.get_real_time() + get_voter_wait(context, sequencer, slot);
+        let previous = self.0.iter().position(|voter| voter.slot == slot).map(|index| self.0.remove(index));
+        let is_resumed = is_resumed && previous.is_none_or(|voter| voter.is_resumed);
+        let index = self.0.partition_point(|voter| voter.deadline <= deadline);
+        self.0.insert(index, NewVoter { slot, deadline, is_resumed });
     }
 
     fn get_last_deadline(&self) -> Time {
-        self.0.last().map_or(Time(0), |&(_, deadline)| deadline)
+        self.0.last().map_or(Time(0), |voter| voter.deadline)
     }
 
-    /// `all_hosts_expire_at` is the end of the lease on the host that has answered least recently.
-    fn remove_expired(&mut self, context: &Context, sequencer: &Sequencer, all_hosts_expire_at: Time) {
+    /// Returns the voters whose wait has ended. `all_hosts_expire_at` is the end of the lease on the host that has
+    /// answered least recently.
+    fn remove_expired(&mut self, context: &Context, sequencer: &Sequencer, all_hosts_expire_at: Time) -> Vec<NewVoter> {
         // If each host has answered after the last one's admission, all were in this generation at one time.
         let has_all_hosts =
             sequencer.has_all_hosts() && self.get_last_deadline() + context.omitted <= all_hosts_expire_at;
         let reduction = if has_all_hosts { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
-        self.0.retain(|&(_, deadline)| deadline > context.get_real_time() + reduction);
+        self.0.extract_if(.., |voter| voter.deadline <= context.get_real_time() + reduction).collect()
     }
 
-    /// Whether the quorum would not exist without the voters whose wait has not ended.
-    fn is_waiting(&self, sequencer: &Sequencer) -> bool {
-        if sequencer.previous_hosts.is_some() {
-            // The majority of the previous list can depend on any of them.
-            return !self.0.is_empty();
-        }
-        let new_count = self.0.iter().filter(|&&(slot, _)| sequencer.is_voter(slot)).count();
-        new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
+    /// Returns the voters that must still wait. A resumed one need not if its absence was too short for another
+    /// generation to count it, unless that can have had the short wait.
+    fn list_waiting_slots(&self, context: &Context, sequencer: &Sequencer, history: &EchoHistory) -> DaemonSet {
+        let is_exempt = |voter: &NewVoter| {
+            voter.is_resumed
+                && !can_run_without_hosts(context, sequencer)
+                && history.is_continuous(context, voter.slot, get_voter_wait(context, sequencer, voter.slot))
+        };
+        self.0.iter().filter(|voter| !is_exempt(voter)).map(|voter| voter.slot).collect()
     }
+}
+
+/// Another generation can have a longer `suspicion_timeout` than this one, up to the daemon's own limit.
+fn get_voter_wait(context: &Context, sequencer: &Sequencer, slot: Slot) -> Duration {
+    let max_timeout = sequencer.find_daemon(slot).map(|daemon| daemon.identity.proposal.max_suspicion_timeout);
+    compute_lease_duration(&context.config.settings, max_timeout.unwrap_or_default(), sequencer.get_max_host_count())
+}
+
+/// Whether the quorum would not exist without the voters in `waiting`.
+fn is_quorum_waiting(sequencer: &Sequencer, waiting: &DaemonSet) -> bool {
+    if sequencer.previous_hosts.is_some() {
+        // The majority of the previous list can depend on any of them.
+        return !waiting.is_empty();
+    }
+    let new_count = waiting.iterate_slots().filter(|&slot| sequencer.is_voter(slot)).count();
+    new_count > 0 && !sequencer.hosts.is_majority(sequencer.voter_count.saturating_sub(new_count))
 }
 
 /// The leader's rounds of one epoch. Two overlap: the token announces one while it collects the echoes of the one before.
@@ -153,28 +173,34 @@ struct Rounds {
     collected_at: Time,
     /// For each slot, the start of the last round that its daemon has echoed.
     echoed_at: Vec<Option<Time>>,
+    /// For each slot, the earliest start of a round whose echo counts. See [`EchoHistory`].
+    min_round_times: HashMap<Slot, Time>,
     all_hosts_expire_at: Time,
 }
 
 impl Rounds {
     fn new(now: Time, epoch: u32) -> Self {
         let number = u64::from(epoch) << 32 | 1;
-        Self { number, announced_at: now, collected_at: now, echoed_at: Vec::new(), all_hosts_expire_at: Time(0) }
+        let (echoed_at, min_round_times, all_hosts_expire_at) = Default::default();
+        Self { number, announced_at: now, collected_at: now, echoed_at, min_round_times, all_hosts_expire_at }
     }
 
-    /// Returns whether `state` lists a quorum.
-    fn record_echoes(&mut self, sequencer: &Sequencer, state: &LeaseState) -> bool {
+    /// Returns the echoes in `state` that belong to the present daemons of their slots.
+    fn record_echoes(&mut self, sequencer: &Sequencer, state: &LeaseState) -> DaemonSet {
         self.echoed_at.resize(sequencer.acked_positions.len(), None);
         let iterate_slots =
             || state.echoes.iterate_slots().filter(|&slot| sequencer.find_daemon_at(slot, state.position).is_some());
         iterate_slots().for_each(|slot| self.echoed_at[usize::from(slot)] = Some(self.collected_at));
-        sequencer.find_quorum_index(iterate_slots()).is_some()
+        iterate_slots().collect()
     }
 
     /// Returns the start of the latest round that a quorum has echoed, without `excluded`.
     fn find_quorum_time(&self, sequencer: &Sequencer, excluded: &DaemonSet) -> Option<Time> {
         let echoes = (0..).zip(&self.echoed_at).filter_map(|(slot, time)| Some((slot, (*time)?)));
-        let mut echoes = Vec::from_iter(echoes.filter(|&(slot, _)| !excluded.contains(slot)));
+        let is_counted = |&(slot, time): &(Slot, Time)| {
+            !excluded.contains(slot) && self.min_round_times.get(&slot).is_none_or(|&min_time| time >= min_time)
+        };
+        let mut echoes = Vec::from_iter(echoes.filter(is_counted));
         echoes.sort_unstable_by_key(|&(_, time)| Reverse(time));
         Some(echoes[sequencer.find_quorum_index(echoes.iter().map(|&(slot, _)| slot))?].1)
     }
@@ -202,6 +228,7 @@ pub(super) struct QuorumLease {
     omitted: Option<Duration>,
     /// Since when the ring has been without a lease, until that is reported.
     lapsed_at: Option<Time>,
+    echo_history: EchoHistory,
 }
 
 impl QuorumLease {
@@ -236,6 +263,10 @@ impl QuorumLease {
                 (self.real_expires_at, self.lease_digest, self.is_reduced) =
                     (real_expires_at, state.lease_digest, state.is_reduced);
                 new_voters.remove_expired(context, sequencer, visited_at + state.all_hosts_remaining_time);
+                if let Some((slots, age)) = &state.previous_echoes {
+                    let round_started_at = Time(visited_at.0.saturating_sub(age.as_nanos() as u64));
+                    self.echo_history.record_round(context, slots, round_started_at);
+                }
             }
         }
         // Until the ring change is applied, the sequencer describes the previous ring.
@@ -268,20 +299,31 @@ impl QuorumLease {
         if std::mem::replace(&mut self.lease_digest, sequencer.get_lease_digest()) != sequencer.get_lease_digest() {
             (self.real_expires_at, rounds.all_hosts_expire_at) = (Time(0), Time(0));
         }
-        new_voters.remove_expired(context, sequencer, rounds.all_hosts_expire_at);
-        let is_waiting = new_voters.is_waiting(sequencer);
+        let max_echo_age = context.get_duration(Timeouts::MAX_FIRST_ECHO_AGE);
+        let min_round_time = Time(real_now.0.saturating_sub(max_echo_age.as_nanos() as u64));
+        let expired = new_voters.remove_expired(context, sequencer, rounds.all_hosts_expire_at);
+        let admitted = expired.iter().filter(|voter| !voter.is_resumed);
+        rounds.min_round_times.extend(admitted.map(|voter| (voter.slot, min_round_time)));
+        let waiting = new_voters.list_waiting_slots(context, sequencer, &self.echo_history);
+        let (is_waiting, mut previous_echoes) = (is_quorum_waiting(sequencer, &waiting), None);
         let round_age = real_now - rounds.announced_at;
         let is_round_due = round_age >= context.get_duration(Timeouts::LEASE_ROUND_INTERVAL);
         if is_round_due || (self.real_expires_at <= real_now && !is_waiting) {
-            let is_complete = rounds.record_echoes(sequencer, state);
+            let echoes = rounds.record_echoes(sequencer, state);
+            // Without a quorum the rounds must continue too, so that suspended daemons can show their presence.
+            let is_complete = match sequencer.has_quorum {
+                true => sequencer.find_quorum_index(echoes.iterate_slots()).is_some(),
+                false => sequencer.hosts.is_majority(echoes.count_slots() as usize),
+            };
             rounds.all_hosts_expire_at = rounds.find_all_hosts_time(sequencer).map_or(Time(0), |time| time + duration);
-            let waiting = new_voters.0.iter().map(|&(slot, _)| slot).collect();
             if let Some(time) = rounds.find_quorum_time(sequencer, &waiting)
                 && time + duration > self.real_expires_at
             {
                 (self.real_expires_at, self.is_reduced) = (time + duration, false);
             }
             if is_round_due && (is_complete || round_age > duration / 2) {
+                self.echo_history.record_round(context, &echoes, rounds.collected_at);
+                previous_echoes = Some((echoes, real_now - rounds.collected_at));
                 (rounds.number, rounds.collected_at, rounds.announced_at) =
                     (rounds.number + 1, rounds.announced_at, real_now);
             }
@@ -294,6 +336,7 @@ impl QuorumLease {
             is_reduced: self.is_reduced,
             is_waiting,
             round: rounds.number,
+            previous_echoes,
             position: sequencer.position,
             ..LeaseState::default()
         }

@@ -2,6 +2,7 @@
 //! its payloads.
 
 mod digest_check;
+mod echo_history;
 mod follower;
 mod incremental_drop;
 mod lease;
@@ -97,8 +98,8 @@ impl ReplicatedState {
             self.sequencer.assert_invariants();
         }
         let is_releasing = self.store.release_items(&self.sequencer);
-        for slot in std::mem::take(&mut self.sequencer.effects.new_voters) {
-            self.new_voters.add_voter(context, &self.sequencer, slot);
+        for (slot, is_resumed) in std::mem::take(&mut self.sequencer.effects.new_voters) {
+            self.new_voters.add_voter(context, &self.sequencer, slot, is_resumed);
         }
         if is_releasing || self.applied_seq < ring.get_deliverable_seq() {
             context.wake_now();

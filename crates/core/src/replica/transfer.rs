@@ -53,7 +53,7 @@ pub(crate) enum Part {
     /// The learner now applies entries.
     StateEnd {
         entry_offset: usize,
-        new_voter_times: Vec<(Slot, Duration)>,
+        new_voter_times: Vec<(Slot, Duration, bool)>,
         /// See [`ProgressTracker::list_stall_times`].
         stall_times: Vec<(Slot, Duration)>,
     },

@@ -80,6 +80,8 @@ pub(crate) struct LeaseState {
     pub round: u64,
     /// The daemons that have echoed `round` or the one before it.
     pub echoes: DaemonSet,
+    /// In the first rotation of a round: the final `echoes` of the previous one, and the age of the oldest round in them.
+    pub previous_echoes: Option<(DaemonSet, Duration)>,
     /// The lowest position of the holders' sequencers. A slot identifies only a daemon that was admitted by then.
     pub position: u64,
     /// The longest time that a holder's clock may have omitted since its previous visit.

@@ -233,7 +233,7 @@ impl Sequencer {
                 if !std::mem::replace(&mut daemon.is_confirmed, true) {
                     has_confirmation = true;
                     self.forget_early_connections(slot);
-                    self.record_new_voter(slot);
+                    self.record_new_voter(slot, false);
                 }
             }
         }
@@ -290,7 +290,7 @@ impl Sequencer {
                 }
                 StateChange::Resume => {
                     if !self.waiting_daemons.contains(slot) {
-                        self.record_new_voter(slot);
+                        self.record_new_voter(slot, true);
                     }
                     self.waiting_daemons.remove(slot);
                     Event::Resumption { daemon }

@@ -100,8 +100,8 @@ pub(crate) enum Change {
 pub(crate) struct Effects {
     pub items: Vec<Item>,
     pub changes: Vec<Change>,
-    /// The daemons that count for quorum from now on, after their admission or a suspension.
-    pub new_voters: Vec<Slot>,
+    /// The daemons that count for quorum from now on, each with whether only a resumption is the cause.
+    pub new_voters: Vec<(Slot, bool)>,
 }
 
 /// `snapshot.rs` defines its encoding, and that of [`Daemon`].

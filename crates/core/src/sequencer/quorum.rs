@@ -69,10 +69,10 @@ impl Sequencer {
         })
     }
 
-    pub(super) fn record_new_voter(&mut self, slot: Slot) {
+    pub(super) fn record_new_voter(&mut self, slot: Slot, is_resumed: bool) {
         // A suspended daemon can resume within the wait, and a non-voter can count for `previous_hosts`.
         if self.get_daemon(slot).is_configured || self.previous_hosts.is_some() {
-            self.effects.new_voters.push(slot);
+            self.effects.new_voters.push((slot, is_resumed));
         }
     }
 
@@ -82,7 +82,7 @@ impl Sequencer {
         daemon.identity.hosts_digest = hosts.digest;
         daemon.proposed_hosts = (!is_current).then_some(hosts);
         if !std::mem::replace(&mut daemon.is_host_list_checked, true) {
-            self.record_new_voter(slot);
+            self.record_new_voter(slot, false);
         }
         // This record was ordered under a lease, so a majority of the previous list has left every other generation.
         if self.previous_hosts.take().is_some() {
@@ -140,7 +140,8 @@ impl Sequencer {
         }
         let voters: Vec<_> = self.iterate_voters().map(|(slot, _)| slot).collect();
         self.voter_count = voters.len();
-        self.effects.new_voters.extend(voters.into_iter().filter(|&slot| !previous_voters.contains(slot)));
+        let new_voters = voters.into_iter().filter(|&slot| !previous_voters.contains(slot));
+        self.effects.new_voters.extend(new_voters.map(|slot| (slot, false)));
         self.emit_cluster_item(ClusterItem::Hosts(hosts.clone()), None);
         self.hosts = hosts;
     }

@@ -8,7 +8,7 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, ReformationReason, Role};
 use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, SendCounts, StallPattern, Trigger, WorkloadParameters};
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, get_wait};
+use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, get_wait};
 
 #[test]
 fn backlog_of_a_reformation_is_not_sent_to_the_backups_again() {
@@ -91,20 +91,33 @@ fn run_partitions(loaded: &mut LoadedCluster, count: usize) -> Vec<(Vec<HostInde
 
 #[test]
 fn majority_keeps_ordering_through_120_partitions() {
-    println!("the longest wait was {:?}", measure_wait_through_120_partitions());
+    println!("the longest wait was {:?}", measure_wait_through_120_partitions(0));
 }
 
-/// Bug 418. While the quorum depends on resumed daemons, the ring waits one lease for each.
+#[test]
+fn daemons_that_return_from_a_short_partition_count_for_quorum_at_once() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 3));
+    loaded.simulation.run_for(2 * SECOND);
+    let leaves = loaded.leaves.clone();
+    loaded.run_fault(Fault::Partition(leaves[..3].to_vec()), 500 * MILLISECOND);
+    loaded.simulation.run_for(200 * MILLISECOND);
+    loaded.run_fault(Fault::Partition(leaves[3..].to_vec()), 2 * SECOND);
+    loaded.finish_run().assert_max_wait(&leaves, 300 * MILLISECOND);
+}
+
+/// Bug 418. While the quorum depends on a daemon that was absent for over a second, the ring waits one lease for it.
 #[test]
 #[should_panic(expected = "a message waited")]
 fn waits_through_120_partitions_are_under_1_s() {
-    let max_wait = measure_wait_through_120_partitions();
-    assert!(max_wait < SECOND, "a message waited {max_wait:?}");
+    for seed in 1..=8 {
+        let max_wait = measure_wait_through_120_partitions(seed);
+        assert!(max_wait < SECOND, "seed {seed}: a message waited {max_wait:?}");
+    }
 }
 
 /// Also requires that under 0.1% of the sends are refused, and that no client is disconnected.
-fn measure_wait_through_120_partitions() -> Duration {
-    let mut loaded = LoadedCluster::start_default(build_parameters(16));
+fn measure_wait_through_120_partitions(seed: u64) -> Duration {
+    let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(16) });
     let partitions = run_partitions(&mut loaded, 120);
     loaded.simulation.wait_until("the ring is complete", 2 * SECOND, Cluster::is_formed);
     let SendCounts { accepted, refused } = loaded.simulation.cluster.get_send_counts();

@@ -172,7 +172,8 @@ fn restore_without_a_lost_past_is_a_pause() {
     }
 }
 
-fn run_restore_into_old_generation(pause: Duration) {
+/// The daemon is restored 200 ms and `founding_time` after its restart, while the new generation has a `pause`.
+fn run_restore_into_old_generation(founding_time: Duration, pause: Duration, is_leaf_only: bool) {
     let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
         let mut parameters = build_ring_parameters(HOST_COUNT, 3);
         parameters.settings.commit_copies = 2;
@@ -185,8 +186,9 @@ fn run_restore_into_old_generation(pause: Duration) {
     let [other_leaf, host] = [3, 4].map(|index| select_host(&simulation.cluster, index));
     let (old_hosts, new_hosts) = (vec![ring[0], ring[1]], vec![ring[2], other_leaf]);
     let partition = simulation.cluster.inject_fault(Fault::Partition(old_hosts.clone()));
+    simulation.cluster.get_config_mut(host).tuning.is_leaf_only = is_leaf_only;
     simulation.cluster.restart_daemons(&[ring[2], other_leaf, host]);
-    simulation.run_for(4 * SECOND);
+    simulation.run_for(founding_time);
     let senders = [ring[0], other_leaf].map(|host| simulation.cluster.connect_client(host, "sender").unwrap());
     let run_senders = |simulation: &mut Simulation, senders: &[ConnectionIndex], duration: Duration| {
         for _ in 0..duration.as_millis() / 5 {
@@ -212,7 +214,15 @@ fn run_restore_into_old_generation(pause: Duration) {
 #[test]
 fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
     for pause_ms in [0, 200, 500] {
-        run_restore_into_old_generation(pause_ms * MILLISECOND);
+        run_restore_into_old_generation(4 * SECOND, pause_ms * MILLISECOND, false);
+    }
+}
+
+/// The old generation counts the daemon at once, so the new one must not count the echoes from before its wait has ended.
+#[test]
+fn daemon_restored_after_a_short_absence_does_not_count_for_both() {
+    for (founding_ms, pause_ms) in [(500, 800), (500, 1000), (600, 800), (600, 1000)] {
+        run_restore_into_old_generation(founding_ms * MILLISECOND, pause_ms * MILLISECOND, true);
     }
 }
 

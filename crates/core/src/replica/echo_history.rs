@@ -1,0 +1,49 @@
+//! Since when each daemon has echoed the lease rounds without a long gap. See `journal/bug-418-repeated-partitions.md`.
+//!
+//! Another generation counts only echoes that a daemon gives nearly one lease after its admission there. A shorter gap
+//! therefore contains no such echo, even if it has ended with the restore of a memory snapshot.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
+use crate::timeouts::Timeouts;
+
+#[derive(Clone, Copy)]
+struct EchoPeriod {
+    /// The real time by which the last long gap had ended.
+    started_at: Time,
+    /// The daemon has echoed at this time of [`Context::get_lease_time`], or later.
+    echoed_at: Time,
+}
+
+impl EchoPeriod {
+    fn has_ended(&self, context: &Context) -> bool {
+        let max_gap = context.get_duration(Timeouts::BASE_LEASE) - context.get_duration(Timeouts::MAX_FIRST_ECHO_AGE);
+        context.get_lease_time() - self.echoed_at >= max_gap
+    }
+}
+
+/// One member's observations, by slot. They outlast epochs.
+#[derive(Default)]
+pub(super) struct EchoHistory(Vec<Option<EchoPeriod>>);
+
+impl EchoHistory {
+    /// Notes that `slots` have echoed a round that began at `round_started_at` or later.
+    pub fn record_round(&mut self, context: &Context, slots: &DaemonSet, round_started_at: Time) {
+        for index in slots.iterate_slots().map(usize::from) {
+            self.0.resize(self.0.len().max(index + 1), None);
+            let period = self.0[index].filter(|period| !period.has_ended(context));
+            let started_at = period.map_or(context.get_real_time(), |period| period.started_at);
+            self.0[index] = Some(EchoPeriod { started_at, echoed_at: round_started_at });
+        }
+    }
+
+    /// Whether no long gap of `slot` has ended in the last `duration`, and none can be ending now.
+    pub fn is_continuous(&self, context: &Context, slot: Slot, duration: Duration) -> bool {
+        let period = self.0.get(usize::from(slot)).copied().flatten();
+        period
+            .is_some_and(|period| !period.has_ended(context) && period.started_at + duration <= context.get_real_time())
+    }
+}
