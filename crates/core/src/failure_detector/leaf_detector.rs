@@ -324,7 +324,9 @@ impl LeafFailureDetector {
             let stall_time = self.progress_tracker.get_stall_time(context, slot);
             let assessment =
                 if let Some(verdict) = assess_payload_wait(context, sequencer, conditions, stream, stall_time) {
-                    stream.healthy_since = None;
+                    if sequencer.waiting_daemons.contains(slot) || !matches!(verdict, LeafVerdict::Unchanged) {
+                        stream.healthy_since = None;
+                    }
                     verdict
                 } else if sequencer.suspended_daemons.contains(slot) {
                     assess_suspended_daemon(context, sequencer, stream, late_threshold, stall_time)

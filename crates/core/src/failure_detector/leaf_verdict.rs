@@ -161,7 +161,10 @@ pub(super) fn assess_suspended_daemon(
         && stream.channel.receiver.estimate_gap_age(context) < context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
     // Without a quorum, a late daemon is better than none.
     let is_needed = !sequencer.has_quorum;
-    if is_answering && (!is_late || is_needed) && stream.is_current(now, Duration::MAX) {
+    // An upstream's brief wait for a push gives a current stream a backlog, which is no fault of the daemon.
+    let is_current = stream.is_current(now, Duration::MAX)
+        || (stream.healthy_since.is_some() && stream.get_lag(now) < context.get_duration(Timeouts::MAX_BACKLOG_LAG));
+    if is_answering && (!is_late || is_needed) && is_current {
         let backoff = context.get_duration(Timeouts::MIN_RESUMPTION_BACKOFF) * (1 << failure_count);
         let is_due = now - *stream.healthy_since.get_or_insert(now) >= backoff || is_needed;
         return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };
