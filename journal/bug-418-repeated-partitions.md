@@ -31,3 +31,6 @@ Even without any wait, 2 of 15 runs exceeded 1 s, because a minority that has mo
 **Test.** `failover::daemons_that_return_from_a_short_partition_count_for_quorum_at_once` shows the exemption. `snapshots::daemon_restored_after_a_short_absence_does_not_count_for_both` shows two ordering generations without rule 1.
 Its first version could not fail: the daemon was on the other generation's ring, which stopped at the restore.
 `failover::waits_through_120_partitions_are_under_1_s` remains an expected failure. It now requires 8 seeds instead of one, because a single one passes by chance.
+
+**A replaced check.** With the longer token, `late_leaves::lossy_leaf_is_suspended_once` measured a longest wait of 30.3 ms against a limit of 30 ms. With followers, 32 runs without any fault have 28.2 to 29.8 ms, so that limit no longer measured the leaf.
+The tests of that module now allow 4 ms more than a run without the fault, and 30 ms for the 99.9th percentile. The longest wait may thus be about 18 ms without followers, and about 33 ms with them.

@@ -53,9 +53,20 @@ fn assert_single_suspension(payload_bytes: usize, timeout: Duration, build_fault
         outcome.assert_no_disconnect();
         let deliveries = Outcome { start, ..outcome }.list_deliveries().into_iter();
         let others = deliveries.filter(|(sample, hosts)| !hosts.contains(&leaf) && sample.send_ns < end.0);
-        let max_wait = others.map(|(sample, _)| get_wait(&sample)).max().unwrap();
-        assert!(max_wait < 30 * MILLISECOND, "a message of the other daemons waited {max_wait:?}");
+        let mut waits = Vec::from_iter(others.map(|(sample, _)| get_wait(&sample)));
+        waits.sort_unstable();
+        let [tail_wait, max_wait] = [waits[waits.len() * 999 / 1000], waits[waits.len() - 1]];
+        assert!(tail_wait < 30 * MILLISECOND, "0.1% of the other daemons' messages waited {tail_wait:?}");
+        let limit = measure_normal_wait(replica_count, payload_bytes) + 4 * MILLISECOND;
+        assert!(max_wait < limit, "a message of the other daemons waited {max_wait:?}, above {limit:?}");
     }
+}
+
+/// Returns the longest wait without a fault: about 14 ms, or 28 to 30 ms with followers.
+fn measure_normal_wait(replica_count: usize, payload_bytes: usize) -> Duration {
+    let (mut loaded, _) = start_cluster(replica_count, payload_bytes);
+    loaded.simulation.run_for(6 * SECOND);
+    loaded.finish_run().get_max_wait(&[])
 }
 
 fn impair_leaf(leaf: HostIndex, impairment: Impairment) -> Fault {
