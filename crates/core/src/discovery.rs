@@ -91,7 +91,8 @@ pub(crate) fn send_probe(
     destinations: &[SocketAddr],
     is_founding_vote: bool,
 ) {
-    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, ProbeOptions::default());
+    let options = ProbeOptions { previous_hosts_digest: applicant.previous_hosts_digest, ..ProbeOptions::default() };
+    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, options);
 }
 
 pub(crate) fn send_probe_with_options(

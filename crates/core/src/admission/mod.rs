@@ -38,6 +38,9 @@ pub(crate) struct Applicant {
     pub process_id: u64,
     pub hosts_digest: u64,
     hosts: HostSample,
+    /// Present while `previous_hosts` has other names than `hosts`. [`ProbeOptions`] carries it.
+    #[serde(skip)]
+    pub previous_hosts_digest: Option<u64>,
     /// The generation that last admitted the process.
     last_generation: Option<u64>,
     /// Whether it was refused as a duplicate since then.
@@ -83,6 +86,8 @@ impl Admission {
         let (applicant, hosts_digest) = (&mut self.applicant, HostList::new(hosts).digest);
         applicant.is_list_confirmed &= applicant.hosts_digest == hosts_digest;
         (applicant.hosts_digest, applicant.hosts) = (hosts_digest, HostSample::new(hosts));
+        applicant.previous_hosts_digest = Some(HostList::new(previous_hosts).digest)
+            .filter(|&digest| !previous_hosts.is_empty() && digest != hosts_digest);
         self.fingerprint = Fingerprint::new(hosts, previous_hosts);
     }
 
@@ -210,6 +215,10 @@ impl Lifecycle {
                 match (verdict, &mut self.phase) {
                     (Verdict::Refuse(_), _) | (_, Phase::Stopped) => {}
                     (_, Phase::Searching(discovery)) => {
+                        // Only the founder's `previous_hosts` makes a generation need a majority of that list.
+                        let own_digest = admission.applicant.previous_hosts_digest;
+                        let is_founding_vote =
+                            is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
                         discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote)
                     }
                     (_, Phase::Participating(participant)) => {

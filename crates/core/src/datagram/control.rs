@@ -68,6 +68,8 @@ pub(crate) struct ProbeOptions {
     pub has_all_hosts: bool,
     /// Whether referrals to ring members have brought no offer, so that a follower is to make one.
     pub accepts_follower: bool,
+    /// The digest of the sender's `previous_hosts`. A founding vote with one counts only for a founder with the same.
+    pub previous_hosts_digest: Option<u64>,
 }
 
 /// What a daemon without a generation states in its answer to a probe.

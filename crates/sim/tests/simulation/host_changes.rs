@@ -286,6 +286,37 @@ fn daemon_that_has_never_seen_a_quorum_accepts_any_list() {
     assert_eq!(simulation.cluster.change_hosts(0, &list_hosts(0..7), &[]), Ok(()));
 }
 
+/// The returning host has never had `previous_hosts`, and its list is the target of the undo.
+#[test]
+fn host_that_has_missed_a_change_founds_no_generation_during_the_undo() {
+    let (old_list, new_list) = (list_hosts(0..3), list_hosts(0..7));
+    for (outdated_host, other_host) in [(0, 1), (1, 0)] {
+        let mut simulation = form_partial_cluster(build_parameters(7), 3);
+        let crash = simulation.cluster.inject_fault(Fault::Crash(vec![outdated_host]));
+        let running_hosts = [vec![other_host], list_hosts(2..7)].concat();
+        for &host in &running_hosts {
+            simulation.cluster.change_hosts(host, &new_list, &old_list).unwrap();
+            simulation.cluster.start_daemon(host);
+        }
+        wait_for_adoption(&mut simulation, &running_hosts, 7);
+        simulation.run_for(3 * SECOND);
+        simulation.cluster.inject_fault(Fault::Partition(vec![0, 1]));
+        simulation.run_for(SECOND);
+        running_hosts.iter().for_each(|&host| simulation.cluster.change_hosts(host, &old_list, &new_list).unwrap());
+        simulation.cluster.heal_fault(crash);
+        simulation.run_for(15 * SECOND);
+        assert_eq!(check_ordering(&mut simulation, [other_host, 2]), [false, true]);
+    }
+}
+
+#[test]
+fn cold_start_succeeds_if_only_the_first_host_has_deleted_previous_hosts() {
+    let mut simulation = Simulation::new(build_parameters(5));
+    (1..5).for_each(|host| simulation.cluster.change_hosts(host, &list_hosts(0..5), &list_hosts(0..3)).unwrap());
+    (0..5).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until("the cluster is formed", 5 * SECOND, Cluster::is_formed);
+}
+
 /// The cluster refuses the daemon for its timeout, and not for its list.
 #[test]
 fn daemon_that_has_missed_a_change_of_hosts_and_a_higher_timeout_accepts_the_current_file() {
