@@ -91,8 +91,7 @@ pub(crate) fn send_probe(
     destinations: &[SocketAddr],
     is_founding_vote: bool,
 ) {
-    let options = ProbeOptions { previous_hosts_digest: applicant.previous_hosts_digest, ..ProbeOptions::default() };
-    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, options);
+    send_probe_with_options(context, applicant.clone(), destinations, is_founding_vote, ProbeOptions::default());
 }
 
 pub(crate) fn send_probe_with_options(
@@ -147,6 +146,12 @@ impl Discovery {
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state });
+    }
+
+    pub fn remove_vote(&mut self, context: &Context, name: &str) {
+        if let Some(index) = find_host(context, name) {
+            self.founding_votes[index] = None;
+        }
     }
 
     pub fn get_state(&self) -> SearchState {
@@ -361,7 +366,13 @@ impl Discovery {
         self.probe_hosts(context, applicant, &others);
         if let Some(candidate) = candidate.filter(|_| candidate != own_index) {
             self.probe_at = context.now + get_probe_interval(context);
-            send_probe(context, applicant, config.hosts[candidate].address.as_slice(), true);
+            let options = ProbeOptions {
+                previous_hosts_digest: applicant.previous_hosts_digest,
+                has_veto: !self.vetoes.is_empty(),
+                ..ProbeOptions::default()
+            };
+            let destinations = config.hosts[candidate].address.as_slice();
+            send_probe_with_options(context, applicant.clone(), destinations, true, options);
         }
         false
     }

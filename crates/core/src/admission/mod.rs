@@ -219,7 +219,10 @@ impl Lifecycle {
                         let own_digest = admission.applicant.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
-                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote)
+                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote);
+                        if options.has_veto && !applicant.is_list_confirmed {
+                            discovery.remove_vote(context, &applicant.name);
+                        }
                     }
                     (_, Phase::Participating(participant)) => {
                         participant.send_referral(context, source, options.accepts_follower)

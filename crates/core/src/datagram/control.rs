@@ -70,6 +70,8 @@ pub(crate) struct ProbeOptions {
     pub accepts_follower: bool,
     /// The digest of the sender's `previous_hosts`. A founding vote with one counts only for a founder with the same.
     pub previous_hosts_digest: Option<u64>,
+    /// Whether the sender of a founding vote has a veto, from a host that the receiver may not reach.
+    pub has_veto: bool,
 }
 
 /// What a daemon without a generation states in its answer to a probe.

@@ -131,6 +131,35 @@ fn retired_hosts_found_no_cluster_while_the_current_one_has_no_quorum() {
     assert!(simulation.cluster.iterate_nodes().all(|node| node.get_state() == State::Searching));
 }
 
+/// Starts two retired hosts at once, of which one cannot reach the running host in their list.
+fn start_retired_hosts_with_a_broken_link(seed: u64) {
+    let (retired_hosts, current_hosts) = ([0, 1], [2, 3, 4]);
+    for unvetoed_host in retired_hosts {
+        let mut simulation = build_simulation(5, seed);
+        configure_cluster(&mut simulation.cluster, &retired_hosts, &[0, 1, 2], &[0, 1, 2]);
+        configure_cluster(&mut simulation.cluster, &current_hosts, &current_hosts, &current_hosts);
+        start_daemons(&mut simulation, &current_hosts);
+        wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
+        simulation.cluster.inject_fault(block_links(unvetoed_host, &[2]));
+        start_daemons(&mut simulation, &retired_hosts);
+        simulation.run_for(15 * SECOND);
+        let states = retired_hosts.map(|host| simulation.cluster.get_status(host).state);
+        assert_eq!(states, [State::Searching; 2], "the retired hosts have a cluster with seed = {seed}");
+    }
+}
+
+#[test]
+fn retired_host_with_a_veto_does_not_vote_for_one_without() {
+    start_retired_hosts_with_a_broken_link(0);
+}
+
+/// Bug 848. A voter probes one random host in each round, and misses the running one with about 1 seed in 50.
+#[test]
+#[should_panic(expected = "the retired hosts have a cluster")]
+fn retired_host_asks_the_running_one_before_its_vote_takes_effect() {
+    (0..1000).for_each(start_retired_hosts_with_a_broken_link);
+}
+
 /// Its process has seen a quorum use the old list, and then one use the new list.
 #[test]
 fn running_host_that_has_missed_a_change_does_not_block_a_cold_start() {
