@@ -214,6 +214,39 @@ fn only_a_crash_may_lose_the_last_sends() {
 }
 
 #[test]
+fn short_pause_explains_no_lost_send_of_a_closed_connection() {
+    for (duration_ms, expected) in [(2000, &[Promise::NoLoss][..]), (12_000, &[])] {
+        let mut builder = Builder::new();
+        builder.add_send(4, 0).add_end(4, Ending::Closed, 0).add_fault(Action::Pause, 4, duration_ms);
+        builder.assert_violations(expected);
+    }
+}
+
+#[test]
+fn removal_needs_an_uninterrupted_isolation_of_removal_timeout() {
+    let (removed, violated) = (Ending::Notice(NoticeReason::DaemonRemoved), &[Promise::DisconnectCause][..]);
+    for (gap_ms, expected) in [(500, &[][..]), (4000, violated)] {
+        let mut builder = Builder::new();
+        builder.add_fault(Action::Pause, 4, 5000).advance_time(5000 + gap_ms).add_fault(Action::Pause, 4, 5000);
+        builder.advance_time(5000).add_end(4, removed, 0).assert_violations(expected);
+    }
+    Builder::new()
+        .add_fault(Action::Partition, 4, 12_000)
+        .advance_time(5000)
+        .add_end(4, removed, 0)
+        .assert_violations(violated);
+}
+
+#[test]
+fn short_pause_of_a_majority_explains_no_disconnect() {
+    for (duration_ms, expected) in [(2000, &[Promise::DisconnectCause][..]), (12_000, &[])] {
+        let mut builder = Builder::new();
+        (0..3).for_each(|daemon| _ = builder.add_fault(Action::Pause, daemon, duration_ms));
+        builder.advance_time(10_000).add_end(4, Ending::Notice(NoticeReason::NoQuorum), 0).assert_violations(expected);
+    }
+}
+
+#[test]
 fn a_stop_in_a_partition_must_report_its_lost_sends() {
     let mut builder = Builder::new();
     builder.add_fault(Action::Partition, 4, 20_000).add_send(4, 0).add_fault(Action::Stop, 4, 20_000);

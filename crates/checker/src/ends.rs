@@ -36,9 +36,12 @@ fn find_end_problem(
     let (info, daemon_key) = (&history.infos[index], history.connections[index].daemon_key);
     // A client can observe a fault before the fault's start is recorded.
     let lifetime = info.open_ns..info.end_ns.saturating_add(faults.scenario.recovery_timeout_ns);
+    // Only a slow reader can learn of its end more than `removal_timeout` after the cause.
+    let max_delay_ns = if info.is_slow_reader { NEVER } else { faults.scenario.removal_timeout_ns };
+    let cause_period = info.open_ns.max(info.end_ns.saturating_sub(max_delay_ns))..lifetime.end;
     let list_faults = || faults.list_faults(daemon_key, lifetime.clone());
     let has_fault = |kind| list_faults().any(|fault| fault.kind == kind && fault.end_ns >= info.open_ns);
-    let has_long_outage = || faults.has_long_outage(daemon_key, lifetime.clone());
+    let has_long_outage = || faults.has_long_outage(daemon_key, cause_period.clone());
     match info.end {
         End::Closed => None,
         End::Drained => {
@@ -56,6 +59,11 @@ fn find_end_problem(
         End::InvalidFrame => Some(("P6.1", "a daemon must send only complete, valid frames")),
         End::ConnectionLost | End::DaemonSilent if has_fault(FaultKind::Kill) => None,
         End::ConnectionLost | End::Notice(NoticeReason::DaemonRemoved) if has_fault(FaultKind::Restore) => None,
+        End::Notice(NoticeReason::DaemonRemoved)
+            if has_fault(FaultKind::Divergence) || has_fault(FaultKind::PayloadLoss) =>
+        {
+            None
+        }
         End::ConnectionLost if info.is_slow_reader => Some(("P6.2", "a slow reader must get its notice")),
         End::ConnectionLost => Some(("P6.1", "it got no notice and its daemon did not crash")),
         End::DaemonSilent => {
@@ -67,7 +75,7 @@ fn find_end_problem(
             (!has_fault(FaultKind::Stop)).then_some(("P6.4", "its daemon was not stopped"))
         }
         End::Notice(NoticeReason::DaemonRemoved | NoticeReason::NoQuorum) => {
-            if has_long_outage() || has_generation_ended && faults.has_overrun(lifetime.clone()) {
+            if has_long_outage() || has_generation_ended && faults.may_lose_ring(cause_period.clone()) {
                 None
             } else if list_faults().next().is_some() {
                 Some(("P10.2", "its daemon returned within removal_timeout"))

@@ -25,6 +25,15 @@ impl FaultEntry {
     pub fn ends_process(&self) -> bool {
         matches!(self.kind, FaultKind::Kill | FaultKind::Stop)
     }
+
+    pub fn loses_state(&self) -> bool {
+        !matches!(self.kind, FaultKind::Pause | FaultKind::Partition | FaultKind::Degraded)
+    }
+
+    /// A daemon that lacks a payload still counts for quorum.
+    fn affects_quorum(&self) -> bool {
+        self.kind != FaultKind::PayloadLoss
+    }
 }
 
 /// A period with more than `tolerated_failure_count` failed daemons.
@@ -32,6 +41,8 @@ struct Overrun {
     period: Range<u64>,
     /// Whether the cluster can stall for the whole period, instead of continuing or starting a new generation.
     may_stall: bool,
+    /// Whether a failed daemon has lost its state. Otherwise the generation ends only after `removal_timeout`.
+    loses_state: bool,
 }
 
 pub(crate) struct FaultIndex<'a> {
@@ -60,14 +71,15 @@ impl<'a> FaultIndex<'a> {
         boundaries.sort_unstable();
         boundaries.dedup();
         let find_overrun = |pair: &[u64]| {
-            let current = entries.iter().filter(|fault| fault.impact.contains(&pair[0]));
+            let current = entries.iter().filter(|fault| fault.affects_quorum() && fault.impact.contains(&pair[0]));
             let mut failed_keys: Vec<u64> = current.clone().flat_map(|fault| &fault.daemon_keys).copied().collect();
             failed_keys.sort_unstable();
             failed_keys.dedup();
             let lacks_majority = 2 * failed_keys.len() >= scenario.daemon_count;
             let may_stall = lacks_majority || current.clone().any(|fault| !fault.ends_process());
             let is_overrun = lacks_majority || failed_keys.len() > scenario.tolerated_failure_count;
-            is_overrun.then_some(Overrun { period: pair[0]..pair[1], may_stall })
+            let loses_state = current.clone().any(FaultEntry::loses_state);
+            is_overrun.then_some(Overrun { period: pair[0]..pair[1], may_stall, loses_state })
         };
         let overruns = boundaries.windows(2).filter_map(find_overrun).collect();
         Self { scenario, entries, overruns }
@@ -80,13 +92,23 @@ impl<'a> FaultIndex<'a> {
 
     /// Whether too many daemons failed during `period`, or so recently that a new generation can start in it.
     pub fn has_overrun(&self, period: Range<u64>) -> bool {
-        let period = period.start.saturating_sub(self.scenario.removal_timeout_ns.saturating_mul(2))..period.end;
-        self.overruns.iter().any(|overrun| has_overlap(&overrun.period, &period))
+        self.list_recent_overruns(period).next().is_some()
     }
 
-    /// Whether the daemon can have been without a quorum for `removal_timeout`, at a time that overlaps `period`.
+    /// Whether such an overrun can have destroyed the ring, so that even the other daemons' generation ends.
+    pub fn may_lose_ring(&self, period: Range<u64>) -> bool {
+        self.list_recent_overruns(period).any(|overrun| overrun.loses_state)
+    }
+
+    fn list_recent_overruns(&self, period: Range<u64>) -> impl Iterator<Item = &Overrun> {
+        let period = period.start.saturating_sub(self.scenario.removal_timeout_ns.saturating_mul(2))..period.end;
+        self.overruns.iter().filter(move |overrun| has_overlap(&overrun.period, &period))
+    }
+
+    /// Whether an outage of the daemon overlaps `period`, and has reached `removal_timeout` or the retention limit by its end.
     pub fn has_long_outage(&self, daemon_key: u64, period: Range<u64>) -> bool {
-        let own_faults = self.list_faults(daemon_key, 0..NEVER).filter(|fault| !fault.ends_process());
+        let own_faults =
+            self.list_faults(daemon_key, 0..NEVER).filter(|fault| fault.affects_quorum() && !fault.ends_process());
         let stalls = self.overruns.iter().filter(|overrun| overrun.may_stall).map(|overrun| overrun.period.clone());
         let mut outages: Vec<Range<u64>> = own_faults.map(|fault| fault.impact.clone()).chain(stalls).collect();
         outages.sort_unstable_by_key(|outage| outage.start);
@@ -95,8 +117,17 @@ impl<'a> FaultIndex<'a> {
             merged.end = if is_contiguous { merged.end.max(next.end) } else { merged.end };
             is_contiguous
         });
-        let min_duration_ns = if self.scenario.may_exceed_retention { 0 } else { self.scenario.removal_timeout_ns };
-        outages.iter().any(|outage| outage.end - outage.start >= min_duration_ns && has_overlap(outage, &period))
+        outages.iter().filter(|outage| has_overlap(outage, &period)).any(|outage| {
+            let elapsed = outage.start..outage.end.min(period.end);
+            elapsed.end - elapsed.start >= self.scenario.removal_timeout_ns
+                || self.has_retention_overflow(daemon_key, &elapsed)
+        })
+    }
+
+    fn has_retention_overflow(&self, daemon_key: u64, period: &Range<u64>) -> bool {
+        let overflows =
+            self.scenario.retention_overflows.iter().filter(|overflow| has_overlap(&overflow.period_ns, period));
+        overflows.flat_map(|overflow| &overflow.daemon_names).any(|name| hash_name(name) == daemon_key)
     }
 
     /// Whether a fault can delay the daemon's traffic at `time_ns`, given `timeout_ns` to recover.

@@ -38,5 +38,5 @@ pub use history::ConnectionInfo;
 pub use log::Log;
 pub use recorder::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 pub use samples::Sample;
-pub use scenario::{Fault, FaultKind, Scenario};
+pub use scenario::{Fault, FaultKind, RetentionOverflow, Scenario};
 pub use violation::{MessageId, Predicate, Violation};

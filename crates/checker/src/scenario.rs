@@ -1,5 +1,7 @@
 //! What the checker knows beyond the client histories: the faults and the cluster's limits.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -13,6 +15,10 @@ pub enum FaultKind {
     Stop,
     /// The daemons lose their state since a memory snapshot. The fault ends when they continue from it.
     Restore,
+    /// The daemons have a corrupt replica state, or are served by such a replica. The cluster removes them without a timeout.
+    Divergence,
+    /// The daemons need a payload that other faults have destroyed. The cluster removes them, and keeps its generation.
+    PayloadLoss,
     /// The daemons do not run.
     Pause,
     /// No datagram sent during the fault passes between the daemons and the others, in either direction.
@@ -31,6 +37,13 @@ pub struct Fault {
     pub end_ns: Option<u64>,
 }
 
+/// A period in which the cluster can have removed daemons for its retention limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionOverflow {
+    pub daemon_names: Vec<String>,
+    pub period_ns: Range<u64>,
+}
+
 /// The conditions of a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scenario {
@@ -42,8 +55,8 @@ pub struct Scenario {
     pub removal_timeout_ns: u64,
     /// How long a daemon may take to catch up after a fault.
     pub recovery_timeout_ns: u64,
-    /// Whether a suspended daemon can reach the retention limit, so that a short fault may disconnect its clients.
-    pub may_exceed_retention: bool,
+    /// During one of these, an outage under `removal_timeout` may disconnect a daemon's clients.
+    pub retention_overflows: Vec<RetentionOverflow>,
     /// Set this if the load is below capacity. From this long after a fault, no send may be refused (P5.1), and no
     /// delivery may take longer than this (P10.4).
     pub liveness_timeout_ns: Option<u64>,
@@ -62,7 +75,7 @@ impl Scenario {
             faults: Vec::new(),
             removal_timeout_ns: 10 * SECOND_NS,
             recovery_timeout_ns: 2 * SECOND_NS,
-            may_exceed_retention: false,
+            retention_overflows: Vec::new(),
             liveness_timeout_ns: None,
             reformation_count: None,
             clock_error_ns: 0,

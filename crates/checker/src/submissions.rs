@@ -1,6 +1,8 @@
 //! Follows each connection's requests in submission order: FIFO order (P3), causality (P2.5), and requests that had
 //! no visible effect (P4, P5.1, P5.3, P8.4).
 
+use std::ops::Range;
+
 use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
@@ -158,15 +160,16 @@ impl<'a> Submissions<'a> {
         // Either one states that every request has a position, whichever faults occurred.
         let is_confirmed = self.info.end == End::Notice(NoticeReason::DaemonStopped)
             || removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
-        let deadline_ns = self.info.end_ns.saturating_add(scenario.removal_timeout_ns);
-        self.undelivered.retain(|&(send_index, _)| {
-            let send_ns = sends[send_index].send_ns;
-            let may_be_lost = faults.list_faults(daemon_key, send_ns..deadline_ns).any(|fault| match fault.kind {
-                FaultKind::Stop => (fault.impact.start..=fault.end_ns).contains(&send_ns),
-                _ => !is_confirmed,
-            });
-            !may_be_lost && (is_confirmed || !faults.has_overrun(send_ns..deadline_ns))
-        });
+        // An outage that starts while the sends are in flight ends them one `removal_timeout` later.
+        let deadline_ns = self.info.end_ns.saturating_add(scenario.recovery_timeout_ns + scenario.removal_timeout_ns);
+        let may_be_lost = |period: Range<u64>| {
+            let mut own_faults = faults.list_faults(daemon_key, period.clone());
+            own_faults.any(|fault| fault.loses_state() && fault.kind != FaultKind::Stop)
+                || faults.has_long_outage(daemon_key, period.clone())
+                || faults.may_lose_ring(period)
+        };
+        self.undelivered
+            .retain(|&(send_index, _)| is_confirmed || !may_be_lost(sends[send_index].send_ns..deadline_ns));
         self.check_undelivered("P4.6", removal.map_or(NEVER, |view| view.position));
     }
 

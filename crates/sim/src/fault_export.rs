@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ordercast_checker::FaultKind;
+use ordercast_checker::{FaultKind, RetentionOverflow};
 use ordercast_core::Time;
-use ordercast_core::status::{Event, ReformationReason, Role, State};
+use ordercast_core::status::{Event, ReformationReason, RemovalReason, Role, State};
 
 use crate::cluster::HostState;
 use crate::faults::FaultRecord;
@@ -171,6 +171,18 @@ impl Cluster {
         has_successor.then_some(abandoned_at)
     }
 
+    /// Returns each report of a removal for the retention limit.
+    pub(crate) fn export_retention_overflows(&self) -> Vec<RetentionOverflow> {
+        let overflows = self.events.iter().filter_map(|reported| match &reported.event {
+            Event::Removal { daemon, reason: RemovalReason::RetentionLimit } => Some(RetentionOverflow {
+                daemon_names: vec![daemon.clone()],
+                period_ns: reported.time.0..reported.time.0,
+            }),
+            _ => None,
+        });
+        overflows.collect()
+    }
+
     /// Returns the faults in the checker's terms.
     pub(crate) fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
         let mut faults = Vec::new();
@@ -197,10 +209,10 @@ impl Cluster {
         if let Some(end) = self.find_long_cold_start() {
             add_fault(FaultKind::Degraded, &Vec::from_iter(0..self.hosts.len()), Time(0), Some(end));
         }
-        // Like a restored daemon, such a daemon gives its notices without a timeout. A ring member is replaced first.
-        for (host, requested_at) in self.list_payload_removals() {
+        // A ring member is replaced before its removal.
+        for (host, requested_at) in [&self.list_payload_removals()[..], &self.payload_losses.timeouts].concat() {
             add_fault(
-                FaultKind::Restore,
+                FaultKind::PayloadLoss,
                 &[host],
                 requested_at,
                 Some(requested_at + self.parameters.settings.removal_timeout),
@@ -208,7 +220,8 @@ impl Cluster {
         }
         for (index, record) in self.faults.iter().enumerate() {
             let kind = match record.fault {
-                _ if record.is_restore || record.is_divergence => FaultKind::Restore,
+                _ if record.is_restore => FaultKind::Restore,
+                _ if record.is_divergence => FaultKind::Divergence,
                 Fault::Pause(_) => FaultKind::Pause,
                 Fault::Crash(_) | Fault::PowerLoss(_) => FaultKind::Kill,
                 Fault::Stop(_) => FaultKind::Stop,

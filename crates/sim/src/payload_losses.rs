@@ -12,6 +12,8 @@ pub(crate) struct PayloadLosses {
     checked: BTreeSet<(HostIndex, PayloadId)>,
     /// The daemons that needed a payload of which no copy existed, each with the time of that request.
     pub removals: Vec<(HostIndex, Time)>,
+    /// The same for a wait that timed out while every daemon with a copy had a fault.
+    pub timeouts: Vec<(HostIndex, Time)>,
 }
 
 impl Cluster {
@@ -29,9 +31,14 @@ impl Cluster {
             };
             match (0..self.hosts.len()).find(has_copy) {
                 None => self.payload_losses.removals.push((parse_host_name(name), self.now)),
-                // After a timeout, the history check requires a fault that explains the removal.
                 Some(holder) => {
-                    assert!(!payload.is_lost, "d{upstream} has declared {payload:?} lost, but d{holder} has it")
+                    assert!(!payload.is_lost, "d{upstream} has declared {payload:?} lost, but d{holder} has it");
+                    let has_fault =
+                        |host| self.faults.iter().any(|record| record.end.is_none() && record.hosts.contains(&host));
+                    // After any other timeout, the history check requires a fault that explains the removal.
+                    if (0..self.hosts.len()).filter(has_copy).all(has_fault) {
+                        self.payload_losses.timeouts.push((parse_host_name(name), self.now));
+                    }
                 }
             }
         }

@@ -186,12 +186,15 @@ impl Simulation {
 
     fn build_scenario(&self) -> Scenario {
         let parameters = &self.cluster.parameters;
+        // No workload fills the default limit within `removal_timeout`.
+        let has_low_retention = parameters.tuning.retention_bytes < ordercast_core::Tuning::default().retention_bytes;
         Scenario {
-            tolerated_failure_count: parameters.get_tolerated_failure_count(),
+            // Any minority of leaves is tolerated. Too many failed ring members are exported as a fault of all hosts.
+            tolerated_failure_count: (parameters.configured_host_count - 1) / 2,
             faults: self.cluster.export_faults(),
             removal_timeout_ns: parameters.settings.removal_timeout.as_nanos() as u64,
             recovery_timeout_ns: 5 * parameters.settings.suspicion_timeout.as_nanos() as u64,
-            may_exceed_retention: parameters.tuning.retention_bytes < ordercast_core::Tuning::default().retention_bytes,
+            retention_overflows: if has_low_retention { self.cluster.export_retention_overflows() } else { Vec::new() },
             ..Scenario::new(parameters.host_count)
         }
     }

@@ -17,15 +17,39 @@ pub const LIVENESS_TIMEOUT_MS: u32 = 3000;
 pub const CONTAINMENT_TIMEOUT_MS: u32 = 1000;
 /// The documented 13 s for a silent daemon, and 2 s for the agent's polling.
 const REPORT_TIMEOUT_MS: u32 = 15_000;
+/// A daemon that has had no fault for this long has resumed, so its next fault starts a new `removal_timeout`.
+const RESUMPTION_TIMEOUT_MS: u32 = 2000;
+/// How much earlier than `removal_timeout` a fault can end and still cause a removal.
+const REMOVAL_MARGIN_MS: u32 = 1000;
 
-/// Whether `daemon` can have been without a quorum for `removal_timeout` at `time_ms`.
-pub fn may_lack_quorum(run: &Run, daemon: u32, time_ms: u32) -> bool {
+/// Whether faults without a resumption between them have cut `daemon` off for `removal_timeout`, recently and by `time_ms`.
+fn has_long_isolation(run: &Run, daemon: u32, time_ms: u32) -> bool {
     let faults = run.list_daemon_faults(daemon, time_ms.saturating_sub(REPORT_TIMEOUT_MS), time_ms);
     let isolating =
         faults.filter(|fault| !matches!(fault.action, Action::Kill | Action::Stop) && !fault.action.is_degradation());
-    let isolated_ms: u32 = isolating.map(|fault| fault.end_ms.saturating_sub(fault.scheduled_ms)).sum();
-    isolated_ms + 1000 >= REMOVAL_TIMEOUT_MS
-        || (run.has_outage(time_ms, time_ms) && find_cluster_stop(run, time_ms).is_none())
+    let intervals: BTreeSet<_> = isolating.map(|fault| (fault.scheduled_ms, fault.end_ms.min(time_ms))).collect();
+    let mut merged = intervals.first().copied().unwrap_or_default();
+    intervals.into_iter().any(|(start_ms, end_ms)| {
+        let has_resumed = start_ms > merged.1 + RESUMPTION_TIMEOUT_MS;
+        merged = if has_resumed { (start_ms, end_ms) } else { (merged.0, merged.1.max(end_ms)) };
+        merged.1 + REMOVAL_MARGIN_MS >= merged.0 + REMOVAL_TIMEOUT_MS
+    })
+}
+
+/// Whether `daemon` can have been without a quorum for `removal_timeout` at `time_ms`.
+pub fn may_lack_quorum(run: &Run, daemon: u32, time_ms: u32) -> bool {
+    // The generation outlasts a short outage in which every daemon keeps its state.
+    let may_end_generation = |fault: &Fault| {
+        let is_recent = fault.scheduled_ms <= time_ms
+            && run.has_outage(fault.scheduled_ms, fault.end_ms)
+            && fault.end_ms + 2 * REPORT_TIMEOUT_MS >= time_ms;
+        is_recent
+            && (matches!(fault.action, Action::Kill | Action::Stop) || has_long_isolation(run, fault.daemon, time_ms))
+    };
+    has_long_isolation(run, daemon, time_ms)
+        || (run.has_outage(time_ms, time_ms)
+            && run.list_all_faults().any(may_end_generation)
+            && find_cluster_stop(run, time_ms).is_none())
 }
 
 fn is_ending_explained(run: &Run, connection: &Connection, ending: Ending) -> bool {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use ordercast::NoticeReason;
 
 use super::Run;
+use super::failures::may_lack_quorum;
 use super::run::{Connection, Event, REMOVAL_TIMEOUT_MS};
 use crate::history::Ending;
 use crate::promise::{Violation, build_violation};
@@ -50,8 +51,9 @@ fn is_suffix_promised(run: &Run, connection: &Connection) -> bool {
         Some(Ending::Survived | Ending::Notice(NoticeReason::DaemonStopped)) => true,
         _ if connection.is_flushed => true,
         Some(Ending::Closed) => {
-            !run.has_outage(start_ms, end_ms)
-                && faults.all(|fault| fault.action == Action::Stop || fault.action.is_degradation())
+            let mut times_ms = (connection.end_ms..=end_ms + REMOVAL_TIMEOUT_MS).step_by(1000);
+            faults.all(|fault| fault.action != Action::Kill)
+                && !times_ms.any(|time_ms| may_lack_quorum(run, connection.daemon, time_ms))
         }
         _ => false,
     }

@@ -1,6 +1,6 @@
 //! Tells the checker what the histories do not show: the faults and the cluster's limits.
 
-use ordercast_checker::{Fault, FaultKind, Scenario};
+use ordercast_checker::{Fault, FaultKind, RetentionOverflow, Scenario};
 
 use crate::cluster::format_daemon_name;
 use crate::fault_record::FaultRecord;
@@ -33,7 +33,7 @@ pub fn build_scenario(results: &[HostResult], plan: &Plan, faults: &[FaultRecord
         tolerated_failure_count: count_tolerated_failures(run, faults, defaults.recovery_timeout_ns),
         faults: faults.iter().filter_map(convert_fault).collect(),
         removal_timeout_ns: run.removal_timeout_ns,
-        may_exceed_retention: faults.iter().any(|record| may_exceed_retention(run, plan, record)),
+        retention_overflows: faults.iter().filter_map(|record| find_retention_overflow(run, plan, record)).collect(),
         liveness_timeout_ns: run.workload.liveness_timeout_s.map(|timeout_s| (timeout_s * 1e9) as u64),
         reformation_count: Some(reformation_count),
         clock_error_ns: 2 * results.iter().map(|result| result.conditions.clock_error_ns).max().unwrap_or(0),
@@ -68,15 +68,17 @@ fn convert_fault(record: &FaultRecord) -> Option<Fault> {
     Some(Fault { kind, daemon_names, start_ns, end_ns: record.end_ns })
 }
 
-/// Whether the messages for the fault's daemons, at the mean rate, fill half of the retention limit before it ends.
-fn may_exceed_retention(run: &RunParameters, plan: &Plan, record: &FaultRecord) -> bool {
+/// Returns the part of a fault in which the messages for its daemons, at the mean rate, exceed half of the retention limit.
+fn find_retention_overflow(run: &RunParameters, plan: &Plan, record: &FaultRecord) -> Option<RetentionOverflow> {
     let workload = &run.workload;
-    let Some(end_ns) = record.end_ns.filter(|_| !record.fault.action.ends_connections()) else { return false };
+    let Fault { daemon_names, .. } = convert_fault(record).filter(|_| !record.fault.action.ends_connections())?;
     let safe_share: f64 = workload.group_classes.iter().map(|class| class.traffic_share * class.safe_share).sum();
     let delivery_rate = plan.estimate_delivery_rate() * record.targets.len() as f64 / workload.daemon_count as f64;
     let message_rate = (delivery_rate + workload.message_rate * safe_share).min(workload.message_rate);
     let ranges = &workload.payload_bytes;
     let weighted_bytes: f64 = ranges.iter().map(|range| range.weight * (range.min + range.max) as f64 / 2.0).sum();
     let mean_bytes = weighted_bytes / ranges.iter().map(|range| range.weight).sum::<f64>();
-    message_rate * mean_bytes * (end_ns - record.start_ns) as f64 / 1e9 > run.retention_bytes as f64 / 2.0
+    let fill_ns = 1e9 * run.retention_bytes as f64 / 2.0 / (message_rate * mean_bytes);
+    let period_ns = record.start_ns.saturating_add(fill_ns as u64)..record.end_ns.unwrap_or(u64::MAX);
+    (!period_ns.is_empty()).then_some(RetentionOverflow { daemon_names, period_ns })
 }

@@ -1,12 +1,12 @@
 //! For each predicate, a history that passes, and the same history with one defect that fails the predicate.
 
-use ordercast_checker::{End, FaultKind};
+use ordercast_checker::{End, FaultKind, RetentionOverflow};
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service::{Agreed, Safe};
 
 use crate::history::{Item, SentMessage};
-use crate::model::{DAEMON_COUNT, Model, SECOND_NS};
+use crate::model::{DAEMON_COUNT, Model, SECOND_NS, format_daemon_name};
 
 /// Runs `build` without and with its defect. Connections 0, 1 and 2, on those daemons, are members of group `a`.
 #[track_caller]
@@ -101,6 +101,15 @@ fn pause_daemon(model: &mut Model, daemon: usize, suspension_count: usize) {
     }
 }
 
+const REMOVAL_NOTICE: End = End::Notice(NoticeReason::DaemonRemoved);
+
+/// Ends connection 0 after a fault of its daemon that lasts `removal_timeout`.
+fn end_after_fault(model: &mut Model, kind: FaultKind, end: End) {
+    model.start_fault(kind, &[0]);
+    model.end_fault(10 * SECOND_NS);
+    model.end_connection(0, end, ViewCause::DaemonFailed);
+}
+
 fn send_safe_during_fault(model: &mut Model, kind: FaultKind, daemon: usize, is_suspended: bool) {
     model.join_group(0, DAEMON_GROUP);
     model.start_fault(kind, &[daemon]);
@@ -121,6 +130,7 @@ fn alternate_generations(model: &mut Model, delay_ns: u64, restart_ns: Option<u6
         model.send_message(0, Agreed, &["a"]);
     }
     model.start_fault(FaultKind::Degraded, &[0, 1, 2]);
+    model.time_ns += 10 * SECOND_NS;
     model.end_daemon_connections(&[0, 1, 2], End::Notice(NoticeReason::NoQuorum));
     model.time_ns = start_ns + SECOND_NS / 10;
     model.start_generation();
@@ -244,10 +254,21 @@ define_tests! {
     rejects_message_lost_at_daemon_stop("P4.6", |model, _| {
         let position = model.send_message(0, Agreed, &["a"]);
         model.start_fault(FaultKind::Stop, &[0]);
-        model.submit_message(0, Agreed, &["a"], false);
         model.end_daemon_connections(&[0], End::Notice(NoticeReason::DaemonStopped));
         model.order_daemon_views(0, ViewCause::DaemonStopped);
     } => remove_event_everywhere(model, position));
+    rejects_loss_of_message_accepted_during_daemon_stop("P4.6", |model, _| {
+        model.start_fault(FaultKind::Stop, &[0]);
+        let position = model.send_message(0, Agreed, &["a"]);
+        model.end_connection(0, End::Notice(NoticeReason::DaemonStopped), ViewCause::DaemonStopped);
+    } => remove_event_everywhere(model, position));
+    rejects_message_lost_at_client_exit_before_short_pause("P4.6", |model, has_defect| {
+        let sender = model.open_connection(3);
+        model.submit_message(sender, Agreed, &["a"], false);
+        model.push_item(sender, Item::End(End::Closed));
+        model.start_fault(FaultKind::Pause, &[3]);
+        model.end_fault(if has_defect { 2 } else { 11 } * SECOND_NS);
+    });
     rejects_stop_notice_after_loss_in_partition("P4.6", |model, has_defect| {
         model.start_fault(FaultKind::Partition, &[0]);
         model.submit_message(0, Agreed, &["a"], false);
@@ -285,6 +306,12 @@ define_tests! {
         let end = if has_defect { End::ConnectionLost } else { End::Notice(NoticeReason::DaemonStopped) };
         model.end_connection(0, end, ViewCause::DaemonStopped);
     });
+    rejects_close_without_notice_after_payload_loss("P6.1", |model, has_defect| {
+        end_after_fault(model, FaultKind::PayloadLoss, if has_defect { End::ConnectionLost } else { REMOVAL_NOTICE });
+    });
+    rejects_close_without_notice_after_divergence("P6.1", |model, has_defect| {
+        end_after_fault(model, FaultKind::Divergence, if has_defect { End::ConnectionLost } else { REMOVAL_NOTICE });
+    });
     rejects_event_after_notice("P6.1", |model, _| {
         model.clients[0].is_slow_reader = true;
         model.send_message(1, Agreed, &["a"]);
@@ -301,6 +328,7 @@ define_tests! {
     });
     rejects_unreported_permanent_pause("P6.3", |model, has_defect| {
         model.start_fault(FaultKind::Pause, &[0]);
+        model.time_ns += 10 * SECOND_NS;
         let end = if has_defect { End::DrainTimeout } else { End::DaemonSilent };
         model.end_connection(0, end, ViewCause::DaemonFailed);
     });
@@ -423,6 +451,32 @@ define_tests! {
         model.start_fault(FaultKind::Pause, &[0]);
         model.end_fault(if has_defect { 2 } else { 11 } * SECOND_NS);
         model.end_connection(0, End::Notice(NoticeReason::DaemonRemoved), ViewCause::DaemonFailed);
+    });
+    rejects_disconnect_for_retention_overflow_of_another_daemon("P10.2", |model, has_defect| {
+        pause_daemon(model, 0, 0);
+        let daemon_names = vec![format_daemon_name(usize::from(has_defect))];
+        model.scenario.retention_overflows.push(RetentionOverflow { daemon_names, period_ns: 0..model.time_ns });
+        model.end_connection(0, REMOVAL_NOTICE, ViewCause::DaemonFailed);
+    });
+    rejects_disconnect_long_after_outage("P10.2", |model, has_defect| {
+        model.start_fault(FaultKind::Degraded, &[0]);
+        model.end_fault(11 * SECOND_NS);
+        model.time_ns += if has_defect { 13 } else { 1 } * SECOND_NS;
+        model.end_connection(0, REMOVAL_NOTICE, ViewCause::DaemonFailed);
+    });
+    rejects_disconnect_early_in_long_partition("P10.2", |model, has_defect| {
+        model.start_fault(FaultKind::Partition, &[0]);
+        model.time_ns += if has_defect { 5 } else { 10 } * SECOND_NS;
+        model.end_connection(0, End::Notice(NoticeReason::NoQuorum), ViewCause::DaemonFailed);
+    });
+    rejects_lost_quorum_after_payload_loss("P10.2", |model, has_defect| {
+        let end = if has_defect { End::Notice(NoticeReason::NoQuorum) } else { REMOVAL_NOTICE };
+        end_after_fault(model, FaultKind::PayloadLoss, end);
+    });
+    rejects_lost_generation_after_short_pause_of_majority("P10.2", |model, has_defect| {
+        model.start_fault(FaultKind::Pause, &[0, 3, 4]);
+        model.end_fault(if has_defect { 2 } else { 11 } * SECOND_NS);
+        model.end_daemon_connections(&[0, 1, 2], End::Notice(NoticeReason::NoQuorum));
     });
     rejects_second_suspension("P10.3", |model, has_defect| {
         model.join_group(0, DAEMON_GROUP);
