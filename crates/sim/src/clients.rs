@@ -41,6 +41,8 @@ pub(crate) struct Connection {
     send_count: u32,
     /// Whether a message to its direct address was accepted.
     is_addressed: bool,
+    /// Whether that happened before its daemon's admission.
+    is_addressed_early: bool,
     /// The active daemons according to this connection's views of `$daemons`. Empty while it is not a member.
     active_hosts: Vec<HostIndex>,
 }
@@ -125,6 +127,7 @@ impl Clients {
             is_unrecorded: false,
             send_count: 0,
             is_addressed: false,
+            is_addressed_early: false,
             active_hosts: Vec::new(),
         });
         Ok(index)
@@ -217,7 +220,11 @@ impl Clients {
     pub fn observe_event(&mut self, host: HostIndex, event: &Event) {
         match *event {
             Event::Admission { generation } => {
-                (self.generations[host], self.has_seen_quorum[host]) = (generation, false)
+                (self.generations[host], self.has_seen_quorum[host]) = (generation, false);
+                for index in self.list_open_connections(host) {
+                    let connection = &mut self.connections[index];
+                    connection.is_addressed_early = connection.is_addressed;
+                }
             }
             Event::QuorumChange { has_quorum: true } | Event::StateRollback => self.has_seen_quorum[host] = true,
             _ => {}
@@ -237,7 +244,7 @@ impl Clients {
         let reason = if self.overflowed.contains(&index) { NoticeReason::SlowReader } else { reason };
         // The daemon closes a connection that has missed a direct message before the admission, as its client could.
         let is_closed = reason == NoticeReason::DaemonRemoved
-            && self.connections[index].is_addressed
+            && self.connections[index].is_addressed_early
             && !self.has_seen_quorum[host];
         self.end_connection(now, index, if is_closed { End::Closed } else { End::Notice(reason) });
     }

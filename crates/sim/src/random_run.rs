@@ -63,7 +63,7 @@ pub fn run_seed_with_bulk_clients(seed: u64, has_bulk_clients: bool, trace_level
     schedule.inject_noise(&mut simulation.cluster);
     if draw_chance(rng, 0.1) {
         let host = rng.usize(..simulation.cluster.hosts.len());
-        // `Scenario::may_exceed_retention` derives from the common value.
+        // `build_scenario` accepts a removal for the retention limit only if the common value is low.
         let tuning = &mut simulation.cluster.get_config_mut(host).tuning;
         *tuning = Tuning { retention_bytes: tuning.retention_bytes, ..draw_tuning(rng) };
     }
