@@ -209,6 +209,33 @@ fn generation_with_a_shorter_timeout_waits_for_the_lease_on_a_host_with_a_longer
     assert_eq!(simulation.cluster.get_status(2).settings.suspicion_timeout, SHORT_TIMEOUT);
 }
 
+/// As above, but the other generation exists, so the host must not count for the replaced one at any time.
+#[test]
+fn replaced_generation_with_a_shorter_timeout_orders_nothing_with_a_host_of_its_successor() {
+    let mut parameters = build_ring_parameters(3, 1);
+    parameters.settings.commit_copies = 1;
+    let mut simulation = Simulation::new(parameters);
+    [1, 2].into_iter().for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.wait_until_formed();
+    assert_eq!(simulation.cluster.list_ring_members(), [1]);
+    // Host 1 keeps that generation through a pause, while hosts 0 and 2 found one with the longer timeout.
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![1]));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![1]));
+    [0, 2].into_iter().for_each(|host| reload_timeout(&mut simulation.cluster, host, [LONG_TIMEOUT; 2]).unwrap());
+    simulation.cluster.restart_daemons(&[0, 2]);
+    simulation.run_for(20 * LONG_TIMEOUT);
+    assert_eq!(simulation.cluster.get_upstream(2), Some(0));
+    simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+    [partition, pause].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+    simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.restart_daemons(&[2]);
+    let sender = simulation.cluster.connect_client(1, "sender").unwrap();
+    simulation.wait_until("host 2 joins", SECOND, |cluster| cluster.get_upstream(2) == Some(1));
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+    simulation.wait_until("the sender has a notice", 40 * LONG_TIMEOUT, |cluster| !cluster.is_open(sender));
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 1, "the replaced generation has ordered");
+}
+
 #[test]
 fn daemon_with_a_far_longer_timeout_extends_only_its_own_wait() {
     let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
