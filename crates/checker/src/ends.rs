@@ -36,8 +36,8 @@ fn find_end_problem(
     let (info, daemon_key) = (&history.infos[index], history.connections[index].daemon_key);
     // A client can observe a fault before the fault's start is recorded.
     let lifetime = info.open_ns..info.end_ns.saturating_add(faults.scenario.recovery_timeout_ns);
-    // Only a slow reader can learn of its end more than `removal_timeout` after the cause.
-    let max_delay_ns = if info.is_slow_reader { NEVER } else { faults.scenario.removal_timeout_ns };
+    // Only a slow reader can learn of its end more than the documented 2 × `removal_timeout` after the cause.
+    let max_delay_ns = if info.is_slow_reader { NEVER } else { faults.scenario.removal_timeout_ns.saturating_mul(2) };
     let cause_period = info.open_ns.max(info.end_ns.saturating_sub(max_delay_ns))..lifetime.end;
     let list_faults = || faults.list_faults(daemon_key, lifetime.clone());
     let has_fault = |kind| list_faults().any(|fault| fault.kind == kind && fault.end_ns >= info.open_ns);

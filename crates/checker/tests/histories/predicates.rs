@@ -461,7 +461,7 @@ define_tests! {
     rejects_disconnect_long_after_outage("P10.2", |model, has_defect| {
         model.start_fault(FaultKind::Degraded, &[0]);
         model.end_fault(11 * SECOND_NS);
-        model.time_ns += if has_defect { 13 } else { 1 } * SECOND_NS;
+        model.time_ns += if has_defect { 23 } else { 21 } * SECOND_NS;
         model.end_connection(0, REMOVAL_NOTICE, ViewCause::DaemonFailed);
     });
     rejects_disconnect_early_in_long_partition("P10.2", |model, has_defect| {

@@ -86,7 +86,7 @@ fn stalls_of_every_host_suspend_no_daemon() {
 
 /// Bug 419. A daemon that awaits a payload of the paused holders is suspended.
 #[test]
-#[should_panic(expected = "suspended or excluded")]
+#[should_panic(expected = "suspends another daemon")]
 fn pause_of_holders_suspends_no_other_daemon() {
     let mut parameters = build_ring_parameters(24, 3);
     parameters.tuning.replica_count = Some(12);
