@@ -1,0 +1,21 @@
+# The faults that explain a disconnect or a lost send
+
+A review (a model) of 1f108d6 listed the excuses in the history checker and the audit. These were narrowed, each with a history that now fails.
+
+| Before | Now | History |
+| --- | --- | --- |
+| With a low `retention_bytes`, any fault explained a removal | Only an overflow of that daemon, during its outage | `rejects_disconnect_for_retention_overflow_of_another_daemon` |
+| A long outage explained a disconnect at any time of the connection | Only once it has lasted `removal_timeout`, and for 2 × `removal_timeout` after its end | `rejects_disconnect_early_in_long_partition`, `rejects_disconnect_long_after_outage` |
+| Too many failed daemons explained a lost generation | Only if one has lost its state. The simulator tolerates any minority of leaves | `rejects_lost_generation_after_short_pause_of_majority` |
+| Any fault after a close, or a stop in progress, explained a lost send | Only a loss of state or a long outage, and nothing with `daemon_stopped` | `rejects_message_lost_at_client_exit_before_short_pause`, `rejects_loss_of_message_accepted_during_daemon_stop` |
+| A divergence or a lost payload counted as a restore | They explain only `daemon_removed` | `rejects_close_without_notice_after_divergence`, `rejects_close_without_notice_after_payload_loss`, `rejects_lost_quorum_after_payload_loss` |
+| The audit accepted lost sends of a closed connection near any pause | Only near a crash or a loss of quorum | `short_pause_explains_no_lost_send_of_a_closed_connection` |
+| The audit added up separate faults | Only those less than 2 s apart | `removal_needs_an_uninterrupted_isolation_of_removal_timeout` |
+| The audit accepted any notice near an outage of a majority | Only after a crash, a stop or a long isolation | `short_pause_of_a_majority_explains_no_disconnect` |
+
+The simulator also accepts `daemon_removed` for an early connection only if the direct message was sent before the admission. That rule has no failing history.
+
+**Wrong guess:** that a notice follows its outage within one `removal_timeout`. In seed 43, two members of a replaced generation resumed together, and waited for 1.7.
+
+**Not narrowed.** A mild link fault that lasts `removal_timeout` still counts as an outage. The simulator still derives the ring's tolerance from its size at the time of the fault.
+The audit's outages still excuse suspensions and missed liveness.
