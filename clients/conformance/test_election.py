@@ -1,11 +1,13 @@
 """Leader election in each client. The rival uses the other language, so that the two implementations must agree."""
 
+import socket
 import struct
 import time
 from contextlib import suppress
 
 import ordercast
 import pytest
+from ordercast import _codec
 
 from support import TIMEOUT, Candidate, ClientError, wait_until
 
@@ -215,3 +217,38 @@ def test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead(start_cl
             observer.receive(TIMEOUT)
         cluster.restart_daemon(0)
         run_candidate()
+
+
+@pytest.mark.parametrize(
+    ("request_names", "expected_names"),
+    [
+        (["claim", "agreed"], ["agreed", "claim"]),
+        (["claim", "leave_other", "agreed"], ["agreed", "claim"]),
+        (["claim", "leave", "join"], []),
+        (["safe", "claim", "agreed"], ["safe", "claim", "agreed"]),
+    ],
+)
+def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluster, request_names, expected_names):
+    (socket_path,) = start_cluster().socket_paths
+    claim = struct.pack("<QI", FUTURE_TOKEN, 300)
+    frames = {
+        "join": _codec.encode_group_request(_codec.JOIN, GROUP),
+        "leave": _codec.encode_group_request(_codec.LEAVE, GROUP),
+        "leave_other": _codec.encode_group_request(_codec.LEAVE, "other#election"),
+        "claim": _codec.encode_send(ordercast.Service.SAFE, GROUP, claim),
+        "agreed": _codec.encode_send(ordercast.Service.AGREED, GROUP, b"agreed"),
+        "safe": _codec.encode_send(ordercast.Service.SAFE, GROUP, b"safe"),
+        "end": _codec.encode_send(ordercast.Service.SAFE, GROUP, b"end"),
+    }
+    with ordercast.connect(socket_path) as observer, socket.socket(socket.AF_UNIX) as candidate:
+        observer.join(GROUP)
+        observer.flush(TIMEOUT)
+        candidate.connect(str(socket_path))
+        candidate.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
+        candidate.recv(1)
+        # After one write, the requests are ordered before any acknowledgement of the claim.
+        candidate.sendall(b"".join(frames[name] for name in ["join", *request_names, "end"]))
+        events = iter(lambda: observer.receive(TIMEOUT), None)
+        payloads = (event.payload for event in events if type(event) is ordercast.Message)
+        names = ["claim" if payload == claim else payload.decode() for payload in iter(payloads.__next__, b"end")]
+    assert names == expected_names

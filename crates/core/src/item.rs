@@ -31,6 +31,8 @@ pub(crate) const SAFE_RELEASE_ITEM: u8 = 0x83;
 pub(crate) const CLUSTER_ITEM: u8 = 0x84;
 /// A connection id and a group name. The join exceeded `max_group_table_bytes`. Its [`ORDERED_ITEM`] follows.
 pub(crate) const JOIN_REFUSED_ITEM: u8 = 0x85;
+/// Like [`SAFE_RELEASE_ITEM`], for a claim whose request is already confirmed.
+pub(crate) const CLAIM_RELEASE_ITEM: u8 = 0x86;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QuorumState {

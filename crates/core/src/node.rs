@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ordercast_wire::event::{NoticeReason, ViewCause};
-use ordercast_wire::request::Request;
+use ordercast_wire::request::{Content, Request};
 
 use crate::admission::Admission;
 use crate::context::Context;
@@ -17,6 +17,7 @@ use crate::host_change::{HostChangeError, find_mismatch};
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase, Presence};
 use crate::placement::compute_replica_count;
+use crate::record::RecordType;
 use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
@@ -205,11 +206,26 @@ impl Node {
     /// Queues a request, even if the send buffer is full. [`Output::confirm_request`] follows for each `Ok`, in order.
     /// Only a join can fail.
     pub fn submit_request(&mut self, client: ClientKey, request: Request<'_>) -> Result<(), JoinError> {
+        self.queue_request(client, request, RecordType::Message)
+    }
+
+    /// Queues a safe claim like a send, but later requests may overtake it. It is confirmed before its delivery, which
+    /// happens only if the connection stays a member of its group until then.
+    pub fn submit_claim(&mut self, client: ClientKey, content: Content<'_>) {
+        self.queue_request(client, Request::Send(content), RecordType::Claim).expect("only a join can fail");
+    }
+
+    fn queue_request(
+        &mut self,
+        client: ClientKey,
+        request: Request<'_>,
+        send_type: RecordType,
+    ) -> Result<(), JoinError> {
         let delivery = match &self.lifecycle.phase {
             Phase::Participating(participant) => Some(&participant.delivery),
             _ => None,
         };
-        self.lifecycle.clients.submit_request(&self.config, client, request, delivery)
+        self.lifecycle.clients.submit_request(&self.config, client, request, send_type, delivery)
     }
 
     /// Returns at least the fencing token of each claim to `group` that precedes an event that this daemon has delivered.

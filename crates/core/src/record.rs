@@ -48,6 +48,8 @@ pub(crate) enum RecordType {
     Descriptors,
     /// A `ProposalRecord`.
     SettingsProposal,
+    /// Like `Message`, for a safe claim that the connection's later requests may overtake.
+    Claim,
 }
 
 impl RecordType {

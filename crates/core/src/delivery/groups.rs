@@ -135,6 +135,7 @@ impl Groups {
         output: &mut dyn Output,
         clients: &mut Clients,
         frame: &[u8],
+        confirms_request: bool,
     ) -> Result<usize, Malformed> {
         let route = Route::decode(frame.get(MESSAGE_BODY_OFFSET..).ok_or(Malformed)?)?;
         let mut selected = SmallVec::<[ClientKey; 32]>::new();
@@ -159,7 +160,7 @@ impl Groups {
             selected.dedup();
         }
         selected.iter().for_each(|&client| output.deliver_frame(client, frame));
-        if clients.is_local(route.sender_id) {
+        if confirms_request && clients.is_local(route.sender_id) {
             clients.confirm_request(output, route.sender_id);
         }
         Ok(selected.len())

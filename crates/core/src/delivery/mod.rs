@@ -21,8 +21,8 @@ use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::item::StopState;
 use crate::item::{
-    CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState, RingState,
-    SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
+    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState,
+    RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::rollback::Watermark;
@@ -251,11 +251,13 @@ impl Delivery {
         (self.position, clients.position, clients.origin.position) = (position, position, position);
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
-            MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame),
+            MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame, true),
             VIEW_FRAME => return self.groups.deliver_view(context.output, clients, frame),
-            SAFE_RELEASE_ITEM => {
+            SAFE_RELEASE_ITEM | CLAIM_RELEASE_ITEM => {
                 self.safe_payloads.build_message(reader.read_u64()?, position, &mut self.frame_buffer)?;
-                let recipient_count = self.groups.deliver_message(context.output, clients, &self.frame_buffer)?;
+                let confirms_request = item_type == SAFE_RELEASE_ITEM;
+                let recipient_count =
+                    self.groups.deliver_message(context.output, clients, &self.frame_buffer, confirms_request)?;
                 return Ok((1 + recipient_count) * (1 + self.frame_buffer.len() / BYTES_PER_WORK_UNIT));
             }
             SAFE_PAYLOAD_ITEM => self.safe_payloads.store_payload(reader.read_u64()?, reader.read_u64()?, reader.0),

@@ -73,7 +73,7 @@ impl Sequencer {
         let count_dense = |name: &[u8]| self.large_groups.get_size(name).local_count;
         Ok(match RecordType::decode(record_type)? {
             RecordType::FirstFragment | RecordType::Fragment => FanOut { is_fragment: true, ..FanOut::default() },
-            RecordType::Message => {
+            RecordType::Message | RecordType::Claim => {
                 let route = Route::decode(body)?;
                 let delivery_count = match route.count_groups() {
                     1 if !self.large_groups.has_dense_groups() => 0,

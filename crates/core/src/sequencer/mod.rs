@@ -296,6 +296,14 @@ impl Sequencer {
     /// Orders a connection's record now, unless it is safe or must wait behind a safe message of that connection.
     fn apply_client_record(&mut self, origin: Slot, record_type: RecordType, body: Bytes) -> Result<(), Malformed> {
         let (connection_id, _) = split_member(&body)?;
+        let record_type = match record_type {
+            RecordType::Claim if self.safe.has_waiting_records(origin, connection_id) => RecordType::Message,
+            RecordType::Claim => {
+                self.defer_claim(origin, connection_id, body);
+                return Ok(());
+            }
+            _ => record_type,
+        };
         let is_safe = record_type == RecordType::Message && Route::decode(&body)?.is_safe;
         if is_safe || self.safe.has_waiting_records(origin, connection_id) {
             self.defer_record(origin, connection_id, record_type, body, is_safe);
@@ -329,7 +337,11 @@ impl Sequencer {
                 }
             }
             RecordType::Join => self.apply_join(origin, connection_id, encoded_member, reader)?,
-            RecordType::Leave => self.leave_group(origin, connection_id, reader.read_name("group name")?),
+            RecordType::Leave => {
+                let name = reader.read_name("group name")?;
+                self.safe.discard_claims(origin, connection_id, name);
+                self.leave_group(origin, connection_id, name);
+            }
             _ => return Err(Malformed),
         }
         self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));

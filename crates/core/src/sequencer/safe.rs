@@ -1,17 +1,20 @@
 //! Safe messages: the payload goes to every daemon at once, and the message takes its position when all active daemons
 //! have acknowledged that. Only later records of the same connection wait behind it.
+//!
+//! Nothing waits behind a claim, because its connection's renewals in other elections would expire there.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
+use ordercast_wire::lease::GROUP_SUFFIX;
 use serde::{Deserialize, Serialize};
 
 use super::{Sequencer, TokenTable};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
-use crate::item::{ClusterItem, SAFE_PAYLOAD_ITEM};
+use crate::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
 use crate::record::RecordType;
 use crate::routing::Route;
 
@@ -24,6 +27,8 @@ struct UnreleasedMessage {
     origin: Slot,
     connection_id: u64,
     body: Bytes,
+    /// Whether it is a claim without an entry in `waiting_records`. Its request is then already confirmed.
+    is_detached: bool,
 }
 
 /// A connection's record behind one of its safe messages.
@@ -82,6 +87,19 @@ impl SafeMessages {
         ranges.reduce(|first, second| *first.start().min(second.start())..=*first.end().max(second.end()))
     }
 
+    /// After a new join of `group`, the candidate would take an earlier claim for its pending one.
+    pub(super) fn discard_claims(&mut self, origin: Slot, connection_id: u64, group: &str) {
+        if group.ends_with(GROUP_SUFFIX) {
+            self.unreleased.retain(|message| {
+                let is_own_claim =
+                    message.is_detached && (message.origin, message.connection_id) == (origin, connection_id);
+                !is_own_claim
+                    || Route::decode(&message.body)
+                        .is_ok_and(|route| route.iterate_names().all(|name| name != group.as_bytes()))
+            });
+        }
+    }
+
     pub(super) fn discard_origin(&mut self, slot: Slot, incarnation: u64) {
         self.unacknowledged.retain(|&(_, origin)| origin != slot);
         self.unreleased.retain(|message| message.origin != slot);
@@ -103,6 +121,26 @@ impl Sequencer {
             return self.safe.push_waiting_record(origin, connection_id, WaitingRecord::Inline(record_type, body));
         }
         self.safe.waiting_records.entry((origin, connection_id)).or_default().push_back(Vec::new());
+        self.emit_safe_payload(origin, connection_id, body, false);
+    }
+
+    /// Confirms the request now, so that the connection's later requests can be ordered and confirmed before the release.
+    pub(super) fn defer_claim(&mut self, origin: Slot, connection_id: u64, body: Bytes) {
+        self.emit_safe_payload(origin, connection_id, body, true);
+        self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
+    }
+
+    /// Does nothing if the sender's disconnect has overtaken the claim.
+    fn release_claim(&mut self, origin: Slot, connection_id: u64, id: u64, body: &[u8]) {
+        let Ok(route) = Route::decode(body) else { return };
+        let Some(groups) = self.connections.get(&(origin, connection_id)) else { return };
+        if route.iterate_names().flat_map(str::from_utf8).any(|name| groups.contains(name)) {
+            let destinations = self.address_message(route);
+            self.emit_item(CLAIM_RELEASE_ITEM, &[id], Bytes::new(), destinations);
+        }
+    }
+
+    fn emit_safe_payload(&mut self, origin: Slot, connection_id: u64, body: Bytes, is_detached: bool) {
         self.record_claim(&body);
         let id = self.position + 1;
         debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
@@ -112,6 +150,7 @@ impl Sequencer {
             origin,
             connection_id,
             body: body.clone(),
+            is_detached,
         });
         self.emit_item(SAFE_PAYLOAD_ITEM, &[id, self.safe.unreleased[0].id], body, self.all_daemons.clone());
     }
@@ -141,10 +180,19 @@ impl Sequencer {
         while self.has_quorum
             && self.safe.unreleased.front().is_some_and(|message| message.required_position <= self.acked_floor)
         {
-            let Some(UnreleasedMessage { id, origin, connection_id, body, .. }) = self.safe.unreleased.pop_front()
+            let Some(UnreleasedMessage { id, origin, connection_id, body, is_detached, .. }) =
+                self.safe.unreleased.pop_front()
             else {
                 break;
             };
+            if self.has_departures() {
+                let names = Route::decode(&body).into_iter().flat_map(Route::iterate_names);
+                names.flat_map(str::from_utf8).for_each(|name| self.complete_departures(name));
+            }
+            if is_detached {
+                self.release_claim(origin, connection_id, id, &body);
+                continue;
+            }
             let queue = self
                 .safe
                 .waiting_records
@@ -153,10 +201,6 @@ impl Sequencer {
             let waiting_records = queue.pop_front().unwrap_or_default();
             if queue.is_empty() {
                 self.safe.waiting_records.remove(&(origin, connection_id));
-            }
-            if self.has_departures() {
-                let names = Route::decode(&body).into_iter().flat_map(Route::iterate_names);
-                names.flat_map(str::from_utf8).for_each(|name| self.complete_departures(name));
             }
             // Origins validate their records, and every member skips a malformed one alike.
             let _ = self.order_record(origin, RecordType::Message, body, Some(id));

@@ -269,11 +269,13 @@ impl Clients {
         Ok(connection_id)
     }
 
+    /// `send_type` is the record type if `request` is a send.
     pub fn submit_request(
         &mut self,
         config: &Config,
         client: ClientKey,
         request: Request,
+        send_type: RecordType,
         delivery: Option<&Delivery>,
     ) -> Result<(), JoinError> {
         let Some(&Some(connection_id)) = self.ids_by_client.get(client) else { return Ok(()) };
@@ -283,7 +285,7 @@ impl Clients {
                 if let Some(traffic) = &mut self.traffic {
                     traffic.count_send(self.caller_time, content.groups);
                 }
-                (RecordType::Message, None, content.encoded)
+                (send_type, None, content.encoded)
             }
             Request::Join(group) => {
                 if group.is_empty() || group.len() > MAX_GROUP_NAME_BYTES || group.starts_with(DIRECT_ADDRESS_PREFIX) {
@@ -322,7 +324,8 @@ impl Clients {
         self.sender_count += usize::from(!connection.has_unordered_requests());
         let header = RequestHeader {
             record_type,
-            is_safe: matches!(request, Request::Send(content) if content.service == Service::Safe),
+            is_safe: record_type == RecordType::Message
+                && matches!(request, Request::Send(content) if content.service == Service::Safe),
             cost_bytes: request.get_cost_bytes() as u32,
             charge,
             work,
@@ -439,7 +442,7 @@ impl Clients {
         self.pending_request_count -= 1;
         self.sender_count -= usize::from(!connection.has_unordered_requests());
         shrink_if_sparse(&mut connection.submitted);
-        if request.record_type != RecordType::Message {
+        if matches!(request.record_type, RecordType::Join | RecordType::Leave) {
             connection.changes.as_mut().expect("the request is a change").remove_oldest_change();
             connection.changes.take_if(|changes| changes.count_changes() == 0);
         }

@@ -177,11 +177,14 @@ impl Clients {
             return Ok(cost_bytes);
         }
         let raised_claim = access.accepts_raised_claims.then(|| raise_claim(request, node)).flatten();
-        let request = match &raised_claim {
-            Some(encoded) => Request::Send(Content::decode(encoded)?),
-            None => request,
+        let result = match &raised_claim {
+            Some(encoded) => {
+                node.submit_claim(key, Content::decode(encoded)?);
+                Ok(())
+            }
+            None => node.submit_request(key, request),
         };
-        match (request, node.submit_request(key, request)) {
+        match (request, result) {
             (Request::Send(_), result) => {
                 result.expect("only a join can fail");
                 credit.add_request(cost_bytes);
