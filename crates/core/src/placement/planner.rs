@@ -102,8 +102,11 @@ fn select_witness(context: &Context, sequencer: &Sequencer, current: &RingConfig
     }
     let hosts =
         sequencer.iterate_daemons().filter(|&(slot, _)| sequencer.is_voter(slot) && !sequencer.stops.is_stopping(slot));
-    let peers = hosts.map(|(_, daemon)| get_peer(daemon)).filter(|peer| !members.contains(peer));
-    peers.min_by_key(|&peer| Some(peer) != current.witness).or(current.witness.filter(|peer| !members.contains(peer)))
+    let peers = hosts.map(|(slot, daemon)| (slot, get_peer(daemon))).filter(|(_, peer)| !members.contains(peer));
+    peers
+        .min_by_key(|&(slot, peer)| (sequencer.suspended_daemons.contains(slot), Some(peer) != current.witness))
+        .map(|(_, peer)| peer)
+        .or(current.witness.filter(|peer| !members.contains(peer)))
 }
 
 impl Planner {
@@ -205,7 +208,7 @@ impl Planner {
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
         let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
         let candidates =
-            if can_promote { self.select_learners(context, sequencer, &members, faulty) } else { Vec::new() };
+            if can_promote { self.select_learners(context, ring, sequencer, &members, faulty) } else { Vec::new() };
         let is_follower = |peer: &Peer| {
             sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
         };
@@ -275,7 +278,8 @@ impl Planner {
         }
         let witness = select_witness(context, sequencer, &ring.config, &members);
         // A promotion would make the witness unnecessary.
-        let has_new_witness = witness != ring.config.witness && !results.failed.is_empty() && self.transfers.is_empty();
+        let has_no_candidate = !results.failed.is_empty() || (can_promote && candidates.is_empty());
+        let has_new_witness = witness != ring.config.witness && has_no_candidate && self.transfers.is_empty();
         let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
         let reason = match fault {
             Some((peer, reason)) if !members.contains(&peer) => {
@@ -391,11 +395,23 @@ impl Planner {
         ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
     }
 
+    /// Returns whether the sole member has waited so long for a successor that a `leaf_only` daemon must take over. The
+    /// generation would otherwise end, and such a daemon would found the next one.
+    fn accepts_leaf_only(&self, context: &Context, ring: &Ring, sequencer: &Sequencer) -> bool {
+        ring.get_member_count() == 1
+            && sequencer.stops.is_minority()
+            && self
+                .stopping_since
+                .is_some_and(|since| context.now - since > context.config.settings.removal_timeout / 2)
+    }
+
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer) {
-        let now = context.now;
+        let (now, accepts_leaf_only) = (context.now, self.accepts_leaf_only(context, ring, sequencer));
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
-            if !sequencer.is_eligible(slot) || (self.is_adding_followers && !sequencer.is_promotable_leaf(slot)) {
+            if !sequencer.can_have_role(slot, accepts_leaf_only)
+                || (self.is_adding_followers && !sequencer.is_promotable_leaf(slot))
+            {
                 return false;
             }
             let has_expired = now - transfer.progress_at.unwrap_or(transfer.started_at)
@@ -438,6 +454,7 @@ impl Planner {
     fn select_learners(
         &self,
         context: &Context,
+        ring: &Ring,
         sequencer: &Sequencer,
         members: &[Peer],
         faulty: Option<Peer>,
@@ -449,16 +466,20 @@ impl Planner {
         let member_count = chosen.len() - self.transfers.len();
         let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
 
+        let accepts_leaf_only = chosen.is_empty() && self.accepts_leaf_only(context, ring, sequencer);
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
             .filter(|&(slot, daemon)| {
                 let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
-                sequencer.is_voter(slot) && sequencer.is_eligible(slot) && !is_member
+                sequencer.is_voter(slot) && sequencer.can_have_role(slot, accepts_leaf_only) && !is_member
             })
             .filter(|(_, daemon)| {
                 self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
             })
             .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
             .collect();
+        if candidates.iter().any(|&(slot, _)| sequencer.is_eligible(slot)) {
+            candidates.retain(|&(slot, _)| sequencer.is_eligible(slot));
+        }
         let mut affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
         affected_domains.extend(faulty.map(|peer| get_domain(sequencer, peer)));
         let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
@@ -494,6 +515,9 @@ impl Planner {
                 break;
             }
             chosen.push(get_peer(daemon));
+            if daemon.identity.is_leaf_only {
+                break;
+            }
             *counts.entry(&daemon.identity.failure_domain).or_default() += 1;
         }
         chosen.split_off(member_count + self.transfers.len())

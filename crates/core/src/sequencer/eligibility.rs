@@ -10,8 +10,15 @@ impl Sequencer {
     /// independent of suspensions and of the daemon's present role.
     #[inline]
     pub fn is_eligible(&self, slot: Slot) -> bool {
+        self.can_have_role(slot, false)
+    }
+
+    /// Like [`Self::is_eligible`], but ignores `leaf_only` if `accepts_leaf_only`.
+    #[inline]
+    pub fn can_have_role(&self, slot: Slot, accepts_leaf_only: bool) -> bool {
         !self.stops.is_stopping(slot)
-            && (self.find_daemon(slot))
-                .is_some_and(|daemon| daemon.is_configured && !daemon.is_stopping && !daemon.identity.is_leaf_only)
+            && self.find_daemon(slot).is_some_and(|daemon| {
+                daemon.is_configured && !daemon.is_stopping && (accepts_leaf_only || !daemon.identity.is_leaf_only)
+            })
     }
 }

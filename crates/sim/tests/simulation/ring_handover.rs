@@ -153,6 +153,57 @@ fn members_restart_together_while_all_other_hosts_are_leaf_only() {
     assert_generation_survives(loaded, &[members, leaves].concat());
 }
 
+/// Restarts `hosts` gracefully, one at a time, with `leaf_only`.
+fn restart_as_leaf_only(simulation: &mut Simulation, hosts: &[HostIndex]) {
+    for &host in hosts {
+        let stop = simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+        wait_for_exits(simulation, &[host], 12 * SECOND);
+        simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true;
+        simulation.cluster.heal_fault(stop);
+        simulation.wait_until_formed();
+        simulation.run_for(2 * SECOND);
+    }
+}
+
+#[test]
+fn restarted_leaf_only_host_becomes_the_witness() {
+    for crashed_index in 0..2 {
+        let mut loaded = LoadedCluster::start_default(build_parameters(3));
+        let (crashed, witness) = (loaded.ring[crashed_index], loaded.ring[2]);
+        restart_as_leaf_only(&mut loaded.simulation, &[witness]);
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![crashed]));
+        assert_generation_survives(loaded, &[crashed, witness]);
+    }
+}
+
+#[test]
+fn leaf_only_host_replaces_a_crashed_witness() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(5));
+    let ring = loaded.ring.clone();
+    restart_as_leaf_only(&mut loaded.simulation, &ring[3..]);
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![ring[0]]));
+    loaded.simulation.run_for(3 * SECOND);
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![ring[1]]));
+    assert_generation_survives(loaded, &[ring[0], ring[1], ring[3], ring[4]]);
+}
+
+#[test]
+fn leaf_only_host_replaces_the_sole_member_during_its_restart() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(3));
+    let ring = loaded.ring.clone();
+    restart_as_leaf_only(&mut loaded.simulation, &ring[1..]);
+    let get_generation = |cluster: &Cluster| cluster.get_node(ring[1]).unwrap().get_status().generation;
+    let initial_generation = get_generation(&loaded.simulation.cluster);
+    let stop = loaded.simulation.cluster.inject_fault(Fault::Stop(vec![ring[0]]));
+    wait_for_exits(&mut loaded.simulation, &ring[..1], 12 * SECOND);
+    loaded.simulation.cluster.heal_fault(stop);
+    loaded.simulation.wait_until("the restarted host is the sole member", 30 * SECOND, |cluster| {
+        cluster.is_formed() && cluster.list_ring_members() == ring[..1]
+    });
+    assert_eq!(get_generation(&loaded.simulation.cluster), initial_generation, "the generation has ended");
+    assert_generation_survives(loaded, &ring);
+}
+
 #[test]
 fn stop_of_a_minority_waits_for_the_suspended_hosts_that_the_quorum_needs() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(7, 3));
