@@ -28,7 +28,8 @@ pub(crate) struct Stop {
     last_stop: Option<(usize, Time)>,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
-    /// When the request for removal was queued.
+    has_requested_removal: bool,
+    /// Since when the daemon waits only for its removal.
     requested_at: Option<Time>,
 }
 
@@ -45,6 +46,7 @@ impl Stop {
             progress: None,
             last_stop: None,
             handover: None,
+            has_requested_removal: false,
             requested_at: None,
         }
     }
@@ -106,13 +108,10 @@ impl Lifecycle {
             return;
         }
         let reason = match self.get_participant() {
-            _ if self.clients.pending_request_count == 0 => NoticeReason::DaemonStopped,
+            _ if self.clients.count_unconfirmed_requests() == 0 => NoticeReason::DaemonStopped,
             Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,
             _ => NoticeReason::NoQuorum,
         };
-        if reason == NoticeReason::DaemonStopped {
-            self.clients.release_confirmations(context.output, u64::MAX);
-        }
         self.clients.end_clients(context.output, reason);
         self.previous_presence = self.get_presence();
         self.phase = Phase::Stopped;
@@ -121,7 +120,7 @@ impl Lifecycle {
     /// Returns whether the stop has ended.
     fn advance_stop(&mut self, context: &mut Context) -> bool {
         let Some(stop) = &mut self.stop else { return false };
-        let is_drained = self.clients.pending_request_count == 0;
+        let is_drained = self.clients.count_unconfirmed_requests() == 0;
         // A daemon that is not stopping would discard its requests at the same time.
         let has_lost_quorum = context.check_deadline(self.available_at + context.config.settings.removal_timeout);
         let participant = match &mut self.phase {
@@ -139,6 +138,11 @@ impl Lifecycle {
         if participant.is_removed {
             return !participant.replica.is_awaiting_successor() || replacement_progress_at.is_none();
         }
+        let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
+        // Once a majority stops, no daemon replaces a member, so it orders for as long as the others need a ring.
+        if participant.replica.get_member().is_some() && state.is_some_and(|state| !state.is_minority) && !can_depart {
+            stop.requested_at = None;
+        }
         if let Some(requested_at) = stop.requested_at {
             if let Some(progress_at) = replacement_progress_at {
                 return context.check_deadline(requested_at.max(progress_at) + context.config.settings.removal_timeout);
@@ -154,10 +158,11 @@ impl Lifecycle {
             return !self.is_available || context.check_deadline(requested_at + timeout);
         }
         stop.send_report(context, participant, is_drained);
-        let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
         let is_minority = state.is_some_and(|state| state.is_minority);
         if is_drained && can_depart && (!is_minority || stop.check_payload_handover(context, participant)) {
-            self.clients.submit_stop();
+            if !std::mem::replace(&mut stop.has_requested_removal, true) {
+                self.clients.submit_stop();
+            }
             stop.requested_at = Some(context.now);
             context.wake_now();
             return false;

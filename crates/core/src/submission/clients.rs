@@ -164,7 +164,7 @@ pub(crate) struct Clients {
     pub pending_bytes: usize,
     /// Unordered sends, joins and leaves.
     pub pending_request_count: usize,
-    /// The requests that were unordered when a notice ended their connections, since the daemon started.
+    /// The requests that were unconfirmed when a notice ended their connections, since the daemon started.
     pub discarded_request_count: usize,
     pending_join_count: usize,
     /// The connections with such a request.
@@ -471,6 +471,11 @@ impl Clients {
         }
     }
 
+    /// Counts the unordered requests, and the ordered ones that wait for every active daemon's acknowledgement.
+    pub fn count_unconfirmed_requests(&self) -> usize {
+        self.pending_request_count + self.withheld_confirmations.len()
+    }
+
     /// Confirms the safe messages up to `acked_position` to their clients, with the requests that follow them.
     pub fn release_confirmations(&mut self, output: &mut dyn Output, acked_position: u64) {
         while let Some(&(position, connection_id, cost_bytes)) = self.withheld_confirmations.front()
@@ -529,7 +534,7 @@ impl Clients {
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
         let clients = self.ids_by_client.iter().enumerate().filter(|(_, id)| id.is_some());
         clients.for_each(|(client, _)| output.end_client(client, reason));
-        let discarded_request_count = self.discarded_request_count + self.pending_request_count;
+        let discarded_request_count = self.discarded_request_count + self.count_unconfirmed_requests();
         *self = Self {
             id_count: self.id_count,
             discarded_request_count,

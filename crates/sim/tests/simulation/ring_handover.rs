@@ -8,6 +8,7 @@ use ordercast_sim::{
     Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
     WorkloadParameters, parse_host_name,
 };
+use ordercast_wire::request::Service;
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
@@ -239,6 +240,26 @@ fn no_daemon_leaves_a_cluster_stop_while_a_later_report_is_delayed() {
 }
 
 #[test]
+fn unreplaced_members_order_until_the_last_daemon_of_a_cluster_stop_has_drained() {
+    let mut loaded = LoadedCluster::start_default(disable_followers(build_ring_parameters(7, 3)));
+    let (members, leaves) = (loaded.ring.clone(), loaded.leaves.clone());
+    let rule = LinkRule::impair_inbound(&leaves, Filter::Kind("TransferDown"), BLOCKED);
+    loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    for &host in members.iter().chain(&leaves) {
+        loaded.simulation.run_for(SECOND);
+        if host == leaves[3] {
+            let client = loaded.simulation.cluster.connect_client(host, "last").unwrap();
+            assert!(loaded.simulation.cluster.send_message(client, Service::Agreed, &["g0"], 100));
+            let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(client) == 0;
+            loaded.simulation.wait_until("the last daemon's send is ordered", SECOND / 2, is_ordered);
+        }
+        loaded.simulation.cluster.inject_fault(Fault::Stop(vec![host]));
+    }
+    wait_for_exits(&mut loaded.simulation, &[members, leaves].concat(), 3 * SECOND);
+    loaded.finish_run();
+}
+
+#[test]
 fn three_hosts_have_a_complete_ring_soon_after_repeated_pauses() {
     let mut loaded = LoadedCluster::start_default(build_parameters(3));
     let host = loaded.ring[2];
@@ -324,4 +345,23 @@ fn zones_that_cannot_reach_each_other_cause_few_reformations() {
     assert_eq!(get_epoch(&loaded.simulation.cluster), epoch, "the ring has reformed after the first 4 s");
     loaded.simulation.cluster.heal_fault(fault);
     loaded.finish_run();
+}
+
+#[test]
+fn stop_confirms_no_safe_message_that_an_active_daemon_has_not_acknowledged() {
+    let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(7, 3)));
+    let (ring, leaves) = (simulation.cluster.list_ring_members(), simulation.cluster.list_hosts_with_role(Role::Leaf));
+    let sender = simulation.cluster.connect_client(leaves[0], "sender").unwrap();
+    simulation.cluster.join_group(sender, "g0");
+    simulation.run_for(SECOND);
+    let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&leaves[1..2], Filter::Kind("StreamDown"), delay);
+    simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    assert!(simulation.cluster.send_message(sender, Service::Safe, &["g0"], 100));
+    let is_released = |cluster: &Cluster| !cluster.get_node(leaves[0]).unwrap().has_pending_requests();
+    simulation.wait_until("the sender's daemon has the release", SECOND, is_released);
+    simulation.cluster.inject_fault(Fault::PowerLoss(ring));
+    simulation.cluster.inject_fault(Fault::Stop(leaves[..1].to_vec()));
+    wait_for_exits(&mut simulation, &leaves[..1], 12 * SECOND);
+    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 1, "the stop has confirmed the safe message");
 }
