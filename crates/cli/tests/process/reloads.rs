@@ -93,3 +93,19 @@ fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
     cluster.edit_config(2, |config| config.suspicion_timeout_ms = 100);
     cluster.run_command(2, &["reload"], b"");
 }
+
+#[test]
+#[should_panic(expected = "the daemon's state is searching")]
+fn restarted_daemon_rejoins_after_every_host_got_a_new_address() {
+    let mut cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| {
+            config.hosts.iter_mut().for_each(|host| host.address = host.address.replacen("127.0.", "127.1.", 1));
+        });
+        cluster.run_command(index, &["reload"], b"");
+    }
+    cluster.stop_daemon(2);
+    cluster.restart_daemon(2).unwrap();
+    cluster.wait_for_status(2, "the start", |_| true);
+    cluster.run_command(2, &["wait", "--timeout", "5s"], b"");
+}
