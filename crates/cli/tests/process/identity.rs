@@ -155,6 +155,19 @@ fn restart_of_a_majority_keeps_the_clients_of_the_other_daemon() {
     assert_eq!(load.stop_and_check(), 1);
 }
 
+/// A directory in place of the file makes the removal fail, also for root.
+#[test]
+fn daemon_that_cannot_remove_its_generation_file_exits_before_it_joins_another_generation() {
+    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=3000"]);
+    let mut path = cluster.get_socket_path(0);
+    path.as_mut_os_string().push(".generation");
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    [1, 2].into_iter().for_each(|index| cluster.send_signal(index, Signal::SIGKILL).unwrap());
+    assert_eq!(cluster.wait_for_exit(0, TIMEOUT).unwrap().code(), Some(1));
+    assert_contains(&cluster.read_log(0), &["cannot remove", path.to_str().unwrap()]);
+}
+
 /// Bug 725. The two other daemons report the veto, and cannot tell it from one against an outdated list and key.
 #[test]
 #[should_panic(expected = "the majority has founded no cluster")]

@@ -13,6 +13,8 @@ use tempfile::NamedTempFile;
 pub(super) struct LeaseFile {
     path: PathBuf,
     stored_limit: Duration,
+    /// Whether the last write has failed. Each call of [`Self::store_limit`] then repeats it.
+    has_failed: bool,
     /// See [`ordercast_core::Tuning::inherited_lease_end`].
     pub inherited_lease_end: Time,
 }
@@ -51,7 +53,7 @@ impl LeaseFile {
             );
             inherited_lease_end = now + stored_limit;
         }
-        let mut file = Self { path, stored_limit, inherited_lease_end };
+        let mut file = Self { path, stored_limit, has_failed: false, inherited_lease_end };
         file.store_limit(lease_limit, now);
         file
     }
@@ -60,10 +62,15 @@ impl LeaseFile {
     /// Call this before the node proposes the settings from which `lease_limit` derives.
     pub fn store_limit(&mut self, lease_limit: Duration, now: Time) {
         let limit = if now < self.inherited_lease_end { lease_limit.max(self.stored_limit) } else { lease_limit };
-        if std::mem::replace(&mut self.stored_limit, limit) != limit
-            && let Err(error) = replace_file(&self.path, &limit.as_millis().to_string())
-        {
-            tracing::warn!(path = %self.path.display(), %error, "cannot store the quorum lease for the next process");
+        if self.stored_limit == limit {
+            return;
+        }
+        match replace_file(&self.path, &limit.as_millis().to_string()) {
+            Ok(()) => (self.stored_limit, self.has_failed) = (limit, false),
+            Err(error) if !std::mem::replace(&mut self.has_failed, true) => {
+                tracing::warn!(path = %self.path.display(), %error, "cannot store the quorum lease for the next process")
+            }
+            Err(_) => {}
         }
     }
 }
@@ -88,6 +95,17 @@ mod tests {
         for lease_limit in [SHORT_LIMIT, LONG_LIMIT] {
             assert_eq!(LeaseFile::open(&socket_path, lease_limit, now).inherited_lease_end, Time(0));
         }
+    }
+
+    #[test]
+    fn failed_write_is_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("daemon.sock.lease");
+        std::fs::create_dir(&path).unwrap();
+        let mut file = LeaseFile::open(&path.with_extension(""), LONG_LIMIT, Time(1));
+        std::fs::remove_dir(&path).unwrap();
+        file.store_limit(LONG_LIMIT, Time(2));
+        assert_eq!(read_limit(&path).unwrap(), LONG_LIMIT);
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl EventLoop {
         let now = read_clock();
         let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
-        let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name);
+        let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name)?;
         node_config.tuning.inherited_presence = presence;
         Ok(Self {
             network,
@@ -167,6 +167,7 @@ impl EventLoop {
         scheduling::lower_timer_slack();
         while !self.has_ended() {
             self.run_iteration().context("the event loop cannot wait for input")?;
+            self.presence_file.store_presence(self.node.get_presence())?;
         }
         if let Some(cause) = self.restart_cause {
             anyhow::bail!("the daemon must start again: {cause}");
@@ -215,7 +216,6 @@ impl EventLoop {
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
-        self.presence_file.store_presence(self.node.get_presence());
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.apply_role();

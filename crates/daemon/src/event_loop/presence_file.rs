@@ -3,9 +3,9 @@
 //! That generation then counts the next process for its quorum without the proof of other hosts. A stale value could
 //! revive a replaced generation, so a process removes the file before it acknowledges an item in another generation.
 
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use ordercast_core::Presence;
 
 use super::lease_file::replace_file;
@@ -28,39 +28,40 @@ fn parse_presence(text: &str, owner: &str) -> Option<Presence> {
 
 impl PresenceFile {
     /// Removes the file, and also returns its value. The caller has bound `socket_path`, so the previous process has ended.
-    pub fn open(socket_path: &Path, daemon_name: &str) -> (Self, Option<Presence>) {
+    pub fn open(socket_path: &Path, daemon_name: &str) -> anyhow::Result<(Self, Option<Presence>)> {
         let mut path = socket_path.to_owned();
         path.as_mut_os_string().push(".generation");
         let owner = std::fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim()));
         let text = std::fs::read_to_string(&path).unwrap_or_default();
+        let presence = owner.as_deref().and_then(|owner| parse_presence(&text, owner));
         let file = Self { path, owner, stored_presence: None };
-        let owner = file.write_presence(None).then_some(file.owner.as_deref()).flatten();
-        let presence = owner.and_then(|owner| parse_presence(&text, owner));
-        (file, presence)
+        file.remove_file()?;
+        Ok((file, presence))
     }
 
-    /// Writes `presence` if it has changed.
+    /// Writes `presence` if it has changed. After an error the file has the previous value, and the process must exit.
     #[inline]
-    pub fn store_presence(&mut self, presence: Option<Presence>) {
-        if std::mem::replace(&mut self.stored_presence, presence) != presence {
-            self.write_presence(presence);
-        }
+    pub fn store_presence(&mut self, presence: Option<Presence>) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.stored_presence, presence) == presence { Ok(()) } else { self.write_file() }
     }
 
-    /// Returns whether it has succeeded. The removal comes first, because it needs neither space nor a descriptor.
+    /// The removal comes first, because it needs neither space nor a descriptor. A missing file is always safe.
     #[cold]
-    fn write_presence(&self, presence: Option<Presence>) -> bool {
-        let result: io::Result<()> = match (std::fs::remove_file(&self.path), presence.zip(self.owner.as_ref())) {
-            (Err(error), _) if error.kind() != ErrorKind::NotFound => Err(error),
-            (_, Some((Presence { generation, position }, owner))) => {
-                replace_file(&self.path, &format!("{generation} {position} {owner}"))
-            }
-            _ => Ok(()),
-        };
-        if let Err(error) = &result {
+    fn write_file(&self) -> anyhow::Result<()> {
+        self.remove_file()?;
+        if let Some((Presence { generation, position }, owner)) = self.stored_presence.zip(self.owner.as_ref())
+            && let Err(error) = replace_file(&self.path, &format!("{generation} {position} {owner}"))
+        {
             tracing::warn!(path = %self.path.display(), %error, "cannot store the generation for the next process");
         }
-        result.is_ok()
+        Ok(())
+    }
+
+    fn remove_file(&self) -> anyhow::Result<()> {
+        // A read-only file system also refuses the removal of a file that does not exist.
+        let is_absent = || self.path.try_exists().is_ok_and(|exists| !exists);
+        (std::fs::remove_file(&self.path).or_else(|error| if is_absent() { Ok(()) } else { Err(error) }))
+            .with_context(|| format!("cannot remove {:?}, which must not outlast its generation", self.path))
     }
 }
 
@@ -73,23 +74,23 @@ mod tests {
     #[test]
     fn only_the_next_process_inherits_the_last_value() {
         let directory = tempfile::tempdir().unwrap();
-        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon");
-        open_file().0.store_presence(PRESENCE);
+        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon").unwrap();
+        open_file().0.store_presence(PRESENCE).unwrap();
         assert_eq!([open_file().1, open_file().1], [PRESENCE, None]);
         let (mut file, _) = open_file();
-        [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence));
+        [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence).unwrap());
         assert_eq!(open_file().1, None);
     }
 
     #[test]
     fn file_of_another_daemon_or_boot_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
-        let open_file = |name| PresenceFile::open(&directory.path().join("daemon.sock"), name);
-        open_file("other").0.store_presence(PRESENCE);
+        let open_file = |name| PresenceFile::open(&directory.path().join("daemon.sock"), name).unwrap();
+        open_file("other").0.store_presence(PRESENCE).unwrap();
         let (mut file, presence) = open_file("daemon");
         assert_eq!(presence, None);
         file.owner = Some("other-boot-id daemon".into());
-        file.store_presence(PRESENCE);
+        file.store_presence(PRESENCE).unwrap();
         assert_eq!(open_file("daemon").1, None);
     }
 }
