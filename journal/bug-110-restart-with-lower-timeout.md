@@ -11,6 +11,7 @@
 **Rejected.** Using the stored value as `previous_suspicion_timeout_ms` would admit a daemon with a wrong file instead of refusing it. A fixed maximum lease would stop rings that need a long timeout.
 
 **What remains.** A process without the file, as after a reboot, has the same inputs as at a first start. Any finite wait is then shorter than the lease of some earlier configuration. The reboot must take less than that lease, which is 13 times the old timeout.
+Only a file that outlasts a reboot would differ. That needs a disk, which the daemon promises not to use, and a replacement machine would still lack it.
 
 **Cost.** One small file. A start with a lower timeout waits one old lease, also after a stop of all daemons.
 

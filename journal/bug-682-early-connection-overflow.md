@@ -8,7 +8,7 @@
 
 **Fix.** Names in `hosts` are recorded beyond the limit, so the flag applies only to other names.
 
-**What remains.** Early clients of a non-voter still get the notice. Clearing the flag needs a bound on the age of connections in positions, and the sequencer has no clock. An ordered record for that was not built.
+**What remains.** Early clients of a non-voter still get the notice. Clearing the flag needs a bound on the age of connections in positions, and the sequencer has no clock. An ordered record for that was not built. A later WELCOME removes early connections altogether, but was [not kept](bug-681-direct-message-across-generations.md).
 
 **Cost.** Up to one more entry for each listed host.
 

@@ -34,6 +34,11 @@ const MAX_READ_DELAY: Duration = Duration::from_millis(5);
 /// Exceeds every lease, and keeps the sum of repeated clock steps far from overflow.
 const MAX_OMITTED_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// No daemon accepts connections faster. See [`Node::skip_connection_ids`].
+const MIN_CONNECTION_INTERVAL: Duration = Duration::from_micros(10);
+/// Keeps the ids of one process close to each other.
+const MAX_SKIPPED_ID_COUNT: u128 = 1 << 24;
+
 /// The protocol state of one daemon.
 ///
 /// Pass any number of inputs, then call [`Node::poll_output`], and call it again by the deadline that it returns.
@@ -46,6 +51,8 @@ pub struct Node {
     paused: Duration,
     /// See [`Context::omitted`].
     omitted: Duration,
+    /// The sum of `paused` and `omitted` when [`Node::skip_connection_ids`] last had an effect.
+    skipped_time: Duration,
     /// The latest time at which the next call is expected.
     expected_at: Time,
     read_delay: Duration,
@@ -69,6 +76,7 @@ impl Node {
             random,
             paused: Duration::ZERO,
             omitted: Duration::ZERO,
+            skipped_time: Duration::ZERO,
             expected_at: now,
             read_delay: Duration::ZERO,
             deferral: InputDeferral::default(),
@@ -200,7 +208,20 @@ impl Node {
         if self.lifecycle.stop.is_some() {
             return Err(ConnectError::Stopping);
         }
+        self.skip_connection_ids();
         self.lifecycle.clients.connect_client(&self.config, client, name, receives_own_messages)
+    }
+
+    /// A restore of a memory snapshot looks like a pause, so this skips the ids that the process could have used in one.
+    fn skip_connection_ids(&mut self) {
+        let clients = &mut self.lifecycle.clients;
+        let total_time = self.paused + self.omitted + (clients.caller_time - self.expected_at);
+        let duration = total_time.saturating_sub(self.skipped_time);
+        if duration >= self.config.settings.suspicion_timeout {
+            self.skipped_time = total_time;
+            clients
+                .skip_ids((duration.as_nanos() / MIN_CONNECTION_INTERVAL.as_nanos()).min(MAX_SKIPPED_ID_COUNT) as u64);
+        }
     }
 
     /// Queues a request, even if the send buffer is full. [`Output::confirm_request`] follows for each `Ok`, in order.

@@ -342,9 +342,8 @@ impl Delivery {
 
 /// Gives a notice to each client whose connection id is in one of `id_ranges`. Its requests are still ordered.
 fn end_clients_in_ranges(context: &mut Context, clients: &mut Clients, id_ranges: &[(u64, u64)]) {
-    let ids = (0..).map(|offset| clients.first_id.wrapping_add(offset)).take_while(|&id| clients.is_local(id));
-    let ids = ids.filter(|id| id_ranges.iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(id)));
-    for client in Vec::from_iter(ids.filter_map(|id| clients.find_connection(id)?.client)) {
+    let is_in_range = |id: u64| id_ranges.iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(&id));
+    for (client, _) in Vec::from_iter(clients.iterate_clients().filter(|&(_, id)| is_in_range(id))) {
         clients.disconnect_client(client, ViewCause::Disconnect);
         context.output.end_client(client, NoticeReason::DaemonRemoved);
     }

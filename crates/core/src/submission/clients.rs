@@ -204,6 +204,15 @@ impl Clients {
         }
     }
 
+    pub fn skip_ids(&mut self, count: u64) {
+        self.id_count += count;
+    }
+
+    /// Iterates over the open connections and their ids.
+    pub fn iterate_clients(&self) -> impl Iterator<Item = (ClientKey, u64)> {
+        self.ids_by_client.iter().enumerate().filter_map(|(client, id)| Some((client, (*id)?)))
+    }
+
     pub fn is_send_buffer_full(&self, send_buffer_bytes: usize) -> bool {
         self.pending_bytes > self.buffer_limit.get_limit(send_buffer_bytes)
     }
@@ -532,8 +541,7 @@ impl Clients {
 
     /// Gives every client a notice, and discards the unordered requests.
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
-        let clients = self.ids_by_client.iter().enumerate().filter(|(_, id)| id.is_some());
-        clients.for_each(|(client, _)| output.end_client(client, reason));
+        self.iterate_clients().for_each(|(client, _)| output.end_client(client, reason));
         let discarded_request_count = self.discarded_request_count + self.count_unconfirmed_requests();
         *self = Self {
             id_count: self.id_count,

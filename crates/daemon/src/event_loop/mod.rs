@@ -208,6 +208,8 @@ impl EventLoop {
         }
         if has_requests || deferral.requests_until > wait_start {
             self.node.set_time(now);
+            // The id of a new connection depends on the result.
+            self.restore_guard.check_clocks(now, &mut self.node);
             self.clients.poll_input(now, &mut self.node);
         }
         let Self { node, network, clients, history, restore_guard, .. } = self;

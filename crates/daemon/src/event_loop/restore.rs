@@ -29,7 +29,7 @@ impl RestoreGuard {
         }
     }
 
-    /// Runs after the requests have been read, so that it also covers a pause since `now` was read.
+    /// Runs again after the requests have been read, so that it also covers a pause since `now` was read.
     #[inline]
     pub fn check_clocks(&mut self, now: Time, node: &mut Node) {
         node.record_omitted_time(self.pause_detector.measure_omitted_time(now, read_wall_clock_ns()));

@@ -1,6 +1,7 @@
 //! A connection that stays open has missed nothing, neither in another generation nor before its daemon's admission.
 
 use ordercast_core::status::{Event, State};
+use ordercast_core::{Node, Time};
 use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
@@ -296,4 +297,26 @@ fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
 #[should_panic(expected = "the client has a notice")]
 fn daemon_that_is_restored_into_a_later_generation_ends_its_connections() {
     restore_to_before_admission(&[0, 1, 2, 3]);
+}
+
+/// Two nodes with one seed stand for a process and its snapshot. `report_gap` tells the second what its clocks show.
+fn connect_after_restore(report_gap: fn(&mut Node)) {
+    let config = Simulation::new(build_parameters(3)).cluster.get_config_mut(0).clone();
+    let [mut original, mut restored] = [config.clone(), config].map(|config| Node::new(config, 7, Time(0)));
+    let used_ids = Vec::from_iter((0..1000).map(|client| original.connect_client(client, &client.to_string(), false)));
+    report_gap(&mut restored);
+    assert!(!used_ids.contains(&restored.connect_client(0, "new", false)), "the connection id is reused");
+}
+
+#[test]
+fn restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap() {
+    connect_after_restore(|node| node.set_time(Time(0) + SECOND));
+    connect_after_restore(|node| node.record_omitted_time(SECOND));
+}
+
+/// Bug 112.
+#[test]
+#[should_panic(expected = "the connection id is reused")]
+fn restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap() {
+    connect_after_restore(|_| {});
 }
