@@ -10,3 +10,4 @@ Its test used only new connections.
 **Fix.** The 10 s start at the later of the two times, for every notice and both transports.
 
 **Test.** `stop_waits_for_the_first_read_of_a_backlog` now also runs with an earlier backlog, and fails without the fix.
+The reproducer held in two runs of two.

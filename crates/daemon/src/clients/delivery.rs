@@ -170,7 +170,12 @@ impl Clients {
         }
         if let Err(error) = result {
             return self.handle_socket_error(key, error);
-        } else if connection.phase == Phase::Ended && connection.get_queued_bytes() == 0 {
+        }
+        if output.has_backlog() && output.has_only_notice() {
+            // Heartbeats fill the socket of an idle client. The notice has reserved space, so it needs no read.
+            connection.close_output();
+        }
+        if connection.phase == Phase::Ended && connection.get_queued_bytes() == 0 {
             connection.handle_hangup();
             self.schedule.mark_runnable(key, connection);
         }

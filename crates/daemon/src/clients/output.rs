@@ -118,6 +118,8 @@ pub struct SocketOutput {
     partial_frame_bytes: usize,
     /// The bytes of `backlog` up to the end of the last credit frame.
     credit_end_bytes: usize,
+    /// The same for the last event frame or fragment.
+    event_end_bytes: usize,
     /// The value in the last credit frame.
     reported_credit: Credit,
     is_credit_due: bool,
@@ -151,7 +153,13 @@ impl SocketOutput {
         } else {
             ControlFrame::Fragment(part).write(self.backlog.get_tail());
         }
+        self.event_end_bytes = self.backlog.get_size();
         part.len()
+    }
+
+    /// Whether the stream has ended, and the socket has taken every event.
+    pub fn has_only_notice(&self) -> bool {
+        !self.notice_frames.is_empty() && self.event_end_bytes == 0
     }
 
     /// Appends a credit frame if the client needs one, unless the backlog already has one or the notice.
@@ -206,6 +214,7 @@ impl SocketOutput {
         }
         self.partial_frame_bytes = frame_end - written_bytes;
         self.credit_end_bytes = self.credit_end_bytes.saturating_sub(written_bytes);
+        self.event_end_bytes = self.event_end_bytes.saturating_sub(written_bytes);
         self.backlog.consume(written_bytes);
         Ok(())
     }

@@ -284,3 +284,27 @@ fn stop_waits_for_the_first_read_of_a_backlog() {
         assert_eq!(readers[0].received_count, readers[0].delivered_count, "{transport}, {has_earlier_backlog}");
     }
 }
+
+#[test]
+fn stop_does_not_wait_for_a_client_whose_socket_is_full_of_heartbeats() {
+    for message_count in [0, 1] {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 1);
+        let key = readers[0].key;
+        while fixture.clients.connections[key].get_queued_bytes() == 0 {
+            fixture.run_iterations(SECOND);
+        }
+        fixture.deliver_messages(&mut readers, 8, 8 * message_count);
+        fixture.clients.end_client(key, NoticeReason::DaemonStopped);
+        fixture.run_iterations(Duration::ZERO);
+        assert_eq!(fixture.clients.is_drained(), message_count == 0);
+        let error = loop {
+            match readers[0].receive_messages(u64::MAX) {
+                Ok(()) => fixture.run_iterations(Duration::from_millis(2)),
+                Err(error) => break error,
+            }
+        };
+        assert!(matches!(error, Error::Disconnected(NoticeReason::DaemonStopped)), "{error:?}");
+        assert_eq!(readers[0].received_count, message_count as u64);
+    }
+}
