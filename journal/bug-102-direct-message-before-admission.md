@@ -13,3 +13,15 @@
 **Test.** `generation_continuity::direct_message_before_the_admission_ends_only_its_recipient`.
 
 **A change of the checker's input.** This notice is a new cause of a disconnect. The simulator records it as a close, so P6.4 does not judge it, if a direct message to that connection was accepted and its daemon has seen no quorum yet.
+
+## A connection between two recipients
+
+**Found by** the simulator's `host_changes::random_changes_under_partitions_and_restarts_let_one_generation_order`, seed 5, once another change had shifted its timing.
+
+**Symptom.** An early connection that nobody had addressed got `daemon_removed` at its daemon's admission.
+
+**Cause.** The table kept one range of ids for each incarnation, which included every id between two recipients.
+
+**Fix.** It keeps exact ids, and merges the two closest ranges only beyond 8 for a daemon. With more recipients, an unaddressed connection can still get the notice.
+
+**Test.** The unit test `id_between_two_recipients_is_not_named`.

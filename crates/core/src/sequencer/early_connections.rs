@@ -16,6 +16,7 @@ use crate::routing::{Route, parse_direct_name};
 
 /// Beyond this, only names in `hosts` are added.
 const MAX_NAME_COUNT: usize = 4 * MAX_DAEMON_COUNT;
+/// Beyond this, the two closest ranges of a name are merged.
 const MAX_RANGE_COUNT: usize = 8;
 /// The ids of one incarnation count up from a random value, and are closer to it than this.
 const MAX_ID_DISTANCE: u64 = 1 << 40;
@@ -28,16 +29,10 @@ struct IdRange {
     position: u64,
 }
 
-impl IdRange {
-    fn measure_distance(&self, id: u64) -> u64 {
-        self.first_id.saturating_sub(id).max(id.saturating_sub(self.last_id))
-    }
-}
-
 /// At its limits, this table names too many connections, and never too few.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct EarlyConnections {
-    /// The recipients that may have missed a message, by the digest of their daemon's name.
+    /// The recipients that may have missed a message, by the digest of their daemon's name. The ranges are ascending.
     recipients: BTreeMap<u64, Vec<IdRange>>,
     /// Whether a recipient on an unlisted daemon is missing.
     has_overflowed: bool,
@@ -51,13 +46,17 @@ impl EarlyConnections {
             return;
         }
         let ranges = self.recipients.entry(key).or_default();
-        let max_distance = if ranges.len() < MAX_RANGE_COUNT { MAX_ID_DISTANCE } else { u64::MAX };
-        let near_ranges = ranges.iter_mut().filter(|range| range.measure_distance(id) <= max_distance);
-        match near_ranges.min_by_key(|range| range.measure_distance(id)) {
-            Some(range) => {
-                *range = IdRange { first_id: range.first_id.min(id), last_id: range.last_id.max(id), position }
-            }
-            None => ranges.push(IdRange { first_id: id, last_id: id, position }),
+        let index = ranges.partition_point(|range| range.last_id < id);
+        match ranges.get_mut(index).filter(|range| range.first_id <= id) {
+            Some(range) => range.position = position,
+            None => ranges.insert(index, IdRange { first_id: id, last_id: id, position }),
+        }
+        if ranges.len() > MAX_RANGE_COUNT
+            && let Some(index) =
+                (1..ranges.len()).min_by_key(|&index| ranges[index].first_id - ranges[index - 1].last_id)
+        {
+            let (upper, lower) = (ranges.remove(index), &mut ranges[index - 1]);
+            (lower.last_id, lower.position) = (upper.last_id, lower.position.max(upper.position));
         }
     }
 
@@ -147,6 +146,13 @@ mod tests {
         assert!(contains_id(&table, &(MAX_NAME_COUNT - 1).to_string(), 7));
         table.add_recipient(("host", true), 7, 0);
         assert_eq!(["host", "other host"].map(|name| table.list_ranges(name, true)), [vec![(7, 7)], vec![]]);
+    }
+
+    #[test]
+    fn id_between_two_recipients_is_not_named() {
+        let mut table = EarlyConnections::default();
+        [12, 10, 12].into_iter().for_each(|id| table.add_recipient(("daemon", true), id, 0));
+        assert_eq!(table.list_ranges("daemon", true), [(10, 10), (12, 12)]);
     }
 
     /// Bug 682.
