@@ -12,6 +12,14 @@
 
 **Test.** `replicas::retention` in the simulator. `retention_overshoot` held in 3 of 3 runs on bf408e7, with 37 to 39 MiB.
 
-**Still open.** `retention_memory_exceeds_limit` failed in 3 of 3 runs. One daemon reached 385 to 391 MiB against a bound of 364 MiB, and the others at most 216 MiB.
-The script's sender is on a replica, and since [103](bug-103-flushed-message-lost.md) the limit applies separately to an origin's copies. The simulator shows that sum, but the process's memory was not traced.
-One limit for both was not tried: it would remove a paused recipient after as little as half the messages. `replica_with_a_sender_retains_at_most_the_limit` is expected to fail.
+## The origin's copies
+
+**Symptom.** After that fix, `retention_memory_exceeds_limit` still failed in 3 of 3 runs. The sender's daemon reached 381 to 391 MiB against a bound of 364 MiB, and the others at most 216 MiB.
+
+**Cause.** Since [103](bug-103-flushed-message-lost.md), a replica with a sender had each payload twice: as a holder and as the origin.
+
+**Fix.** When the origin finds that a message is still needed, it replaces its copy with a reference to the replica's. One limit for the sum was rejected on paper, because it would remove a paused recipient after half the messages.
+
+**Cost.** One lookup for each retained message, and 16 more bytes in the origin's entry. These entries, about 100 bytes each, do not count toward the archive's limit.
+
+**Test.** `replicas::retention::replica_with_a_sender_retains_at_most_the_limit`, which failed before the fix.

@@ -469,9 +469,10 @@ impl Node {
         })
     }
 
-    /// The memory of this daemon's copies of its clients' ordered messages.
+    /// The memory of this daemon's copies of its clients' ordered messages, without the payloads that it stores as a
+    /// replica too.
     pub fn get_retained_message_bytes(&self) -> usize {
-        self.lifecycle.clients.origin.retained.byte_count
+        self.lifecycle.clients.origin.retained.get_unshared_bytes()
     }
 
     /// Iterates over the names of the daemons whose removal this replica requests, each with the payload that it lacks.

@@ -128,8 +128,9 @@ impl Participant {
                 replicated.sequencer.find_slot(incarnation)?;
                 return Some(OriginMessage::Page(NeededPage::from_items(replicated, incarnation, start_position)));
             }
-            (OriginMessage::Page(page), _) if page.incarnation == own_incarnation => {
-                return clients.origin.retained.handle_page(context, &page);
+            (OriginMessage::Page(page), upstream) if page.incarnation == own_incarnation => {
+                let store = upstream.map(|upstream| &upstream.exchange.store);
+                return clients.origin.retained.handle_page(context, &page, store);
             }
             (OriginMessage::OverLimit { incarnation, position }, Some(upstream)) => {
                 remove_lagging_recipient(upstream, incarnation, position)?

@@ -4,10 +4,13 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use crate::Time;
 use crate::context::Context;
 use crate::descriptor::PayloadId;
 use crate::origin_exchange::{NeededPage, OriginMessage};
+use crate::payload::PayloadStore;
 use crate::timeouts::Timeouts;
 
 /// A pass starts once the copies have grown by this much, and by an eighth.
@@ -23,7 +26,9 @@ struct RetainedMessage {
     /// That of the item that has confirmed it: the message itself, or the next item.
     position: Option<u64>,
     /// `None` once it is freed. The end of the pass removes the entry.
-    payload: Option<Box<[u8]>>,
+    payload: Option<Bytes>,
+    /// Whether `payload` is the allocation of this daemon's [`PayloadStore`].
+    is_shared: bool,
 }
 
 struct Pass {
@@ -40,7 +45,9 @@ pub(crate) struct RetainedMessages {
     pub is_enabled: bool,
     /// Ascending in `origin_seq`.
     messages: VecDeque<RetainedMessage>,
-    pub byte_count: usize,
+    byte_count: usize,
+    /// The part of `byte_count` that the archive counts too, because a replica stores each payload once.
+    shared_bytes: usize,
     pass: Option<Pass>,
     /// `byte_count` and the time at the end of the last pass.
     last_pass: (usize, Time),
@@ -53,7 +60,12 @@ fn get_memory_bytes(payload: &[u8]) -> usize {
 impl RetainedMessages {
     pub fn add_message(&mut self, origin_seq: u64, checksum: u32, payload: Box<[u8]>) {
         self.byte_count += get_memory_bytes(&payload);
-        self.messages.push_back(RetainedMessage { origin_seq, checksum, position: None, payload: Some(payload) });
+        let payload = Some(payload.into());
+        self.messages.push_back(RetainedMessage { origin_seq, checksum, position: None, payload, is_shared: false });
+    }
+
+    pub fn get_unshared_bytes(&self) -> usize {
+        self.byte_count - self.shared_bytes
     }
 
     #[inline]
@@ -101,16 +113,31 @@ impl RetainedMessages {
         is_due.then_some(OriginMessage::Query { incarnation, start_position: *start_position })
     }
 
-    /// Frees the messages that `page` covers and does not list. Returns a report if the pass ends above the limit.
-    pub fn handle_page(&mut self, context: &mut Context, page: &NeededPage) -> Option<OriginMessage> {
+    /// Frees the messages that `page` covers and does not list, and shares the others' payloads with `store`. Returns a
+    /// report if the pass ends above the limit.
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        page: &NeededPage,
+        store: Option<&PayloadStore>,
+    ) -> Option<OriginMessage> {
         let pass = self.pass.as_mut().filter(|pass| pass.start_position == page.start_position)?;
         let needed_seqs = page.list_origin_seqs();
         for message in self.messages.range_mut(pass.index..) {
             match message.position {
                 Some(position) if position > page.end_position => break,
                 Some(position) if position >= page.start_position => {
-                    let payload = message.payload.take_if(|_| needed_seqs.binary_search(&message.origin_seq).is_err());
-                    self.byte_count -= payload.as_deref().map_or(0, get_memory_bytes);
+                    let RetainedMessage { origin_seq, checksum, payload, is_shared, .. } = message;
+                    let id = PayloadId { incarnation: page.incarnation, origin_seq: *origin_seq, checksum: *checksum };
+                    if let Some(freed) = payload.take_if(|_| needed_seqs.binary_search(origin_seq).is_err()) {
+                        self.byte_count -= get_memory_bytes(&freed);
+                        self.shared_bytes -= if *is_shared { freed.len() } else { 0 };
+                    } else if let Some(payload) = payload.as_mut().filter(|_| !*is_shared)
+                        && let Some(stored) = store.and_then(|store| store.share_payload(id))
+                    {
+                        self.shared_bytes += stored.len();
+                        (*payload, *is_shared) = (stored, true);
+                    }
                 }
                 // It has waited behind a safe message, or has passed one that did.
                 _ => {}

@@ -40,7 +40,7 @@ use links::{Links, Recipients};
 use pushes::{BackupPushes, PushWait};
 use replacement::Replacement;
 use splitter::Splitter;
-use store::PayloadStore;
+pub(crate) use store::PayloadStore;
 
 /// One replica's payloads, and its exchange of them with the other replicas. It outlives the role of replica, because
 /// a suspended daemon can need a payload whose holders have all been demoted.

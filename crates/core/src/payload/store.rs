@@ -53,6 +53,11 @@ impl PayloadStore {
         entry.map(|entry| &entry.bytes[..]).or_else(|| self.recovered.get(&id).map(|(bytes, _)| &bytes[..]))
     }
 
+    /// Returns a further reference to the payload's allocation.
+    pub fn share_payload(&self, id: PayloadId) -> Option<Bytes> {
+        self.entries.get(&id).map(|entry| entry.bytes.clone())
+    }
+
     /// Loads the entries of `ids`, so that their cache misses overlap.
     #[inline]
     pub(super) fn prefetch_entries(&self, ids: impl Iterator<Item = PayloadId>) {

@@ -43,9 +43,7 @@ fn small_payload_counts_with_its_entry_in_the_table() {
     cluster.finish_run().assert_no_disconnect();
 }
 
-/// The limit applies separately to the archive and to the origin's copies. See `journal/bug-209-retention-memory.md`.
 #[test]
-#[should_panic(expected = "the archive and the origin's copies exceed the limit")]
 fn replica_with_a_sender_retains_at_most_the_limit() {
     let mut parameters = build_replica_parameters();
     parameters.tuning.retention_bytes = 2 * RETENTION_BYTES;
