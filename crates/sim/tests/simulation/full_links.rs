@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::Time;
+use ordercast_core::status::Role;
 use ordercast_sim::{
     Cluster, ConnectionIndex, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, NetworkParameters,
     Parameters, Trigger, WorkloadParameters,
@@ -52,6 +53,24 @@ impl LoadedCluster {
         loaded.set_send_rate(SEND_RATE);
         assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry SEND_RATE");
         loaded
+    }
+
+    /// Starts 3,000 sends per second, on a ring of 5 with 8 followers and 14 leaves. Returns it with each host's
+    /// transmit rate in bytes per microsecond.
+    fn start_with_followers() -> (Self, Vec<u64>) {
+        let mut parameters = build_fast_parameters(27);
+        (parameters.settings.ring_size, parameters.settings.commit_copies) = (5, 3);
+        parameters.tuning.replica_count = Some(13);
+        let mut loaded = Self::start_with_groups(parameters, 2);
+        loaded.simulation.wait_until_replicated(13);
+        loaded.set_send_rate(3000);
+        let list_sent_bytes = |loaded: &Self| {
+            Vec::from_iter((0..27).map(|host| loaded.simulation.cluster.get_link_usage(host).sent_bytes))
+        };
+        let start_bytes = list_sent_bytes(&loaded);
+        assert_eq!(loaded.run_interval(SECOND).refused_count, 0, "links of FAST_LINK must carry the load");
+        let rates = list_sent_bytes(&loaded).into_iter().zip(start_bytes).map(|(end, start)| (end - start) / 1_000_000);
+        (loaded, rates.collect())
     }
 
     /// Starts 100 sends per second. Each client joins up to two of `group_count` groups.
@@ -188,10 +207,75 @@ fn overload_of_equal_links_moves_no_leaf() {
     loaded.finish_without_blame();
 }
 
+/// Returns a link with half of `bytes_per_microsecond`, and a queue of `queue_ms`.
+fn build_halved_link(bytes_per_microsecond: u64, queue_ms: u64) -> LinkCapacity {
+    let bytes_per_microsecond = bytes_per_microsecond / 2;
+    LinkCapacity { bytes_per_microsecond, transmit_queue_bytes: 1000 * queue_ms * bytes_per_microsecond }
+}
+
+/// `select_hosts` gets the ring members, and the followers by descending transmit rate.
+fn assert_slow_replicas_are_relieved(select_hosts: fn(&[HostIndex], &[HostIndex]) -> Vec<HostIndex>, queue_ms: u64) {
+    let (mut loaded, rates) = LoadedCluster::start_with_followers();
+    let cluster = &mut loaded.simulation.cluster;
+    let mut followers = cluster.list_hosts_with_role(Role::Replica);
+    followers.sort_by_key(|&host| std::cmp::Reverse(rates[host]));
+    let slow_hosts = select_hosts(&cluster.list_ring_members(), &followers);
+    for &host in &slow_hosts {
+        cluster.inject_fault(Fault::SlowLink(vec![host], build_halved_link(rates[host], queue_ms)));
+    }
+    loaded.wait_until_relieved();
+    let leaves = loaded.simulation.cluster.list_hosts_with_role(Role::Leaf);
+    assert!(slow_hosts.iter().all(|host| leaves.contains(host)), "slow_hosts = {slow_hosts:?}, leaves = {leaves:?}");
+    loaded.finish_with_demotions(&slow_hosts);
+}
+
+#[test]
+fn slow_leader_with_followers_is_relieved() {
+    assert_slow_replicas_are_relieved(|ring, _| vec![ring[0]], 70);
+}
+
+#[test]
+fn two_slow_members_with_followers_are_relieved() {
+    assert_slow_replicas_are_relieved(|ring, _| vec![ring[1], ring[3]], 70);
+}
+
+#[test]
+fn slow_member_with_followers_and_a_shallow_queue_is_relieved() {
+    assert_slow_replicas_are_relieved(|ring, _| vec![ring[2]], 26);
+}
+
+#[test]
+fn slow_follower_is_relieved() {
+    assert_slow_replicas_are_relieved(|_, followers| vec![followers[0]], 70);
+}
+
+#[test]
+fn overload_of_equal_links_with_followers_blames_no_daemon() {
+    let (mut loaded, rates) = LoadedCluster::start_with_followers();
+    let capacity = build_halved_link(rates.iter().copied().max().unwrap(), 17);
+    loaded.simulation.cluster.inject_fault(Fault::SlowLink((0..rates.len()).collect(), capacity));
+    let interval = loaded.run_interval(3 * SECOND);
+    assert!(loaded.has_send_backlog(), "the load must exceed {capacity:?}");
+    assert_eq!(interval.moved_count, 0);
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn pause_of_a_member_or_a_leaf_with_followers_demotes_no_other_member() {
+    let (loaded, _) = LoadedCluster::start_with_followers();
+    let leaf = loaded.simulation.cluster.list_hosts_with_role(Role::Leaf)[0];
+    assert_pauses_affect_no_other_daemon(loaded, leaf);
+}
+
 #[test]
 fn pause_of_a_member_or_a_leaf_demotes_no_other_member() {
-    let mut loaded = LoadedCluster::start_on_fast_links();
-    let (member, leaf) = (loaded.ring[4], loaded.leaves[10]);
+    let loaded = LoadedCluster::start_on_fast_links();
+    let leaf = loaded.leaves[10];
+    assert_pauses_affect_no_other_daemon(loaded, leaf);
+}
+
+fn assert_pauses_affect_no_other_daemon(mut loaded: LoadedCluster, leaf: HostIndex) {
+    let member = loaded.ring[4];
     for (host, duration) in [(member, 70 * MILLISECOND), (leaf, 500 * MILLISECOND), (member, 500 * MILLISECOND)] {
         loaded.run_fault(Fault::Pause(vec![host]), duration);
         loaded.run_interval(1500 * MILLISECOND);

@@ -190,7 +190,19 @@ fn learner_that_falls_behind_a_fast_lossy_log_catches_up() {
 
 #[test]
 fn member_that_is_slow_during_a_transfer_stays() {
-    let mut loaded = start_busy_cluster(disable_followers(build_parameters(HOST_COUNT)));
+    assert_slow_member_stays(disable_followers(build_parameters(HOST_COUNT)));
+}
+
+/// Followers replace the crashed members, and the transfers are those of new followers.
+#[test]
+fn member_that_is_slow_during_a_transfer_to_a_new_follower_stays() {
+    let mut parameters = build_parameters(HOST_COUNT);
+    parameters.tuning.replica_count = Some(14);
+    assert_slow_member_stays(parameters);
+}
+
+fn assert_slow_member_stays(parameters: Parameters) {
+    let mut loaded = start_busy_cluster(parameters);
     let hosts = loaded.ring[5..].to_vec();
     loaded.simulation.cluster.inject_fault(Fault::Crash(hosts.clone()));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferDown"), SECOND).expect("a transfer starts");
