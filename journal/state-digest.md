@@ -44,8 +44,7 @@ In the simulator, all notices arrive within 150 ms of the corruption, for a lead
 
 ## Not solved
 
-- A replica that crashes or is cut off between its divergence and its next report, about 50 ms and two rotations later, is not detected. Closing that needs the digest in each datagram of a stream and in each acknowledgement,
-  and a history of `removal_timeout` on every replica.
+- A replica that crashes or is cut off between its divergence and its next report, about 50 ms and two rotations later, is not detected by the digest. Its leaves now [detect omitted items](bug-116-diverged-replica.md).
 - The misled clients get wrong events until the notice. Preventing that would add a rotation to every message.
 - A learner copies the leader's digest with its state. If such copies become a majority of the ring before the next checkpoint, the healthy members are the ones that stop.
 

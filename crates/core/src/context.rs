@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::datagram::{Control, write_control};
 use crate::replica::get_max_lease_duration;
+use crate::retransmission_limit::RetransmissionLimit;
 use crate::status::Counters;
 use crate::timeouts::{Timeout, Timeouts};
 use crate::{Config, InputDeferral, Output, Time};
@@ -25,6 +26,7 @@ pub(crate) struct Context<'a> {
     pub output: &'a mut dyn Output,
     pub counters: &'a mut Counters,
     pub random: &'a mut fastrand::Rng,
+    pub retransmission_limit: &'a mut RetransmissionLimit,
 }
 
 impl Context<'_> {

@@ -126,6 +126,8 @@ pub(crate) enum ClusterItem {
     Acknowledged(u64),
     /// The token of a claim, or the generation's tokens after an admission.
     FencingTokens(TokenTable),
+    /// After the loss of a replica that has served the daemon: the wrapping sum of the positions of the daemon's items, including this one.
+    PositionSum(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -46,6 +46,7 @@ mod record;
 mod reformation;
 mod replica;
 mod retained_messages;
+mod retransmission_limit;
 mod ring;
 mod rollback;
 mod routing;

@@ -141,6 +141,7 @@ impl Lifecycle {
                 }
                 self.phase = Phase::Participating(Box::new(participant));
             }
+            (Control::QueueProbe(probe), _) => context.handle_queue_probe(source, probe),
             (Control::Origin(message), Phase::Participating(participant)) => {
                 participant.handle_origin_message(context, &mut self.clients, source, message)
             }

@@ -19,6 +19,7 @@ use crate::lifecycle::{Lifecycle, Phase, Presence};
 use crate::placement::compute_replica_count;
 use crate::record::RecordType;
 use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
+use crate::retransmission_limit::RetransmissionLimit;
 use crate::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::stop::Stop;
 use crate::submission::{Clients, ConnectError, JoinError};
@@ -47,6 +48,7 @@ pub struct Node {
     config: Config,
     counters: Counters,
     random: fastrand::Rng,
+    retransmission_limit: RetransmissionLimit,
     /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
     paused: Duration,
     /// See [`Context::omitted`].
@@ -74,6 +76,7 @@ impl Node {
             config,
             counters: Counters::default(),
             random,
+            retransmission_limit: RetransmissionLimit::default(),
             paused: Duration::ZERO,
             omitted: Duration::ZERO,
             skipped_time: Duration::ZERO,
@@ -107,6 +110,7 @@ impl Node {
             output,
             counters: &mut self.counters,
             random: &mut self.random,
+            retransmission_limit: &mut self.retransmission_limit,
         };
         action(&mut self.lifecycle, &mut self.reassembly, &mut context);
         self.omitted = context.omitted;

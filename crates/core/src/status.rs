@@ -345,4 +345,6 @@ pub enum Event {
     },
     /// This daemon now runs by these settings of its cluster.
     SettingsChange(DynamicSettings),
+    /// This daemon's upstreams disagree on the items that it has been sent. It leaves its generation.
+    UpstreamDivergence,
 }

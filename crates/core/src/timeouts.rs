@@ -207,6 +207,11 @@ impl Timeouts {
     pub const MAX_PROBE_INTERVAL: Timeout = Timeout::from_millis(500);
     /// Between two retransmissions of the same bytes on a queueing path.
     pub const MAX_REPETITION_INTERVAL: Timeout = Timeout::from_millis(50);
+    /// A queue probe that is this late limits all retransmissions of its daemon to the least window.
+    pub const LONG_QUEUE_DELAY: Timeout = Timeout::from_millis(200);
+    /// One that is less late than this enlarges the window. It ends once no probe has renewed it for its lifetime.
+    pub const SHORT_QUEUE_DELAY: Timeout = Timeout::from_millis(20);
+    pub const RETRANSMISSION_WINDOW_LIFETIME: Timeout = Timeout::from_millis(5000);
 }
 
 /// Streams and delivery.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use ordercast_wire::event::NoticeReason;
 
 use crate::context::Context;
+use crate::retransmission_limit::RetransmissionLimit;
 use crate::status::{Counters, Event};
 use crate::{ClientKey, Config, InputDeferral, Output, Settings, Time, Tuning};
 
@@ -67,6 +68,7 @@ pub(crate) struct Environment {
     output: DatagramRecorder,
     counters: Counters,
     random: fastrand::Rng,
+    retransmission_limit: RetransmissionLimit,
 }
 
 impl Default for Environment {
@@ -81,8 +83,15 @@ impl Default for Environment {
             tuning: Tuning::default(),
             initial_counter: 0,
         };
-        let (output, counters) = Default::default();
-        Self { now: Time(0) + Duration::from_secs(1), config, output, counters, random: fastrand::Rng::with_seed(0) }
+        let (output, counters, retransmission_limit) = Default::default();
+        Self {
+            now: Time(0) + Duration::from_secs(1),
+            config,
+            output,
+            counters,
+            random: fastrand::Rng::with_seed(0),
+            retransmission_limit,
+        }
     }
 }
 
@@ -99,6 +108,7 @@ impl Environment {
             output: &mut self.output,
             counters: &mut self.counters,
             random: &mut self.random,
+            retransmission_limit: &mut self.retransmission_limit,
         }
     }
 

@@ -18,6 +18,12 @@ impl Cluster {
     pub(crate) fn check_divergences(&self) {
         for reported in &self.events {
             let host = match &reported.event {
+                Event::UpstreamDivergence => {
+                    let is_misled =
+                        self.faults.iter().any(|each| each.is_divergence && each.hosts.contains(&reported.host));
+                    assert!(is_misled, "no corrupted replica has served this daemon: {reported:?}");
+                    continue;
+                }
                 Event::StateDivergence => reported.host,
                 Event::Removal { daemon, reason: RemovalReason::Diverged } => parse_host_name(daemon),
                 _ => continue,

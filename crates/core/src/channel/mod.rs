@@ -142,14 +142,27 @@ impl Channel {
                 if header.received_offset.get() < self.sender.acked_offset {
                     self.send_acked_offset(context);
                 }
-                let (is_reordered, segment_bytes) =
-                    (header.body == ChannelBody::ReorderedRanges, get_segment_bytes(context));
-                for range in self.sender.select_retransmissions(context, ranges, is_reordered, segment_bytes) {
-                    context.counters.channel_retransmission_count += self.send_range(context, range);
-                }
+                self.retransmit_ranges(context, ranges, header.body == ChannelBody::ReorderedRanges);
             }
         }
         Ok(())
+    }
+
+    fn retransmit_ranges(&mut self, context: &mut Context, ranges: &[MissingRange], is_reordered: bool) {
+        let mut budget_bytes = context.begin_retransmission(self.peer, self.sender.round_trip.get_min());
+        if budget_bytes == 0 {
+            return;
+        }
+        let segment_bytes = get_segment_bytes(context);
+        for range in self.sender.select_retransmissions(context, ranges, is_reordered, segment_bytes) {
+            let byte_count = (range.end - range.start).min(budget_bytes);
+            if byte_count > 0 {
+                context.counters.channel_retransmission_count +=
+                    self.send_range(context, range.start..range.start + byte_count);
+                context.record_retransmission(byte_count);
+                budget_bytes -= byte_count;
+            }
+        }
     }
 
     /// Marks the first `byte_count` readable bytes as processed, which opens the peer's window.
@@ -220,7 +233,8 @@ impl Channel {
             self.send_without_data(context, body_kind, missing_ranges.as_bytes());
         }
         match self.sender.take_probe(context, get_segment_bytes(context)) {
-            Some(range) if range.is_empty() => self.send_heartbeat(context),
+            // A heartbeat also makes the peer request what is missing.
+            Some(range) if range.is_empty() || context.is_retransmission_limited() => self.send_heartbeat(context),
             Some(range) => context.counters.channel_retransmission_count += self.send_range(context, range),
             None => {}
         }

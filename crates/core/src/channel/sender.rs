@@ -37,6 +37,8 @@ pub(crate) struct Sender {
     is_one_of_many: bool,
     /// Whether the rate of the data is given, so that a small window would only turn a delay into a growing lag.
     is_inelastic: bool,
+    /// Whether the data is a snapshot, whose first transmission alone can fill the link's queue.
+    is_transfer: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -80,6 +82,7 @@ impl Sender {
             window_bytes,
             is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
             is_inelastic: kind == Kind::FeedDown,
+            is_transfer: kind == Kind::TransferDown,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -188,6 +191,9 @@ impl Sender {
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(batch, _)| batch.end <= received_offset) {
             self.record_round_trip(context, context.now - sent_at);
+            if self.is_transfer {
+                context.record_queue_delay(context.now - sent_at);
+            }
             self.is_queueing =
                 context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
         }

@@ -14,6 +14,7 @@ use crate::origin_exchange::OriginMessage;
 use crate::placement::CheckMessage;
 use crate::record::StopReport;
 use crate::reformation::{ReformationMessage, WitnessRequest};
+use crate::retransmission_limit::QueueProbe;
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
 use crate::sequencer::TokenTable;
 
@@ -178,6 +179,7 @@ pub(crate) enum Control {
     /// To a replica without a working ring, from a daemon without a working upstream.
     ItemRequest(ItemRequest),
     ItemChunk(ItemChunk),
+    QueueProbe(QueueProbe),
 }
 
 impl Control {

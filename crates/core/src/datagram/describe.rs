@@ -49,6 +49,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Origin(OriginMessage::Page(_)) => "StreamDown",
         Control::Origin(_) => "Link",
         Control::Ping(_) => "Ping",
+        Control::QueueProbe(_) => "QueueProbe",
         Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
         Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",

@@ -56,6 +56,8 @@ const MAX_DEFERRED_BYTES: usize = 64 << 20;
 pub(crate) struct Delivery {
     /// The position of the last item. A new upstream starts earlier, and the repeated items are skipped.
     pub position: u64,
+    /// See [`ClusterItem::PositionSum`].
+    position_sum: u64,
     pub groups: Groups,
     pub quorum: Option<QuorumState>,
     /// The list that the generation uses for quorum. It is this daemon's own until an item states another.
@@ -249,6 +251,7 @@ impl Delivery {
             return Ok(0);
         }
         (self.position, clients.position, clients.origin.position) = (position, position, position);
+        self.position_sum = self.position_sum.wrapping_add(position);
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame, true),
@@ -268,6 +271,10 @@ impl Delivery {
             }
             CLUSTER_ITEM => {
                 let item = decode_versioned(reader.0, context.config.tuning.supported_versions)?;
+                if matches!(item, ClusterItem::PositionSum(sum) if sum != self.position_sum) {
+                    context.output.report_event(Event::UpstreamDivergence);
+                    return Err(Malformed);
+                }
                 self.handle_cluster_item(context, clients, item)
             }
             _ => return Err(Malformed),
@@ -324,6 +331,7 @@ impl Delivery {
                 self.followers = followers;
             }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
+            ClusterItem::PositionSum(_) => {}
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::Stop(state) => self.stop_state = Some(state),

@@ -24,6 +24,8 @@ use crate::timeouts::Timeouts;
 const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
 /// Snapshots wait while all transfers together have this much in flight, which bounds the queue on the leader's link.
 const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+/// Likewise while that queue is so long that retransmissions are limited.
+const LIMITED_IN_FLIGHT_BYTES: u64 = 16 << 10;
 /// Each member sends its entries to every learner, so the ring grows by at most this factor at a time.
 const MAX_LEARNERS_PER_MEMBER: usize = 8;
 /// The estimated size of a group that is not yet encoded.
@@ -367,9 +369,10 @@ impl Planner {
             self.snapshot_bytes += poll_export(context, ring, upstream, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
+        let max_bytes = if context.is_retransmission_limited() { LIMITED_IN_FLIGHT_BYTES } else { MAX_IN_FLIGHT_BYTES };
         for transfer in &mut self.transfers {
             let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < MAX_IN_FLIGHT_BYTES);
+            transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < max_bytes);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
             self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
         }

@@ -162,10 +162,16 @@ impl Ring {
     }
 
     pub fn handle_repair_request(&self, context: &mut Context, source: SocketAddr, entries: &[(u64, FragmentSet)]) {
+        let budget_bytes = context.begin_retransmission(source, self.round_trip.get_min());
+        let (datagram_bytes, mut datagram_count) = (context.config.settings.max_datagram_bytes as u64, 0);
         context.output.begin_datagrams(&[source]);
         for &(seq, fragments) in entries.iter().take(MAX_REQUESTED_ENTRY_COUNT) {
-            context.counters.entry_retransmission_count += self.push_entry(context, seq, fragments, true);
+            if datagram_count * datagram_bytes < budget_bytes {
+                datagram_count += self.push_entry(context, seq, fragments, true);
+            }
         }
+        context.counters.entry_retransmission_count += datagram_count;
+        context.record_retransmission(datagram_count * datagram_bytes);
     }
 }
 

@@ -23,9 +23,10 @@ impl Sequencer {
                 let memberships = Vec::from_iter(
                     ids.flat_map(|id| self.connections[&(slot, id)].iter().map(move |group| (id, group.clone()))),
                 );
+                let position_sums = self.position_sums.clone();
                 memberships.into_iter().for_each(|(id, group)| self.leave_group(slot, id, &group));
                 self.effects.items.clear();
-                (self.position, self.group_table_bytes) = (position, table_bytes);
+                (self.position, self.group_table_bytes, self.position_sums) = (position, table_bytes, position_sums);
             }
             Corruption::SkippedPosition => self.position += 1,
             Corruption::SkippedAttachment => self.attachment_count += 1,

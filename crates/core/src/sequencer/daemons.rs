@@ -157,6 +157,7 @@ impl Sequencer {
         let index = (0..self.daemons.len()).find(is_free).unwrap_or_else(|| {
             self.daemons.push(None);
             self.acked_positions.push(u64::MAX);
+            self.position_sums.push(0);
             self.daemons.len() - 1
         });
         let (slot, incarnation) = (index as Slot, identity.incarnation);
@@ -167,7 +168,7 @@ impl Sequencer {
         self.slots_by_name.insert(identity.name.clone(), slot);
         self.all_daemons.insert(slot);
         self.suspended_member_slots.remove(slot);
-        self.acked_positions[index] = self.position;
+        (self.acked_positions[index], self.position_sums[index]) = (self.position, 0);
         identity.presence_position = identity.presence_position.min(self.position + 1);
         self.continuity.record_admission(identity.presence_position);
         self.daemons[index] = Some(Daemon {
@@ -360,7 +361,7 @@ impl Sequencer {
         self.acked_positions[usize::from(slot)] = u64::MAX;
         self.safe.discard_origin(slot, incarnation);
         self.stops.remove_slot(slot);
-        self.replicas.all.remove(slot);
+        self.remove_replica(slot, incarnation);
         // A former replica has links too.
         if daemon.replica_position > 0 {
             self.effects.changes.push(Change::ReplicasChanged);

@@ -54,7 +54,7 @@ impl Sequencer {
         if !destinations.is_empty() {
             self.record_holders(&payload.holders);
             self.position += 1;
-            self.effects.items.push(Item::from_payload(self.position, payload, destinations));
+            self.push_item(Item::from_payload(self.position, payload, destinations));
         }
         if !reaches_origin {
             self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));

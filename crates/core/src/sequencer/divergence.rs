@@ -47,6 +47,11 @@ impl Checkpoints {
         self.ended_streams.insert((upstream, daemon), self.number);
     }
 
+    /// Whether a stream from `upstream` to `daemon` has ended since the upstream's last matching report.
+    pub(super) fn has_unverified_stream(&self, upstream: u64, daemon: u64) -> bool {
+        self.ended_streams.get(&(upstream, daemon)).is_some_and(|&number| number >= self.get_matching_number(upstream))
+    }
+
     fn get_matching_number(&self, incarnation: u64) -> u64 {
         self.matches.get(&incarnation).copied().unwrap_or(0)
     }
@@ -108,11 +113,10 @@ impl Sequencer {
     /// Also removes every daemon that `replica` has served since its last matching report.
     fn remove_diverged_replica(&mut self, replica: u64) {
         self.checkpoints.mismatches.remove(&replica);
-        let matching_number = self.checkpoints.get_matching_number(replica);
         let served = self.iterate_daemons().filter(|(_, daemon)| {
-            let last_number = self.checkpoints.ended_streams.get(&(replica, daemon.identity.incarnation));
             daemon.identity.incarnation != replica
-                && (daemon.upstream == replica || last_number.is_some_and(|&number| number >= matching_number))
+                && (daemon.upstream == replica
+                    || self.checkpoints.has_unverified_stream(replica, daemon.identity.incarnation))
         });
         let served = DaemonSet::from_iter(served.map(|(slot, _)| slot));
         self.change_state(StateChange::Remove(RemovalReason::UpstreamDiverged), &served);

@@ -29,6 +29,7 @@ mod safe;
 mod settings;
 mod snapshot;
 mod stops;
+mod stream_check;
 mod topology;
 
 use std::collections::VecDeque;
@@ -132,6 +133,8 @@ pub(crate) struct Sequencer {
     pub waiting_daemons: DaemonSet,
     /// For each slot, the position that its daemon has acknowledged, or `u64::MAX` if it is empty.
     pub acked_positions: Vec<u64>,
+    /// For each slot, the wrapping sum of the positions of its daemon's items.
+    position_sums: Vec<u64>,
     /// The lowest position that an active daemon has acknowledged.
     pub acked_floor: u64,
     /// The number of the last attachment or feed.
@@ -187,6 +190,7 @@ impl Sequencer {
             suspended_daemons: DaemonSet::default(),
             waiting_daemons: DaemonSet::default(),
             acked_positions: Vec::new(),
+            position_sums: Vec::new(),
             acked_floor: position,
             attachment_count: 0,
             replicas: Replicas::default(),
@@ -351,7 +355,7 @@ impl Sequencer {
     #[inline]
     fn emit_item(&mut self, item_type: u8, fields: &[u64], body: Bytes, destinations: DaemonSet) {
         self.position += 1;
-        self.effects.items.push(Item::new(item_type, self.position, fields, body, destinations));
+        self.push_item(Item::new(item_type, self.position, fields, body, destinations));
     }
 
     /// Emits to the daemon in `slot`, or else to every daemon.

@@ -21,7 +21,7 @@ impl Sequencer {
 
     /// Makes the replica in `slot` a leaf.
     pub(super) fn end_replication(&mut self, slot: Slot) {
-        self.replicas.all.remove(slot);
+        self.remove_replica(slot, self.get_daemon(slot).identity.incarnation);
         self.get_daemon_mut(slot).replica_end_position = Some(self.position);
     }
 

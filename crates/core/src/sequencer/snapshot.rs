@@ -35,6 +35,7 @@ struct SequencerFormat {
     suspended_daemons: DaemonSet,
     waiting_daemons: DaemonSet,
     acked_positions: Vec<u64>,
+    position_sums: Vec<u64>,
     acked_floor: u64,
     attachment_count: u64,
     replicas: Replicas,

@@ -76,6 +76,9 @@ impl Sequencer {
         (daemon.upstream, daemon.upstream_slot) = (upstream, upstream_slot);
         (daemon.attachment_number, daemon.is_suspect) = (attachment_number, is_suspect);
         self.effects.changes.push(Change::Attached(slot));
+        if previous_slot.is_none_or(|previous| !self.replicas.all.contains(previous)) {
+            self.emit_position_sum(slot);
+        }
     }
 
     /// Lists the replicas that take leaves, each with its leaves, and the leaves of other upstreams.

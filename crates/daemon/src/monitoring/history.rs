@@ -74,6 +74,9 @@ fn log_event(event: &Event) {
         Event::StateDivergence => {
             error!("this replica's state differs from the ring's; its clients and those of its leaves get a notice");
         }
+        Event::UpstreamDivergence => {
+            error!("the previous and the present upstream differ on this daemon's events; its clients get a notice");
+        }
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),

@@ -168,13 +168,45 @@ fn replica_stops_by_itself_and_its_leaf_is_removed_although_both_miss_the_announ
 }
 
 /// The replica acknowledges the messages that it omits, and fails before a checkpoint reveals that.
+fn crash_diverged_replica(target: Target, replica_count: usize) -> Setup {
+    let mut setup = Setup::start_cluster(target, replica_count, 0);
+    setup.simulation.cluster.parameters.allows_malformed_input = true;
+    setup.lose_memberships();
+    setup.send_messages(40 * MILLISECOND);
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
+    // The replica's other leaves have missed nothing, and stay connected.
+    setup.leaves.truncate(1);
+    setup.send_messages(SECOND);
+    setup
+}
+
+#[test]
+fn leaf_of_a_diverged_replica_that_crashes_gets_a_notice() {
+    for (target, replica_count) in [(Target::Leader, 3), (Target::Member, 3), (Target::Follower, 19)] {
+        let setup = crash_diverged_replica(target, replica_count);
+        setup.assert_notices();
+        let events = setup.simulation.cluster.events.iter().filter(|each| each.event == Event::UpstreamDivergence);
+        assert_eq!(Vec::from_iter(events.map(|each| each.host)), setup.leaves, "target = {target:?}");
+    }
+}
+
+/// The messages that were ordered between the crash and the move precede the sum of positions.
 #[test]
 #[should_panic(expected = "did not receive, although it was eligible")]
-fn leaf_of_a_diverged_replica_that_crashes_gets_its_messages_or_a_notice() {
-    let mut setup = Setup::start_cluster(Target::Follower, 19, 0);
+fn notice_precedes_every_message_after_the_gap() {
+    crash_diverged_replica(Target::Follower, 19).finish_run();
+}
+
+/// The corruption changes no digest until a message needs the lost membership. By then, a learner has copied it.
+/// See `journal/bug-116-diverged-replica.md`.
+#[test]
+#[should_panic(expected = "the misled leaf's client is connected")]
+fn copy_of_a_diverged_leader_does_not_outvote_a_healthy_member() {
+    let mut setup = Setup::start_cluster(Target::Leader, 3, 0);
     setup.lose_memberships();
-    setup.send_messages(30 * MILLISECOND);
-    setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
+    setup.simulation.cluster.inject_fault(Fault::Stop(vec![setup.sender]));
+    setup.simulation.run_for(3 * SECOND);
+    setup.sender = setup.replica;
     setup.send_messages(SECOND);
-    setup.simulation.finish_run();
+    assert!(!setup.simulation.cluster.is_open(setup.leaves[0]), "the misled leaf's client is connected");
 }

@@ -158,6 +158,20 @@ fn leaves_follow_an_upstream_in_their_failure_domain() {
 }
 
 #[test]
+fn leaves_follow_a_follower_in_their_failure_domain() {
+    let (host_count, failure_domain_count) = (36, 3);
+    let mut parameters = Parameters { failure_domain_count, ..build_parameters(host_count) };
+    parameters.tuning.replica_count = Some(18);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(18);
+    simulation.run_for(2 * SECOND);
+    let upstreams = (0..host_count).filter_map(|host| Some((host, simulation.cluster.get_upstream(host)?)));
+    let near_leaves =
+        upstreams.filter(|(host, upstream)| host % failure_domain_count == upstream % failure_domain_count);
+    assert_eq!(near_leaves.count(), host_count - 18);
+}
+
+#[test]
 fn leaves_back_off_from_an_upstream_that_does_not_answer() {
     let count_datagrams = |pause: std::time::Duration| {
         let mut parameters = build_ring_parameters(21, 1);
@@ -234,10 +248,8 @@ fn leaf_whose_path_to_a_promoted_member_stalls_stays_active() {
     assert_eq!(Outcome { start, ..loaded.finish_run() }.count_suspensions(), 0);
 }
 
-/// One copy for each other ring member takes 4.4 s on a link of 16 Mbit/s. Retransmissions then keep a link full: see
-/// `journal/bug-415-large-message-on-slow-links.md`.
+/// One copy for each other ring member takes 4.4 s on a link of 16 Mbit/s. Retransmissions must not keep a link full.
 #[test]
-#[should_panic(expected = "timed out waiting until the message is ordered")]
 fn large_message_is_ordered_on_slow_links() {
     for seed in 0..16 {
         let mut parameters = Parameters { seed, ..build_parameters(11) };
@@ -249,9 +261,10 @@ fn large_message_is_ordered_on_slow_links() {
         let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 1_500_000 };
         cluster.inject_fault(Fault::SlowLink((0..11).collect(), capacity));
         assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 1 << 20));
-        simulation.wait_until("the message is ordered", 20 * SECOND, |cluster| {
+        let duration = simulation.wait_until("the message is ordered", 20 * SECOND, |cluster| {
             cluster.is_open(sender) && cluster.get_unconfirmed_count(sender) == 0
         });
+        println!("seed = {seed}: ordered after {duration:.1?}");
         simulation.finish_run();
     }
 }

@@ -65,6 +65,21 @@ fn former_leaf_is_removed_unless_a_matching_report_covers_its_stream() {
 }
 
 #[test]
+fn former_leaf_of_a_lost_replica_gets_a_sum_unless_a_matching_report_covers_its_stream() {
+    for is_covered in [true, false] {
+        let mut sequencer = build_sequencer(3);
+        run_checkpoint(&mut sequencer, &[], &[1, 2, 3]);
+        move_leaf(&mut sequencer, 2);
+        run_checkpoint(&mut sequencer, &[], if is_covered { &[1, 2, 3] } else { &[2, 3] });
+        let leaf_slot = sequencer.find_slot(LEAF).unwrap();
+        sequencer.effects.items.clear();
+        sequencer.end_replication(sequencer.find_slot(1).unwrap());
+        let items = sequencer.effects.items.iter().filter(|item| item.destinations.contains(leaf_slot));
+        assert_eq!(items.count(), usize::from(!is_covered));
+    }
+}
+
+#[test]
 fn sequencer_has_diverged_once_half_of_the_ring_differs_and_removes_no_daemon() {
     for (member_count, differing) in [(2, &[2][..]), (3, &[2, 3]), (4, &[2, 3]), (5, &[2, 3, 4])] {
         let mut sequencer = build_sequencer(member_count);

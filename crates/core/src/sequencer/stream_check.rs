@@ -1,0 +1,40 @@
+//! Lets a daemon verify that its previous upstreams have omitted no item. See `journal/bug-116-diverged-replica.md`.
+//!
+//! The digests do not cover a replica that diverges and fails before its next report.
+
+use super::Sequencer;
+use crate::daemon_set::Slot;
+use crate::item::{ClusterItem, Item};
+
+impl Sequencer {
+    #[inline]
+    pub(super) fn push_item(&mut self, item: Item) {
+        for slot in item.destinations.iterate_slots() {
+            let sum = &mut self.position_sums[usize::from(slot)];
+            *sum = sum.wrapping_add(item.position);
+        }
+        self.effects.items.push(item);
+    }
+
+    /// Takes `slot` out of the replicas, so that no further digest report is expected of it. The daemons that it still
+    /// serves get their sums when they move.
+    pub(super) fn remove_replica(&mut self, slot: Slot, incarnation: u64) {
+        if !self.replicas.all.contains(slot) {
+            return;
+        }
+        self.replicas.all.remove(slot);
+        let moved = self.iterate_daemons().filter(|(_, daemon)| {
+            daemon.upstream != incarnation
+                && self.checkpoints.has_unverified_stream(incarnation, daemon.identity.incarnation)
+        });
+        Vec::from_iter(moved.map(|(slot, _)| slot)).into_iter().for_each(|slot| self.emit_position_sum(slot));
+    }
+
+    pub(super) fn emit_position_sum(&mut self, slot: Slot) {
+        // A stream starts with `ClusterItem::Admission`.
+        if self.get_daemon(slot).admitted_position <= self.position {
+            let sum = self.position_sums[usize::from(slot)].wrapping_add(self.position + 1);
+            self.emit_cluster_item(ClusterItem::PositionSum(sum), Some(slot));
+        }
+    }
+}
