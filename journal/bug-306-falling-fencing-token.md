@@ -16,3 +16,10 @@ The candidate's daemon raises the token in a claim above those that it knows, bu
 **Remaining.** Daemons store nothing on disk. After a stop of the whole cluster or a restart of its majority, a candidate that has received no token has only its clock.
 
 **Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.
+
+**Runs.** With the fix of bug 822, `rejoined_election_lowers_token` held in 3 of 3 runs with each example. `falling_fencing_token` held in 4 runs. In a fifth, its first candidate exited with status 1 under `faketime`, before any token was compared. The script discards that error's text, so the cause is unknown.
+
+**Compatibility.** The 265 conformance tests of 1f108d6 pass with its libraries and the new daemon. With the new libraries and the daemon of 1f108d6, 357 of the new tests pass.
+Of the 13 that fail, 11 test the daemon's part of bugs 306, 317 and 822. The other two crash one of two remaining ring members, after which that daemon orders nothing for 60 s.
+
+**Side effect.** The two bytes in a request for admission changed the simulator's timing, and both tests of 120 partitions failed until 9448b62 fixed bug 418. Before that fix, five of six seeds failed with and without this change.

@@ -11,3 +11,8 @@
 **Cost.** A reply takes one more round trip, and each standby sends one message per update. See also bug 712.
 
 **Test.** `test_restarted_replica_does_not_count_twice`, `test_denied_rows_neither_end_the_donor_nor_give_an_empty_table` and `test_reply_waits_until_a_second_replica_has_the_update`. The first passed without the fix at first, and now crashes the replica with the lower connection id.
+
+**Runs.** With the fix of bug 822, each of the three unchanged scripts held in 3 of 3 runs with each example.
+
+**A suspended replica.** The leader replies alone while the other replica's daemon is suspended. That replica still gets the update from its daemon, even after a crash of the leader's host: `test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alone`.
+The update is lost if it also loses its connection first. Both replicas have then failed, which is outside what a reply guarantees. Waiting for it instead would let one failure stop every reply, which was bug 712.

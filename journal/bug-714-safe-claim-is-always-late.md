@@ -7,9 +7,10 @@
 **Cause.** For bug 306, claims had become safe. Each waited for the slowest active daemon, and arrived after its own expiry.
 
 **Fix.** A safe claim reserves 64 tokens, because the daemons raise the next one by that many. After a late claim, the candidate claims as agreed, with a reserved token.
+A later test found two terms that ended at once, probably because their claims had arrived just before the expiry. A claim that leaves less than one renewal interval therefore counts as late too.
 
 **Rejected.** With only agreed claims, a term could start before a majority has its token.
 
 **Cost.** While a daemon is that slow, a failover takes one safe delivery and one lease longer.
 
-**Test.** `late_safe_claim_is_repeated_as_agreed_with_a_reserved_token`, in both libraries. The Rust test fails without the fix.
+**Test.** `late_safe_claim_is_repeated_as_agreed_with_a_reserved_token`, in both libraries. The Rust test fails without the fix. `safe_claim_that_leaves_no_time_for_a_renewal_is_repeated_as_agreed` fails in both without the second change.

@@ -169,3 +169,12 @@ def test_default_lease_outlasts_a_member_failure_under_load():
     renewal_time, stall_duration = election.get_deadline(), 0.26
     exchange_message(election, renewal_time, stall_duration)
     assert election.get_token(renewal_time + stall_duration) is not None
+
+
+def test_safe_claim_that_leaves_no_time_for_a_renewal_is_repeated_as_agreed():
+    candidate = Candidate()
+    election = candidate.election
+    claim = Message(0, OWN, Service.SAFE, (), struct.pack("<QI", 500, 1000))
+    election.handle_message(claim, OWN.connection_id, 1.89)
+    assert (election.get_token(1.89), election.get_token(1.9)) == (500, None)
+    assert election.get_service(3) is Service.AGREED

@@ -36,7 +36,7 @@ class Election:
         self.highest_token = highest_token
         # The daemons raise every later safe claim to at least this token.
         self._reserved_end_token = 0
-        # Whether a claim of the current connection has arrived after its expiry, with no term since.
+        # Whether the connection's last uncontested claim arrived less than one renewal interval before its expiry.
         self._has_late_claim = False
         self._member_ids: set[int] = set()
         # Infinite outside the candidate's own join and leave views.
@@ -152,7 +152,7 @@ class Election:
         elif self._pending_send_time is not None:
             expiry_time, self._pending_send_time = self._pending_send_time + self._lease * _TERM_FRACTION, None
             if expiry_time > -math.inf and self._token is None:
-                self._has_late_claim = now >= expiry_time
+                self._has_late_claim = now + self._lease / _RENEWALS_PER_LEASE >= expiry_time
             if now >= expiry_time:
                 self._delay_claim(now)
                 return

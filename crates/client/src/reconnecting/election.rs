@@ -41,7 +41,7 @@ pub struct Election {
     pub highest_token: u64,
     /// The daemons raise every later safe claim to at least this token.
     reserved_end_token: u64,
-    /// Whether a claim of the current connection has arrived after its expiry, with no term since.
+    /// Whether the current connection's last uncontested claim arrived less than one renewal interval before its expiry.
     has_late_claim: bool,
     member_ids: HashSet<u64>,
     /// The earliest time of the next lease message. `None` outside the candidate's own join and leave views.
@@ -197,7 +197,7 @@ impl Election {
         // The last tenth allows for clock drift, and lets the application stop before a successor starts.
         let expires_at = pending.sent_at + self.lease * 9 / 10;
         if pending.is_valid && self.term.is_none() {
-            self.has_late_claim = now >= expires_at;
+            self.has_late_claim = now + self.lease / RENEWALS_PER_LEASE >= expires_at;
         }
         if !pending.is_valid || now >= expires_at {
             self.delay_claim(now);

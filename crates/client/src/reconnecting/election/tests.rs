@@ -212,3 +212,14 @@ fn late_safe_claim_is_repeated_as_agreed_with_a_reserved_token() {
         assert_eq!(transition, Some(Transition::Elected(expected_token)));
     }
 }
+
+#[test]
+fn safe_claim_that_leaves_no_time_for_a_renewal_is_repeated_as_agreed() {
+    let lease = Duration::from_secs(1);
+    let (mut election, claim) = (create_election(lease), LeaseMessage { token: 500, lease }.encode());
+    election.send_if_due(Duration::ZERO, 500, |_| true);
+    election.record_reservation(&claim);
+    assert_eq!(election.handle_message(&claim, 1, 1, lease * 89 / 100), Some(Transition::Elected(500)));
+    assert_eq!(election.expire_term(lease), Some(Transition::Deposed(500)));
+    assert_eq!(election.get_service(), Service::Agreed);
+}
