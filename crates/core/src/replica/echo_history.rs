@@ -10,6 +10,11 @@ use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::timeouts::Timeouts;
 
+/// The shortest absence in which another generation can have counted a daemon.
+pub(super) fn get_max_echo_gap(context: &Context) -> Duration {
+    context.get_duration(Timeouts::BASE_LEASE) - context.get_duration(Timeouts::MAX_FIRST_ECHO_AGE)
+}
+
 #[derive(Clone, Copy)]
 struct EchoPeriod {
     /// The real time by which the last long gap had ended.
@@ -20,8 +25,7 @@ struct EchoPeriod {
 
 impl EchoPeriod {
     fn has_ended(&self, context: &Context) -> bool {
-        let max_gap = context.get_duration(Timeouts::BASE_LEASE) - context.get_duration(Timeouts::MAX_FIRST_ECHO_AGE);
-        context.get_lease_time() - self.echoed_at >= max_gap
+        context.get_lease_time() - self.echoed_at >= get_max_echo_gap(context)
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
-use super::echo_history::EchoHistory;
+use super::echo_history::{EchoHistory, get_max_echo_gap};
 use super::{ReplicatedState, Upstream};
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
@@ -229,6 +229,8 @@ pub(super) struct QuorumLease {
     /// Since when the ring has been without a lease, until that is reported.
     lapsed_at: Option<Time>,
     echo_history: EchoHistory,
+    /// [`Context::get_real_time`] at the previous token visit, in any epoch.
+    last_visit_time: Option<Time>,
 }
 
 impl QuorumLease {
@@ -245,6 +247,7 @@ impl QuorumLease {
         ring: &Ring,
         state: &mut LeaseState,
     ) -> bool {
+        self.check_ring_stall(context, &mut upstream.replicated);
         let is_leader = ring.index == Some(0);
         if is_leader {
             *state = self.renew_lease(context, &mut upstream.replicated, ring.config.epoch, state);
@@ -281,6 +284,19 @@ impl QuorumLease {
             self.report_lapse(context, get_lease_duration(context, sequencer) - reduction);
         }
         is_valid && !state.is_waiting
+    }
+
+    /// A stalled ring suspends nobody, so after a long stall every daemon outside it waits like a resumed one.
+    fn check_ring_stall(&mut self, context: &Context, replicated: &mut ReplicatedState) {
+        let (now, ReplicatedState { sequencer, new_voters, .. }) = (context.get_real_time(), replicated);
+        if self.last_visit_time.replace(now).is_none_or(|time| now - time < get_max_echo_gap(context)) {
+            return;
+        }
+        for (slot, daemon) in sequencer.iterate_daemons() {
+            if sequencer.ring.members.iter().all(|(name, _)| *name != daemon.identity.name) {
+                new_voters.add_voter(context, sequencer, slot, true);
+            }
+        }
     }
 
     /// The leader's part: evaluates the rotation that has produced `state`, and returns the state for the next one.

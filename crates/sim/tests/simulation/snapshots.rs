@@ -172,8 +172,19 @@ fn restore_without_a_lost_past_is_a_pause() {
     }
 }
 
-/// The daemon is restored 200 ms and `founding_time` after its restart, while the new generation has a `pause`.
-fn run_restore_into_old_generation(founding_time: Duration, pause: Duration, is_leaf_only: bool) {
+#[derive(Default)]
+struct RestoreSchedule {
+    /// The daemon is restored 200 ms and this long after its restart.
+    founding_time: Duration,
+    /// Of the new generation, from the restore.
+    pause: Duration,
+    is_leaf_only: bool,
+    /// Whether the old generation pauses until the restore, and so suspends nobody.
+    is_old_ring_paused: bool,
+}
+
+fn run_restore_into_old_generation(schedule: RestoreSchedule) {
+    let RestoreSchedule { founding_time, pause, is_leaf_only, is_old_ring_paused } = schedule;
     let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
         let mut parameters = build_ring_parameters(HOST_COUNT, 3);
         parameters.settings.commit_copies = 2;
@@ -186,10 +197,12 @@ fn run_restore_into_old_generation(founding_time: Duration, pause: Duration, is_
     let [other_leaf, host] = [3, 4].map(|index| select_host(&simulation.cluster, index));
     let (old_hosts, new_hosts) = (vec![ring[0], ring[1]], vec![ring[2], other_leaf]);
     let partition = simulation.cluster.inject_fault(Fault::Partition(old_hosts.clone()));
+    let old_sender = simulation.cluster.connect_client(ring[0], "sender").unwrap();
+    let old_pause = is_old_ring_paused.then(|| simulation.cluster.inject_fault(Fault::Pause(old_hosts)));
     simulation.cluster.get_config_mut(host).tuning.is_leaf_only = is_leaf_only;
     simulation.cluster.restart_daemons(&[ring[2], other_leaf, host]);
     simulation.run_for(founding_time);
-    let senders = [ring[0], other_leaf].map(|host| simulation.cluster.connect_client(host, "sender").unwrap());
+    let senders = [old_sender, simulation.cluster.connect_client(other_leaf, "sender").unwrap()];
     let run_senders = |simulation: &mut Simulation, senders: &[ConnectionIndex], duration: Duration| {
         for _ in 0..duration.as_millis() / 5 {
             senders
@@ -198,11 +211,12 @@ fn run_restore_into_old_generation(founding_time: Duration, pause: Duration, is_
             simulation.run_for(5 * MILLISECOND);
         }
     };
-    run_senders(&mut simulation, &senders, 200 * MILLISECOND);
+    run_senders(&mut simulation, &senders[usize::from(is_old_ring_paused)..], 200 * MILLISECOND);
     let pause_fault = simulation.cluster.inject_fault(Fault::Pause(new_hosts.clone()));
     simulation.cluster.heal_fault(partition);
     simulation.cluster.inject_fault(Fault::Partition(new_hosts));
     simulation.restore_snapshot(snapshot, Duration::ZERO);
+    old_pause.into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
     run_senders(&mut simulation, &senders[..1], pause);
     simulation.cluster.heal_fault(pause_fault);
     for _ in 0..10 {
@@ -214,7 +228,8 @@ fn run_restore_into_old_generation(founding_time: Duration, pause: Duration, is_
 #[test]
 fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
     for pause_ms in [0, 200, 500] {
-        run_restore_into_old_generation(4 * SECOND, pause_ms * MILLISECOND, false);
+        let (founding_time, pause) = (4 * SECOND, pause_ms * MILLISECOND);
+        run_restore_into_old_generation(RestoreSchedule { founding_time, pause, ..Default::default() });
     }
 }
 
@@ -222,8 +237,51 @@ fn daemon_restored_into_its_old_generation_does_not_count_for_both() {
 #[test]
 fn daemon_restored_after_a_short_absence_does_not_count_for_both() {
     for (founding_ms, pause_ms) in [(500, 800), (500, 1000), (600, 800), (600, 1000)] {
-        run_restore_into_old_generation(founding_ms * MILLISECOND, pause_ms * MILLISECOND, true);
+        let (founding_time, pause) = (founding_ms * MILLISECOND, pause_ms * MILLISECOND);
+        run_restore_into_old_generation(RestoreSchedule {
+            founding_time,
+            pause,
+            is_leaf_only: true,
+            ..Default::default()
+        });
     }
+}
+
+#[test]
+fn daemon_restored_during_a_pause_of_its_old_ring_does_not_count_for_both() {
+    for pause_ms in [300, 500, 700] {
+        let (founding_time, pause) = (2 * SECOND, pause_ms * MILLISECOND);
+        run_restore_into_old_generation(RestoreSchedule {
+            founding_time,
+            pause,
+            is_leaf_only: true,
+            is_old_ring_paused: true,
+        });
+    }
+}
+
+/// Bug 862. The old generation cannot distinguish the restore from a pause of the daemon.
+#[test]
+#[should_panic(expected = "P10.1")]
+fn restored_leaf_does_not_revive_a_replaced_generation() {
+    let (mut simulation, snapshot, host) = take_snapshot(LEAF);
+    let (ring, other_leaf) = (simulation.cluster.list_ring_members(), select_host(&simulation.cluster, 4));
+    let partition = simulation.cluster.inject_fault(Fault::Partition(ring[..2].to_vec()));
+    simulation.cluster.restart_daemons(&[ring[2], other_leaf, host]);
+    simulation.run_for(SECOND);
+    let new_sender = simulation.cluster.connect_client(other_leaf, "sender").unwrap();
+    send_messages(&mut simulation.cluster, new_sender, 1);
+    simulation
+        .wait_until("the message is flushed", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(new_sender) == 0);
+    simulation.cluster.heal_fault(partition);
+    simulation.cluster.inject_fault(Fault::Partition(vec![ring[2], other_leaf]));
+    simulation.restore_snapshot(snapshot, Duration::ZERO);
+    let old_sender = simulation.cluster.connect_client(ring[0], "sender").unwrap();
+    send_messages(&mut simulation.cluster, old_sender, 1);
+    simulation.run_for(3 * SECOND);
+    let is_ordered =
+        simulation.cluster.is_open(old_sender) && simulation.cluster.get_unconfirmed_count(old_sender) == 0;
+    assert!(!is_ordered, "the replaced generation has ordered a request");
 }
 
 /// The restored member has forgotten an epoch, and is a majority of the previous one with the stale member, which is cut
