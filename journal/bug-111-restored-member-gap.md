@@ -18,3 +18,5 @@ a majority is back within `removal_timeout`. A member could refuse to vote after
 A complete fix needs state outside the snapshot, such as the hypervisor's generation id. Neither that nor a comparison of the witness's position was built.
 
 **Test.** `snapshots::restored_member_causes_no_gap_at_a_stale_member_that_has_seen_a_later_token` fails without the fix. `restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot` is an expected failure.
+
+**Script runs.** It held in 3 of 3 on ccc3240: the stale member's client gets `no_quorum`.

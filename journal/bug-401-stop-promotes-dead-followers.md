@@ -12,4 +12,4 @@
 
 **Test.** `ring_handover::stop_of_a_zone_promotes_none_of_its_followers` and `crashed_followers_are_not_promoted`. They were not run against the code without the fix.
 
-**Script runs.** Both held in 2 of 2.
+**Script runs.** Both held in 3 of 3 on ccc3240.

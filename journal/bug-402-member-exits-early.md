@@ -12,4 +12,4 @@
 
 **Test.** `ring_handover::stopping_member*`. They were not run against the code without the fix.
 
-**Script runs.** Both held in 2 of 2.
+**Script runs.** Both held in 3 of 3 on ccc3240.

@@ -12,4 +12,4 @@
 
 **Test.** `ring_handover::no_daemon_leaves_a_cluster_stop_while_a_later_report_is_delayed`. It was not run against the code without the fix.
 
-**Script runs.** `cluster_stop_misses_messages` held once. On a busy machine, its other run and both of `cluster_stop_gaps` could not keep the gaps between the signals.
+**Script runs.** Both held in 3 of 3 on ccc3240.

@@ -12,4 +12,5 @@
 
 **Test.** `ring_handover::three_hosts_*` and `ring_loss::crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client`. They were not run against the code without the fix.
 
-**Script runs.** It held in 3 of 3 after pauses, and in 2 of 2 with a broken link. At the founding it failed in 2 of 2: both clients stayed connected, but not both received the message.
+**Script runs.** On ccc3240 it held in 3 of 3 after pauses, and with a broken link. At the founding it failed in 3 of 3, because it sends its message before the other client has joined: in a traced run the message had position 19, and that join 21.
+A copy that waits for both join views held in 3 of 3.

@@ -13,4 +13,4 @@ That last change was first left out, because `majority_keeps_ordering_through_12
 
 **Test.** `stalled_recovery::backoff_before_a_resumption_decays` fails without the decay. `leaf_that_has_often_paused_resumes_under_load_and_loss` failed without the last change with 1 of 12 seeds, and with none after it. No test shows the change of the threshold.
 
-**Script runs.** Before the last change, it failed in 1 of 1 on a busy machine, with resumptions after 1.1, 1.8 and 5.8 s.
+**Script runs.** It held in 3 of 3 on ccc3240, with resumptions after 0.75 to 1.41 s.
