@@ -135,8 +135,13 @@ impl Lifecycle {
         if has_lost_quorum || (is_drained && !has_peers) {
             return true;
         }
+        // A majority that restarts restores the quorum, so the running daemons need their ring meanwhile.
+        let is_handing_over = participant.replica.get_replacement_progress_time().is_some()
+            && state.is_some_and(|state| state.running_count > 0);
         if participant.is_removed {
-            return !participant.replica.is_awaiting_successor() || replacement_progress_at.is_none();
+            let deadline = stop.requested_at.filter(|_| is_handing_over).map(|time| time + get_short_timeout(context));
+            return !participant.replica.is_awaiting_successor()
+                || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
         // Once a majority stops, no daemon replaces a member, so it orders for as long as the others need a ring.
@@ -155,7 +160,7 @@ impl Lifecycle {
             let is_last = state.is_some_and(|state| state.running_count == 0);
             let timeout =
                 if is_last { context.get_duration(Timeouts::LAST_ITEM_WAIT) } else { get_short_timeout(context) };
-            return !self.is_available || context.check_deadline(requested_at + timeout);
+            return !(self.is_available || is_handing_over) || context.check_deadline(requested_at + timeout);
         }
         stop.send_report(context, participant, is_drained);
         let is_minority = state.is_some_and(|state| state.is_minority);

@@ -124,11 +124,26 @@ fn host_that_returns_at_another_address_is_looked_up_again() {
 #[test]
 fn daemon_on_a_loopback_record_exits_once_another_kind_of_address_resolves() {
     let Some(mut cluster) = RoutedCluster::create("name = 'h1'") else { return };
-    cluster.publish_records("127.0.1.1 h1\n");
-    cluster.start_daemon(1);
-    wait_until("the daemon's socket", || cluster.get_socket_path(1).exists());
-    cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n10.0.3.2 h3\n");
-    cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["127.0.1.1", "must start again"]);
+    for records in ["127.0.1.1 h1\n10.0.2.2 h2\n", "fd00::1 h1\nfd00::2 h2\n", "10.0.1.2 h1\n10.0.2.2 h2\n"] {
+        cluster.publish_records("127.0.1.1 h1\n");
+        cluster.start_daemon(1);
+        wait_until("the daemon's status", || cluster.run_command(1, &["status"]).status.success());
+        cluster.publish_records(records);
+        cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["127.0.1.1", "must start again"]);
+    }
     cluster.start_daemon(1);
     wait_until("the address of the new record", || cluster.run_command(1, &["status"]).stdout.contains("10.0.1.2"));
+}
+
+#[test]
+fn daemon_on_a_loopback_record_ignores_the_address_of_a_retired_host() {
+    let Some(mut cluster) = RoutedCluster::create("name = 'h1'\nprevious_hosts = ['h1', 'h2', 'h4']") else { return };
+    cluster.publish_records("127.0.1.1 h1\n10.0.4.2 h4\n");
+    cluster.start_daemon(1);
+    wait_until("the daemon's status", || cluster.run_command(1, &["status"]).status.success());
+    // The round that resolves h2 also resolves h4.
+    cluster.publish_records("127.0.1.1 h1\n127.0.1.2 h2\n10.0.4.2 h4\n");
+    cluster.daemons[0].as_ref().unwrap().wait_for_stderr("a host has a new address");
+    cluster.run_command(1, &["reload"]).expect_success();
+    assert!(!cluster.daemons[0].as_ref().unwrap().read_stderr().contains("daemon stopping"));
 }

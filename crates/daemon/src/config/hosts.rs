@@ -333,7 +333,7 @@ mod tests {
     }
 
     #[test]
-    fn start_on_loopback_fails_once_another_kind_of_address_resolves() {
+    fn start_on_loopback_fails_only_if_another_kind_of_address_resolves() {
         assert!(select_own_address([&["127.0.1.1"], &["192.0.2.2"], &[]]).is_err());
         assert!(select_own_address([&["127.0.1.1"], &[], &[]]).is_ok());
     }

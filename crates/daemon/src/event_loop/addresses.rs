@@ -53,7 +53,7 @@ impl EventLoop {
         names.filter(|name| removed_names.contains(name)).collect()
     }
 
-    /// Stops a daemon that searches at a loopback address once a name resolves to another kind of address, with which it
+    /// Stops a daemon that searches at a loopback address once a name in `hosts` resolves to another kind of address, with which it
     /// would not have started there. It cannot move instead, because the default `mtu` depends on that kind.
     fn check_loopback_address(&mut self, Lookup { request, candidates }: &Lookup) {
         let own_address = self.config.node.address;
@@ -61,8 +61,9 @@ impl EventLoop {
             && self.node.get_state() == State::Searching
             && !self.is_stopping
             && self.config.endpoints.contains(request)
+            && self.config.node.hosts.iter().any(|host| host.name == request.0)
             && let Ok(candidates) = candidates
-            && let Ok(address) = select_address(candidates, own_address.is_ipv4())
+            && let Ok(address) = select_address(candidates, candidates.iter().any(SocketAddr::is_ipv4))
             && !address.ip().is_loopback()
         {
             self.restart_cause =

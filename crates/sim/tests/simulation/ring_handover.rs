@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
+    Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
     WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
@@ -145,13 +145,17 @@ fn members_restart_together_while_all_other_hosts_are_leaf_only() {
     let mut stops = Vec::from_iter(
         members.iter().map(|&host| (host, loaded.simulation.cluster.inject_fault(Fault::Stop(vec![host])))),
     );
+    restart_after_exits(&mut loaded.simulation, &mut stops);
+    assert_generation_survives(loaded, &[members, leaves].concat());
+}
+
+fn restart_after_exits(simulation: &mut Simulation, stops: &mut Vec<(HostIndex, FaultId)>) {
     while !stops.is_empty() {
         let find_exited = |cluster: &Cluster| stops.iter().position(|&(host, _)| cluster.get_node(host).is_none());
-        loaded.simulation.wait_until("a member exits", 12 * SECOND, |cluster| find_exited(cluster).is_some());
-        let (_, stop) = stops.remove(find_exited(&loaded.simulation.cluster).unwrap());
-        loaded.simulation.cluster.heal_fault(stop);
+        simulation.wait_until("a member exits", 12 * SECOND, |cluster| find_exited(cluster).is_some());
+        let (_, stop) = stops.remove(find_exited(&simulation.cluster).unwrap());
+        simulation.cluster.heal_fault(stop);
     }
-    assert_generation_survives(loaded, &[members, leaves].concat());
 }
 
 /// Restarts `hosts` gracefully, one at a time, with `leaf_only`.
@@ -364,4 +368,37 @@ fn stop_confirms_no_safe_message_that_an_active_daemon_has_not_acknowledged() {
     simulation.cluster.inject_fault(Fault::Stop(leaves[..1].to_vec()));
     wait_for_exits(&mut simulation, &leaves[..1], 12 * SECOND);
     assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 1, "the stop has confirmed the safe message");
+}
+
+#[test]
+fn restart_of_a_majority_leaves_the_ring_to_the_running_daemon() {
+    for seed in 0..64 {
+        let mut parameters = Parameters { seed, ..build_parameters(5) };
+        parameters.network.jitter = 2 * MILLISECOND;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(2 * SECOND);
+        let (survivor, generation) = (seed as usize % 5, simulation.cluster.get_status(0).generation);
+        let hosts = (0..5).filter(|&host| host != survivor);
+        let mut stops = Vec::from_iter(hosts.map(|host| {
+            simulation.run_for(seed as u32 % 4 * MILLISECOND);
+            (host, simulation.cluster.inject_fault(Fault::Stop(vec![host])))
+        }));
+        restart_after_exits(&mut simulation, &mut stops);
+        simulation.wait_until("the cluster forms", 30 * SECOND, Cluster::is_formed);
+        assert_eq!(simulation.cluster.get_status(survivor).generation, generation, "seed {seed}");
+    }
+}
+
+/// Bug 860. The excluded member is the first witness, and the leader replaces it.
+#[test]
+#[should_panic(expected = "the pause caused 3 reformations")]
+fn pause_of_a_member_beside_leaf_only_hosts_causes_two_reformations() {
+    let mut loaded = LoadedCluster::start_default(build_parameters(5));
+    let ring = loaded.ring.clone();
+    restart_as_leaf_only(&mut loaded.simulation, &ring[3..]);
+    let initial_epoch = loaded.simulation.cluster.get_status(ring[0]).ring_epoch;
+    loaded.run_fault(Fault::Pause(vec![ring[1]]), 2 * SECOND);
+    loaded.simulation.wait_until_formed();
+    let count = loaded.simulation.cluster.get_status(ring[0]).ring_epoch - initial_epoch;
+    assert!(count <= 2, "the pause caused {count} reformations");
 }

@@ -126,3 +126,16 @@ fn safe_message_follows_the_removal_of_ended_connections_from_its_group() {
     sequencer.release_safe_messages();
     assert_eq!(take_views(&mut sequencer), [("g19999".into(), ViewCause::DaemonStopped)]);
 }
+
+/// Bug 881.
+#[test]
+#[should_panic(expected = "the new connection's join precedes")]
+fn join_under_a_reused_name_follows_every_departure_of_the_old_connection() {
+    let mut sequencer = build_sequencer();
+    sequencer.change_state(StateChange::Remove(RemovalReason::RemovalTimeout), &DaemonSet::from_slot(1));
+    let slot = admit_daemon(&mut sequencer, 3);
+    join_group(&mut sequencer, slot, LARGE_ID + 1, "roster");
+    assert!(take_views(&mut sequencer).contains(&("roster".to_owned(), ViewCause::Join)));
+    let later_count = take_later_views(&mut sequencer).len();
+    assert_eq!(later_count, 0, "the new connection's join precedes {later_count} departures");
+}
