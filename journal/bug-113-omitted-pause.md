@@ -13,3 +13,5 @@
 **Not built.** Each confirmation could wait for a lease round that began after its request. With shared memory the daemon does not see a `flush`, so every confirmation would wait, and it also returns the send credit. Rounds are 50 ms apart and two overlap, so by calculation each `flush` would take over 100 ms. The old side would still deliver the message.
 
 **Tests.** `omitted_pauses::safe_message_after_a_pause_that_every_clock_omits_is_not_ordered`, and the expected failure `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered`.
+
+**Script runs.** On 693cd65 it held in 1 of 3. In the other two, the resumed daemons confirmed 1 of 5 sends.

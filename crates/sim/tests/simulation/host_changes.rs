@@ -317,6 +317,26 @@ fn cold_start_succeeds_if_only_the_first_host_has_deleted_previous_hosts() {
     simulation.wait_until("the cluster is formed", 5 * SECOND, Cluster::is_formed);
 }
 
+/// Bug 885. No host of the daemon's list is left to tell it which list the cluster uses.
+#[test]
+#[should_panic(expected = "SeveralNames")]
+fn daemon_that_has_missed_the_retirement_of_all_its_peers_accepts_the_current_list() {
+    let mut simulation = form_partial_cluster(build_parameters(5), 3);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![2]));
+    simulation.run_for(12 * SECOND);
+    for host in [0, 1, 3, 4] {
+        simulation.cluster.change_hosts(host, &list_hosts(2..5), &list_hosts(0..3)).unwrap();
+        simulation.cluster.start_daemon(host);
+    }
+    wait_for_adoption(&mut simulation, &[3, 4], 3);
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.inject_fault(Fault::Stop(vec![0, 1]));
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.heal_fault(partition);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.change_hosts(2, &list_hosts(2..5), &[]), Ok(()));
+}
+
 /// The cluster refuses the daemon for its timeout, and not for its list.
 #[test]
 fn daemon_that_has_missed_a_change_of_hosts_and_a_higher_timeout_accepts_the_current_file() {
