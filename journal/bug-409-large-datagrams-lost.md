@@ -12,4 +12,4 @@
 
 **Test.** `stalled_recovery::clients_of_a_daemon_whose_full_datagrams_are_lost_get_a_notice` and `member_that_loses_only_full_datagrams_is_replaced`. Both fail without the fix.
 
-**Script runs.** On ccc3240, `path_drops_large_datagrams` held in 3 of 3, and `member_loses_large_datagrams` in 2 of 3. The member lost its role in the failed run too, but the machine was overloaded: the median latency was 131 ms before the fault, against 17 to 21 ms.
+**Script runs.** On ccc3240, `path_drops_large_datagrams` held in 3 of 3, and `member_loses_large_datagrams` in 2 of 3. The member lost its role in the failed run too, but the machine was overloaded: the median latency was 131 ms before the fault, against 17 to 21 ms. It then held in 3 of 3 on e632b37.

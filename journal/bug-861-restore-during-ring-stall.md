@@ -13,3 +13,5 @@
 **Limit.** An absence can exceed the stall by the silence limits before and after it. One of just over 1.075 s, with a restart, an admission and a restore in it, can thus still go unnoticed. So can a pause that the ring's clocks omit.
 
 **Test.** `snapshots::daemon_restored_during_a_pause_of_its_old_ring_does_not_count_for_both` fails without the fix.
+
+**Script runs.** It held in 3 of 3 on e632b37.
