@@ -8,4 +8,4 @@
 
 **Fix.** None. Accepting the earlier messages would restore bug 307. The changelog has the upgrade step.
 
-**Test.** None, because the tests have no copy of the earlier example.
+**Test.** `test_recovery_counts_a_replica_that_only_sends_requests` is expected to fail. It imitates the earlier example's request, because the tests have no copy of it.

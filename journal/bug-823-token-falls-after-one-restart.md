@@ -8,4 +8,4 @@
 
 **Fix.** Only the documents have changed. Daemons store no token on disk, so these two are in the same state as if the term had never existed. To prevent it, a claim or a founding would have to wait for every host.
 
-**Test.** None. The script still fails. The case needs clocks that differ by over one lease, and is the one that remains of bug 306.
+**Test.** `test_token_rises_although_no_founder_has_the_earlier_one` is expected to fail. It restarts a sole daemon. The script was not rerun, since no code has changed for it. The case needs clocks that differ by over one lease, and is the one that remains of bug 306.

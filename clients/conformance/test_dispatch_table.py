@@ -227,3 +227,15 @@ def test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alon
         replicas[0].kill_process()
         cluster.kill_daemon(0)
     assert read_rows(paths[2], replicas[1]) == {"a 1 t1"}
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 716: a replica of 1f108d6 sends no `waiting` answer")
+def test_recovery_counts_a_replica_that_only_sends_requests(start_cluster, start_replica):
+    (socket_path,) = start_cluster().socket_paths
+    with ordercast.connect(socket_path) as earlier_replica, ordercast.connect(socket_path) as client:
+        earlier_replica.join(GROUP)
+        earlier_replica.flush(TIMEOUT)
+        start_replica(socket_path, 2)
+        next(event for event in iter(lambda: earlier_replica.receive(TIMEOUT), None) if hasattr(event, "payload"))
+        earlier_replica.send(GROUP, b"request 0")
+        assert request_row(client, b"set a 1 t1", timeout=3) == "a 1 t1"

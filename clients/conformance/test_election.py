@@ -252,3 +252,17 @@ def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluste
         payloads = (event.payload for event in events if type(event) is ordercast.Message)
         names = ["claim" if payload == claim else payload.decode() for payload in iter(payloads.__next__, b"end")]
     assert names == expected_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 306 and 823: daemons keep tokens only in memory")
+def test_token_rises_although_no_founder_has_the_earlier_one(start_cluster):
+    cluster = start_cluster()
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        holder.join(GROUP)
+        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
+        holder.flush(TIMEOUT)
+    cluster.restart_daemon(0)
+    with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as candidate:
+        candidate.join_election("dispatch")
+        events = iter(lambda: candidate.receive(TIMEOUT), None)
+        assert next(event.token for event in events if type(event) is ordercast.Elected) > FUTURE_TOKEN
