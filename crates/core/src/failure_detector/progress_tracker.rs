@@ -40,6 +40,8 @@ struct Progress {
     inherited_time: Duration,
     /// How long the ring has stalled since `ack_count.since`. No acknowledgement can be ordered meanwhile.
     ring_stall_time: Duration,
+    /// How long the ring has stalled since `position.since`.
+    position_stall_time: Duration,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl ProgressTracker {
         self.grace_until = context.now + context.get_duration(Timeouts::REMOVAL_GRACE_PERIOD);
         for progress in self.progress.values_mut() {
             progress.ring_stall_time += context.now - started_at.max(progress.ack_count.since);
+            progress.position_stall_time += context.now - started_at.max(progress.position.since);
         }
     }
 
@@ -99,17 +102,22 @@ impl ProgressTracker {
                 position: Observation { value: position, since: now },
                 inherited_time: Duration::ZERO,
                 ring_stall_time: Duration::ZERO,
+                position_stall_time: Duration::ZERO,
             });
             if progress.ack_count.value != daemon.ack_count {
                 (progress.inherited_time, progress.ring_stall_time) = (Duration::ZERO, Duration::ZERO);
             }
             progress.attachment_number.update_value(now, daemon.attachment_number);
             progress.ack_count.update_value(now, daemon.ack_count);
+            let previous_since = progress.position.since;
             // In an idle cluster, a current daemon can only repeat its position.
             if position == sequencer.position {
                 progress.position = Observation { value: position, since: progress.ack_count.since };
             } else {
                 progress.position.update_value(now, position);
+            }
+            if progress.position.since != previous_since {
+                progress.position_stall_time = Duration::ZERO;
             }
         }
     }
@@ -119,7 +127,8 @@ impl ProgressTracker {
         self.progress.get(&slot).map_or(Duration::ZERO, |progress| {
             let Progress { attachment_number, ack_count, position, .. } = progress;
             // Each upstream starts at `position`, so a daemon could otherwise receive the same bytes indefinitely.
-            let is_repeating = attachment_number.since > position.since + context.config.settings.removal_timeout;
+            let timeout = context.config.settings.removal_timeout + progress.position_stall_time;
+            let is_repeating = attachment_number.since > position.since + timeout;
             let own_time = context.now - if is_repeating { position.since } else { ack_count.since };
             let excluded_time = progress.ring_stall_time * u32::from(context.now < self.grace_until);
             (own_time + progress.inherited_time).saturating_sub(excluded_time)

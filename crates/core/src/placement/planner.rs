@@ -281,7 +281,12 @@ impl Planner {
         let witness = select_witness(context, sequencer, &ring.config, &members);
         // A promotion would make the witness unnecessary.
         let has_no_candidate = !results.failed.is_empty() || (can_promote && candidates.is_empty());
-        let has_new_witness = witness != ring.config.witness && has_no_candidate && self.transfers.is_empty();
+        // The reformation restarts a transfer, so it is worth its cost only if that is long.
+        let has_long_transfer = (self.transfers.iter())
+            .any(|transfer| context.now - transfer.started_at > context.get_duration(Timeouts::PROMOTION_DELAY));
+        let is_witness_removed = ring.config.witness.is_none_or(|peer| sequencer.find_slot(peer.incarnation).is_none());
+        let has_new_witness = witness != ring.config.witness
+            && ((has_no_candidate && self.transfers.is_empty()) || (has_long_transfer && is_witness_removed));
         let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
         let reason = match fault {
             Some((peer, reason)) if !members.contains(&peer) => {

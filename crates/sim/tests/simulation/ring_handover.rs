@@ -106,11 +106,7 @@ fn stopping_members_wait_while_a_transfer_advances() {
     let mut simulation = Simulation::form_cluster(parameters);
     simulation.run_for(SECOND);
     let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
-    let client = simulation.cluster.connect_client(leaves[0], "member").unwrap();
-    for numbers in Vec::from_iter(0..48_000).chunks(2000) {
-        numbers.iter().for_each(|number| simulation.cluster.join_group(client, &format!("{number:0>200}")));
-        simulation.wait_until("the joins are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(client) == 0);
-    }
+    fill_group_table(&mut simulation, leaves[0]);
     let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(7));
     let members = loaded.ring.clone();
     let capacity = LinkCapacity { bytes_per_microsecond: 13, transmit_queue_bytes: 256 << 10 };
@@ -401,4 +397,33 @@ fn pause_of_a_member_beside_leaf_only_hosts_causes_two_reformations() {
     loaded.simulation.wait_until_formed();
     let count = loaded.simulation.cluster.get_status(ring[0]).ring_epoch - initial_epoch;
     assert!(count <= 2, "the pause caused {count} reformations");
+}
+
+/// Joins a client of `host` to 48,000 groups, so that a snapshot has about 10 MB.
+fn fill_group_table(simulation: &mut Simulation, host: HostIndex) {
+    let client = simulation.cluster.connect_client(host, "member").unwrap();
+    for numbers in Vec::from_iter(0..48_000).chunks(2000) {
+        numbers.iter().for_each(|number| simulation.cluster.join_group(client, &format!("{number:0>200}")));
+        simulation.wait_until("the joins are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(client) == 0);
+    }
+}
+
+#[test]
+fn restarted_host_is_the_witness_during_its_long_transfer() {
+    let mut parameters = build_parameters(3);
+    parameters.tuning.max_membership_count = 50_000;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    fill_group_table(&mut simulation, ring[0]);
+    let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(3));
+    let capacity = LinkCapacity { bytes_per_microsecond: 3, transmit_queue_bytes: 64 << 10 };
+    let slow_links = loaded.simulation.cluster.inject_fault(Fault::SlowLink(ring.clone(), capacity));
+    let stop = loaded.simulation.cluster.inject_fault(Fault::Stop(vec![ring[2]]));
+    restart_after_exits(&mut loaded.simulation, &mut vec![(ring[2], stop)]);
+    loaded.simulation.run_for(2500 * MILLISECOND);
+    assert_eq!(loaded.simulation.cluster.get_status(ring[0]).ring.len(), 2, "the transfer has ended");
+    loaded.simulation.cluster.inject_fault(Fault::Crash(vec![ring[1]]));
+    loaded.simulation.cluster.heal_fault(slow_links);
+    assert_generation_survives(loaded, &ring[1..]);
 }

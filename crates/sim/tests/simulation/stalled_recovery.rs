@@ -69,6 +69,30 @@ fn stall_of_the_ring_removes_no_daemon_that_has_returned_in_time() {
     }
 }
 
+/// The leaves are silent for 8 s. At 7.5 s their upstream crashes, and the ring stalls for 3.5 s.
+#[test]
+fn new_upstream_after_a_stall_removes_no_returned_daemon_with_a_backlog() {
+    for seed in 0..4 {
+        let parameters = disable_followers(Parameters { seed, ..build_ring_parameters(13, 3) });
+        let mut workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(26) };
+        (workload.min_payload_bytes, workload.max_payload_bytes) = (20_000, 20_000);
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let (ring, cluster) = (loaded.ring.clone(), &mut loaded.simulation.cluster);
+        let leaves = loaded.leaves.iter().copied().filter(|&leaf| cluster.get_upstream(leaf) == Some(ring[1]));
+        let leaf_pause = cluster.inject_fault(Fault::Pause(leaves.collect()));
+        loaded.simulation.run_for(7500 * MILLISECOND);
+        loaded.simulation.cluster.inject_fault(Fault::Crash(vec![ring[1]]));
+        let ring_pause = loaded.simulation.cluster.inject_fault(Fault::Pause(vec![ring[2]]));
+        loaded.simulation.run_for(500 * MILLISECOND);
+        loaded.simulation.cluster.heal_fault(leaf_pause);
+        loaded.simulation.run_for(3 * SECOND);
+        loaded.simulation.cluster.heal_fault(ring_pause);
+        loaded.simulation.run_for(3 * SECOND);
+        let disconnected = loaded.finish_run().list_disconnected_hosts();
+        assert!(disconnected.iter().all(|&host| host == ring[1]), "seed {seed}: {disconnected:?} were disconnected");
+    }
+}
+
 #[test]
 fn repeated_stalls_of_the_ring_postpone_a_removal_only_by_their_duration() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(5, 3));
