@@ -73,7 +73,9 @@ fn stall_of_the_ring_removes_no_daemon_that_has_returned_in_time() {
 #[test]
 fn new_upstream_after_a_stall_removes_no_returned_daemon_with_a_backlog() {
     for seed in 0..4 {
-        let parameters = disable_followers(Parameters { seed, ..build_ring_parameters(13, 3) });
+        let mut parameters = disable_followers(Parameters { seed, ..build_ring_parameters(13, 3) });
+        // The first acknowledgement of a leaf then precedes its first checkpoint.
+        parameters.network.bytes_per_microsecond = 125;
         let mut workload = WorkloadParameters { mean_interval: 10 * MILLISECOND, ..WorkloadParameters::new(26) };
         (workload.min_payload_bytes, workload.max_payload_bytes) = (20_000, 20_000);
         let mut loaded = LoadedCluster::start_workload(parameters, workload);
