@@ -19,3 +19,12 @@ The references of evicted readers are freed 1 MiB per iteration, because the rea
 **Test.** `backlog_of_stalled_socket_readers_is_stored_once`: 20 readers of 6 MiB had 170 MB without the fix, against a limit of 23 MB.
 
 **Runs.** On cd8798c, each reproducer held in 3 of 3 runs.
+
+**Under a workload.** `ordercast bench --transport socket` ran with a development build of d687f56 on 3 cores, at 2,000 sends/s of which 5% had 33 to 40 KB, with 360 slow or stalled readers. No run had a refusal, a suspension or the disconnect of a healthy client.
+
+| Cluster | Agreed p99 and maximum | Without the slow readers |
+| --- | --- | --- |
+| 24 daemons with 150 clients each, 100 s | 57 and 131 ms | 45 and 90 ms |
+| 3 daemons with 1,500 clients each and a `receive_budget_bytes` of 32 MiB, 80 s, two runs | 276 and 688 ms; 49 and 151 ms | 13 and 37 ms |
+
+The one generator process also held the slow readers, and grew to 2.9 GB. In the last run, a separate client waited at most 21 ms. Neither the 400 daemons of `workloads/torvane.toml` nor a kernel memory limit was used.
