@@ -10,4 +10,4 @@
 
 **Cost.** With followers, every daemon can hold a further `retention_bytes` and 8 MiB. See [209](bug-209-retention-memory.md).
 
-**Test.** `replicas::origins` in the simulator, and the mutation `no-origin-copy`. The script held in 3 of 3 runs on bf408e7.
+**Test.** `replicas::origins` in the simulator, and the mutation `no-origin-copy`. The script held in 3 of 3 runs on bf408e7 and again on b316056.

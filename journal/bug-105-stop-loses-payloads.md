@@ -11,7 +11,7 @@
 **Cost.** A stop lasts as long as the copying, or `removal_timeout` without progress.
 
 **Test.** The four `stop_` tests of `replicas::handover` in the simulator, and the mutation `no-handover`. Random runs stop, retire or crash followers while a leaf is paused.
-Each script held in 3 of 3 runs on bf408e7, two of them after a change:
+Each script held in 3 of 3 runs on bf408e7 and again on b316056, two of them after a change:
 
 - `graceful_stop_loses_payloads` also kills the sender's daemon, whose copies would hide the bug.
 - `stopping_followers_lose_payloads` has 44 daemons. With its original 42, the 20 stops and the pause leave no majority, so the stopping daemons now wait for the paused one.

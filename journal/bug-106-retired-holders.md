@@ -10,4 +10,4 @@
 
 **Cost.** `ordercast wait` lasts until the new holders have confirmed their copies.
 
-**Test.** `replicas::handover::retired_holders_hand_their_payloads_over` in the simulator. Both scripts held in 3 of 3 runs on bf408e7.
+**Test.** `replicas::handover::retired_holders_hand_their_payloads_over` in the simulator. Both scripts held in 3 of 3 runs on bf408e7 and again on b316056.

@@ -11,4 +11,4 @@
 **Cost.** A ring member takes a copy if no follower outside the domain can.
 
 **Test.** `minority_domain_that_started_first_lacks_a_copy` and `replacement_leaves_a_copy_outside_a_minority_domain` in the simulator, and the mutation `one-holder-domain`.
-Both scripts held in 3 of 3 runs on bf408e7. The second was changed to kill the sender's daemon too, whose copy would hide the bug.
+Both scripts held in 3 of 3 runs on bf408e7 and again on b316056. The second was changed to kill the sender's daemon too, whose copy would hide the bug.

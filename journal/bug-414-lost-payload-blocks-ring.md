@@ -10,4 +10,4 @@
 
 **Cost.** The ring tolerates fewer failures between the two steps.
 
-**Test.** `replicas::payload_loss::ring_whose_members_all_need_a_lost_payload_gives_notices` in the simulator. The script held in 3 of 3 runs on bf408e7.
+**Test.** `replicas::payload_loss::ring_whose_members_all_need_a_lost_payload_gives_notices` in the simulator. The script held in 3 of 3 runs on bf408e7 and again on b316056.

@@ -7,6 +7,6 @@
 
 **Cause,** from reading the code. The sender repeats data that is still in the link's queue. The leaf is suspended and moved, and each new upstream starts the message again. `RecordStallDetector` counts only accepted records as progress.
 
-**Fix.** None was tried.
+**Fix.** None was tried for it, and the retransmission window of [415](bug-415-large-message-on-slow-links.md) is not enough. On b316056 the script held in 2 of 3 runs, in 0 of 3 with a queue of 64 kB, and in 0 of 3 at 2 Mbit/s. Eight of these runs had one or two cores.
 
 **Test.** `open_bugs::leaf_with_a_slow_uplink_sends_a_large_message`, an expected failure, which 8 of 8 seeds show. With the default timeouts, the simulator's slowest link does not show it, even with 10% loss.
