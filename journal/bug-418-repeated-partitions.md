@@ -33,4 +33,5 @@ Its first version could not fail: the daemon was on the other generation's ring,
 `failover::waits_through_120_partitions_are_under_1_s` remains an expected failure. It now requires 8 seeds instead of one, because a single one passes by chance.
 
 **A replaced check.** With the longer token, `late_leaves::lossy_leaf_is_suspended_once` measured a longest wait of 30.3 ms against a limit of 30 ms. With followers, 32 runs without any fault have 28.2 to 29.8 ms, so that limit no longer measured the leaf.
-The tests of that module now allow 4 ms more than a run without the fault, and 30 ms for the 99.9th percentile. The longest wait may thus be about 18 ms without followers, and about 33 ms with them.
+ccc3240 allowed 4 ms more than a run without the fault, and 30 ms for the 99.9th percentile. That is about 18 ms without followers, but about 33 ms with them, which a second reading (a model) found less strict.
+The original limit holds on 2bc6af1, so the tests now assert it too. With followers its margin is under 2 ms, and a change of timing can fail it.

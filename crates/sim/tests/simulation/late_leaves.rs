@@ -57,6 +57,7 @@ fn assert_single_suspension(payload_bytes: usize, timeout: Duration, build_fault
         waits.sort_unstable();
         let [tail_wait, max_wait] = [waits[waits.len() * 999 / 1000], waits[waits.len() - 1]];
         assert!(tail_wait < 30 * MILLISECOND, "0.1% of the other daemons' messages waited {tail_wait:?}");
+        assert!(max_wait < 30 * MILLISECOND, "a message of the other daemons waited {max_wait:?}");
         let limit = measure_normal_wait(replica_count, payload_bytes) + 4 * MILLISECOND;
         assert!(max_wait < limit, "a message of the other daemons waited {max_wait:?}, above {limit:?}");
     }
