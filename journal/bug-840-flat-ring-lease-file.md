@@ -1,6 +1,6 @@
 # 840: a cluster stayed down for 52 s after a change from `ring_size = "all"`
 
-**Found by** independent tests of the operator's tools and of the core (models), with the scripts `ring_size_change_waits_for_lease` and `ring_size_change_outage`. It was a regression of ca14eac, the fix of [110](bug-110-restart-with-lower-timeout.md).
+**Found by** independent tests of the operator's tools and of the core (models), with the scripts `ring_size_change_waits_for_lease` and `ring_size_change_outage` (as bug 800). It was a regression of ca14eac, the fix of [110](bug-110-restart-with-lower-timeout.md).
 
 **Symptom.** Five hosts stopped, changed `ring_size` to 9, and stayed `searching` for 524 suspicion timeouts.
 

@@ -1,6 +1,6 @@
 # 846: unreplaced ring members exited in the middle of a cluster stop
 
-**Found by** an independent test of the operator's tools (a model), on c696bf0, with the script `cluster_stop_loses_sends`.
+**Found by** an independent test of the operator's tools (a model), on c696bf0, with the script `cluster_stop_loses_sends`. A test of the core (a model) found it too, as bug 803.
 
 **Symptom.** With signals 0.5 to 1.5 s apart, the last hosts discarded accepted sends, and their clients got `no_quorum`.
 

@@ -9,7 +9,7 @@ use ordercast_sim::{
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
 const HOST_COUNT: usize = 5;
 /// The connections that `build_simulation` opens. Both are members of `g0`.
@@ -320,4 +320,50 @@ fn restored_member_causes_no_gap_at_a_stale_member_that_has_seen_a_later_token()
 #[should_panic(expected = "missed a message without a notice")]
 fn restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot() {
     assert_stale_member_gets_notice(0, Duration::ZERO);
+}
+
+/// In a ring of two, one member reforms with the witness, flushes a message and loses power. The witness is then restored
+/// from an earlier snapshot if `is_restored`, and restarted otherwise, and reaches the other member.
+fn assert_stale_member_of_two_gets_notice(is_restored: bool) {
+    let (sender_host, stale_host, witness) = (0, 1, 2);
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::new(build_parameters(3));
+        simulation.cluster.get_config_mut(witness).tuning.is_leaf_only = true;
+        simulation.start_cluster(3);
+        for host in [sender_host, stale_host] {
+            let client = simulation.cluster.connect_client(host, "client").unwrap();
+            simulation.cluster.join_group(client, "g0");
+        }
+        simulation.run_for(2 * SECOND);
+        (simulation, witness)
+    });
+    let (sender, stale_client) = (0, 1);
+    assert_eq!(simulation.cluster.list_ring_members().len(), 2);
+    simulation.run_for(SECOND);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![stale_host]));
+    simulation.run_for(500 * MILLISECOND);
+    send_messages(&mut simulation.cluster, sender, 1);
+    simulation.wait_until("the message is flushed", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+    assert!(simulation.cluster.is_open(sender) && simulation.cluster.is_open(stale_client));
+    simulation.cluster.inject_fault(Fault::PowerLoss(vec![sender_host]));
+    match is_restored {
+        true => simulation.restore_snapshot(snapshot, Duration::ZERO),
+        false => simulation.cluster.restart_daemons(&[witness]),
+    }
+    simulation.cluster.heal_fault(partition);
+    simulation.run_for(25 * SECOND);
+    // No running daemon has the message.
+    assert!(!simulation.cluster.is_open(stale_client), "stale_client has missed a message without a notice");
+}
+
+#[test]
+fn restarted_witness_causes_no_gap_at_a_stale_member() {
+    assert_stale_member_of_two_gets_notice(false);
+}
+
+/// Bug 863. The witness has forgotten its vote, so both members reform alone from the same epoch.
+#[test]
+#[should_panic(expected = "missed a message without a notice")]
+fn restored_witness_causes_no_gap_at_a_stale_member() {
+    assert_stale_member_of_two_gets_notice(true);
 }
