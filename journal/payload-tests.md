@@ -56,6 +56,7 @@ One guess was wrong: a restored follower does complete a payload that its lost p
 | A diverged replica stops | `no-item-digest`, `no-digest-majority`, `no-leaf-removal` |
 
 The two handovers had survived, because a fetch by the recipient's next upstream and the origin's resubmission saved the payload without them. Their tests now exclude those copies.
+`acknowledged-refusal` survived later, on 338bc3e, because the messages were delivered without the third copy. Its test now counts the copies.
 Three patches still applied but no longer compiled, which `run --check` now reports. No test shows that a holder with a full link answers `Deferred` and not `Absent`.
 
 ## How often a payload is lost

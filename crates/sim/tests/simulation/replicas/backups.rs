@@ -162,6 +162,10 @@ fn full_holder_is_not_counted_as_a_backup() {
     cluster.run_for(40 * MILLISECOND);
     let stored_count = cluster.get_counters(full_host).stored_payload_count;
     assert!((1..=6).contains(&stored_count), "the full holder has stored_payload_count = {stored_count}");
+    // The messages are also delivered if `full_host` acknowledges refused payloads, so count the substitute copies.
+    let spare_hosts = cluster.followers.iter().filter(|host| !cluster.holders.contains(host));
+    let spare_counts = Vec::from_iter(spare_hosts.map(|&host| cluster.get_counters(host).stored_payload_count));
+    assert!(stored_count + spare_counts.iter().sum::<u64>() >= 40, "spare_counts = {spare_counts:?}");
     cluster.heal_fault(ring_delay);
     cluster.wait_until_ordered(sender);
     let failing_hosts = cluster.holders[..2].to_vec();
