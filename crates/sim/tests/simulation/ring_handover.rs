@@ -427,3 +427,49 @@ fn restarted_host_is_the_witness_during_its_long_transfer() {
     loaded.simulation.cluster.heal_fault(slow_links);
     assert_generation_survives(loaded, &ring[1..]);
 }
+
+/// Restarts `distant_host` with a `delay` on its snapshot, and during its transfer `healthy_host`, which must regain `role`.
+fn restart_beside_distant_host(
+    simulation: &mut Simulation,
+    [distant_host, healthy_host]: [HostIndex; 2],
+    delay: Duration,
+    role: Role,
+) {
+    let delay = Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_inbound(
+        &[distant_host],
+        Filter::Kind("TransferDown"),
+        delay,
+    )]));
+    simulation.cluster.restart_daemons(&[distant_host]);
+    simulation.run_until_trigger(Trigger::Datagram("TransferUp"), 10 * SECOND).expect("a transfer starts");
+    simulation.run_for(SECOND);
+    simulation.cluster.restart_daemons(&[healthy_host]);
+    let has_role = |cluster: &Cluster| cluster.list_hosts_with_role(role).contains(&healthy_host);
+    simulation.wait_until("the healthy host regains its role", 2 * SECOND, has_role);
+}
+
+/// Bug 900.
+#[test]
+#[should_panic(expected = "the healthy host regains its role")]
+fn distant_learner_does_not_delay_the_transfer_to_another() {
+    let mut parameters = build_parameters(5);
+    parameters.tuning.max_membership_count = 50_000;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    fill_group_table(&mut simulation, ring[0]);
+    restart_beside_distant_host(&mut simulation, [ring[3], ring[4]], 230 * MILLISECOND, Role::RingMember);
+}
+
+/// Bug 901.
+#[test]
+#[should_panic(expected = "the healthy host regains its role")]
+fn distant_learner_does_not_block_the_promotion_of_other_followers() {
+    let mut parameters = build_ring_parameters(9, 3);
+    parameters.tuning.replica_count = Some(9);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(2 * SECOND);
+    let followers = simulation.cluster.list_hosts_with_role(Role::Replica);
+    restart_beside_distant_host(&mut simulation, [followers[0], followers[1]], 60 * MILLISECOND, Role::Replica);
+}

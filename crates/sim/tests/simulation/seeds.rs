@@ -49,3 +49,24 @@ fn a_seed_determines_the_run() {
         assert_eq!((first.digest, first.end_time), (second.digest, second.end_time), "seed {seed}");
     }
 }
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "no fault explains it")]
+fn daemon_that_is_admitted_to_an_ending_generation_joins_the_next_one() {
+    run_seeds([91_002_284]);
+}
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "nobody delivered safe message")]
+fn send_of_a_closed_connection_outlasts_repeated_ring_faults() {
+    run_seeds([91_002_199]);
+}
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "ended after a loss of holders")]
+fn paused_leaf_outlasts_the_crash_of_every_follower() {
+    run_seeds([91_001_502]);
+}

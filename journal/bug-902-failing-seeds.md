@@ -1,0 +1,11 @@
+# 902: three random seeds disconnect clients or lose a closed client's send
+
+**Open.** No fix was tried. The causes are guesses from the event traces, and none was shown on real processes.
+
+**Found by** the simulator, in the seeds from 91,000,000 on 2bc6af1, with the [narrowed excuses](checker-excuses.md).
+
+| Seed | Symptom | Probable cause | Expected failure in `seeds.rs` |
+| --- | --- | --- | --- |
+| 91002284 | A daemon is admitted to a generation 6 ms before its end. It does not join the next one, and its new clients get `no_quorum` twice | It never leaves a generation in which it has seen no quorum, or only late | `daemon_that_is_admitted_to_an_ending_generation_joins_the_next_one` |
+| 91002199 | Under ring faults that last longer than `removal_timeout`, a suspended daemon removes itself. An accepted, unflushed send of a client that has closed is lost | The rule of [409](bug-409-large-datagrams-lost.md) takes the ring's stall for lost datagrams | `send_of_a_closed_connection_outlasts_repeated_ring_faults` |
+| 91001502 | 9 hosts lose power while a leaf is paused, in a cluster with 9 followers. The leaf is removed as `payload_lost`, with a notice | It needs a message whose sender's daemon was among them. The guarantees allow that loss, so the simulator's assertion would be too strict | `paused_leaf_outlasts_the_crash_of_every_follower` |

@@ -1,0 +1,26 @@
+# The cost of the fixes since 1f108d6
+
+1f108d6 and 2bc6af1 ran alternately on an otherwise idle 32-vCPU AMD EPYC virtual machine. The first pair was a warm-up. No run had a violation or a refused send.
+Each cell lists the four runs in order, with latencies in ms.
+
+`ordercast bench workloads/torvane.toml`:
+
+| Figure | 1f108d6 | 2bc6af1 |
+| --- | --- | --- |
+| Agreed p50 | 9.9, 7.8, 6.9, 6.7 | 8.6, 8.8, 8.0, 8.1 |
+| Agreed p99 | 20.9, 15.6, 12.6, 11.8 | 15.2, 16.1, 14.4, 14.7 |
+| Safe p99 | 40.7, 30.8, 24.1, 22.1 | 28.2, 30.0, 26.9, 27.5 |
+| Largest daemon, MiB | 140, 134, 163, 143 | 164, 144, 163, 138 |
+| Steal time, cores | 1.08, 0.27, 0.18, 0.05 | 0.12, 0.05, 0.07, 0.01 |
+
+The same with `--replica-count 75 --set message_rate=60000`:
+
+| Figure | 1f108d6 | 2bc6af1 |
+| --- | --- | --- |
+| Agreed p50 | 20.7, 21.0, 17.4, 15.9 | 38.1, 36.6, 29.3, 29.2 |
+| Agreed p99 | 43.5, 43.8, 33.0, 31.4 | 74.2, 66.6, 54.0, 57.3 |
+| Safe p99 | 96.3, 98.3, 71.7, 69.1 | 136.2, 121.9, 97.8, 107.0 |
+| Largest daemon, MiB | 287, 258, 252, 267 | 275, 207, 210, 303 |
+
+The median agreed p99 of the three timed runs rose by 17% without followers, although 1f108d6 had more steal time, and by 74% with them. The likely cause of the second is the further round trip of bugs 103 and 104.
+Both builds use all CPU time with followers. The fixes were not timed one by one, and the highest rate was not measured.
