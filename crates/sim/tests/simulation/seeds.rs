@@ -70,3 +70,24 @@ fn send_of_a_closed_connection_outlasts_repeated_ring_faults() {
 fn paused_leaf_outlasts_the_crash_of_every_follower() {
     run_seeds([91_001_502]);
 }
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "no fault explains it")]
+fn new_generation_forms_before_the_next_notice() {
+    run_seeds([91_015_481, 91_017_170]);
+}
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "returned within removal_timeout")]
+fn daemon_that_returns_in_time_keeps_its_clients() {
+    run_seeds([91_018_800, 91_018_907]);
+}
+
+/// Bug 902.
+#[test]
+#[should_panic(expected = "nobody delivered agreed message")]
+fn accepted_send_outlasts_a_change_of_the_generation() {
+    run_seeds([91_019_798]);
+}
