@@ -1,13 +1,18 @@
-# 513: an unresolvable name switches a restarted daemon to the other IP version
-
-**Open.** No fix was built.
+# 513: an unresolvable name switched a restarted daemon to the other IP version
 
 **Found by** an independent test of the operator's tools (a model), with the script `unresolvable_name_changes_ip_version`.
 
-**Symptom.** All hosts have IPv4 and IPv6 records, except one with only IPv6, so the cluster uses IPv6. That record is deleted. Any daemon that restarts then binds its IPv4 address, and stays `searching`.
+**Symptom.** All hosts have IPv4 and IPv6 records, except one with only IPv6, so the cluster uses IPv6. That record is deleted. Any daemon that restarted then bound its IPv4 address, and stayed `searching`.
 
-**Cause.** `find_identity` derives the IP version from the names that resolve at that start.
+**Cause.** `find_identity` derived the IP version from the names that resolved at that start. So the same happened after that host got an IPv4 record, or after a host of an IPv4 cluster lost one. On a host without IPv6, such a peer even failed the start.
 
-**Options, from reading.** The files and DNS no longer tell the version, so a daemon has to ask its peers. Switching while it searches changes the size of a datagram, which is a setting that the node cannot change. Asking before the start needs sockets of both versions and a new exchange. A datagram that a peer cannot decrypt would get an answer, but also a false report of another key.
+**Fix.** The files and DNS no longer tell the version, so a daemon that has both asks its peers before it binds its address. It uses the operator's survey, from a temporary port, so the exchange is authenticated and no message is new.
+Only a peer that is admitted counts. If none answers, the daemon repeats the question every 5 s while it searches, and exits with a failure once the other version answers, as for [634](bug-634-own-name-on-loopback.md).
+Without a running cluster, an IP address in the file decides, and otherwise the version that more hosts have.
 
-**Test.** `config::hosts::tests::unresolved_name_does_not_change_the_ip_version`, which is expected to fail.
+**Rejected.** A switch while the daemon searches would change the size of a datagram, which a node cannot do. A file with the last version would not outlast a reboot, or help a new host.
+
+**Cost.** A cold start on hosts that have both versions takes up to 2 s longer. Hosts whose records differ at a cold start can still select different versions, until one side has a majority.
+
+**Tests.** `network_changes::restarted_daemon_keeps_the_ip_version_of_the_running_cluster`, `daemon_that_started_with_the_other_ip_version_during_a_partition_exits` and `config::hosts::tests::peer_that_has_only_the_other_ip_version_prevents_no_start`. Each fails without the fix.
+The first replaces the expected failure `unresolved_name_does_not_change_the_ip_version`, which required the answer from the records alone. No fix can give that: its second input is also that of an IPv4 cluster with one unresolved host.

@@ -9,6 +9,7 @@ mod envelope;
 mod event_loop;
 #[cfg(test)]
 mod fixtures;
+mod ip_version;
 mod logging;
 mod monitoring;
 mod network;

@@ -15,6 +15,7 @@ use sd_notify::NotifyState;
 
 use crate::config::{Config, ConfigSource};
 use crate::event_loop::{Controller, EventLoop};
+use crate::ip_version::{find_running_version, load_start_config};
 use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
 use crate::reload_signal::ReloadSignal;
@@ -22,6 +23,7 @@ use crate::reload_signal::ReloadSignal;
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
+const IP_VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A daemon that has just resumed from a pause considers itself active until it hears from the cluster.
 const MIN_CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
@@ -36,7 +38,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     SigSet::from(Signal::SIGHUP).thread_block()?;
     // A client's queue that exceeds RLIMIT_FSIZE then fails with EFBIG, instead of ending the process.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
-    let config = source.load_config()?;
+    let config = load_start_config(&source)?;
     let stop_signals = Signal::SIGTERM | Signal::SIGINT;
     stop_signals.thread_block()?;
     let _log_guard = start_logging(config.file.log_level)?;
@@ -54,6 +56,10 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
             }
         }
     })?;
+    if remote.initial_config.dual_stack_addresses.is_some() {
+        let (config, controller) = (remote.initial_config.clone(), event_loop.get_controller());
+        spawn_thread("ip-version", move || monitor_ip_version(&config, &controller))?;
+    }
     // A reload can block on DNS, so it has its own thread.
     let reload_signal = Arc::new(ReloadSignal::new()?);
     event_loop.set_reload_signal(Arc::clone(&reload_signal));
@@ -86,6 +92,21 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     event_loop.run_until_stopped()
 }
 
+/// Repeats the start's selection of the IP version until the daemon is admitted, because its peers can have been unreachable.
+/// The daemon cannot move to the other version instead, because the size of a datagram depends on the version.
+fn monitor_ip_version(config: &Config, controller: &Controller) -> anyhow::Result<()> {
+    loop {
+        thread::sleep(IP_VERSION_CHECK_INTERVAL);
+        if controller.run_command(|event_loop| event_loop.get_state())? != State::Searching {
+            return Ok(());
+        }
+        if let Some(addresses) = find_running_version(config) {
+            let cause = format!("the cluster uses the IP version of its address {}", addresses.own_address);
+            return controller.run_command(|event_loop| event_loop.request_restart(cause));
+        }
+    }
+}
+
 fn run_reload(remote: &RemoteDaemon) {
     if let Ok(time) = NotifyState::monotonic_usec_now() {
         notify_systemd(&[NotifyState::Reloading, time]);
@@ -98,7 +119,7 @@ fn run_reload(remote: &RemoteDaemon) {
 
 /// Starts a daemon in a new thread, without signal handlers or log output. Returns once its sockets are bound.
 pub fn start_daemon(source: ConfigSource) -> anyhow::Result<DaemonHandle> {
-    let config = source.load_config()?;
+    let config = load_start_config(&source)?;
     let (sender, receiver) = mpsc::sync_channel(1);
     let thread = spawn_thread("daemon", move || {
         let (event_loop, _http_server, remote) = bind_daemon(source, config)?;

@@ -147,3 +147,45 @@ fn daemon_on_a_loopback_record_ignores_the_address_of_a_retired_host() {
     cluster.run_command(1, &["reload"]).expect_success();
     assert!(!cluster.daemons[0].as_ref().unwrap().read_stderr().contains("daemon stopping"));
 }
+
+/// Starts three daemons on hosts that have both IP versions. The records of h3 are `third_records`.
+fn start_dual_stack_cluster(third_records: &str) -> Option<RoutedCluster> {
+    let mut cluster = RoutedCluster::create(SHORT_TIMEOUTS)?;
+    cluster.add_ipv6_addresses()?;
+    publish_dual_stack_records(&cluster, third_records);
+    (1..=3).for_each(|host| cluster.start_daemon(host));
+    cluster.wait_for_daemons(&[1, 2, 3]);
+    Some(cluster)
+}
+
+fn publish_dual_stack_records(cluster: &RoutedCluster, third_records: &str) {
+    cluster.publish_records(&format!("10.0.1.2 h1\nfd00:1::2 h1\n10.0.2.2 h2\nfd00:2::2 h2\n{third_records}\n"));
+}
+
+#[test]
+fn restarted_daemon_keeps_the_ip_version_of_the_running_cluster() {
+    let (ipv6_record, both_records) = ("fd00:3::2 h3", "10.0.3.2 h3\nfd00:3::2 h3");
+    for (initial_records, later_records) in
+        [(ipv6_record, ""), (ipv6_record, both_records), (both_records, ipv6_record)]
+    {
+        let Some(mut cluster) = start_dual_stack_cluster(initial_records) else { return };
+        publish_dual_stack_records(&cluster, later_records);
+        cluster.start_daemon(1);
+        cluster.wait_for_daemons(&[1, 2, 3]);
+        cluster.assert_delivery(1, 3);
+        assert!(!cluster.run_command(1, &["reload"]).expect_success().contains("restart"));
+    }
+}
+
+#[test]
+fn daemon_that_started_with_the_other_ip_version_during_a_partition_exits() {
+    let Some(mut cluster) = start_dual_stack_cluster("fd00:3::2 h3") else { return };
+    publish_dual_stack_records(&cluster, "");
+    cluster.run_script("ip -6 rule add from fd00:1::2 blackhole");
+    cluster.start_daemon(1);
+    wait_until("the IPv4 address", || cluster.run_command(1, &["status"]).stdout.contains("10.0.1.2"));
+    cluster.run_script("ip -6 rule delete from fd00:1::2 blackhole");
+    cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["fd00:1::2", "must start again"]);
+    cluster.start_daemon(1);
+    cluster.wait_for_daemons(&[1, 2, 3]);
+}

@@ -34,12 +34,21 @@ pub(super) struct UnidentifiedHost {
     pub has_address: bool,
 }
 
+/// The addresses of one IP version.
+#[derive(Clone, Debug)]
+pub(crate) struct VersionAddresses {
+    pub own_address: SocketAddr,
+    /// The other hosts that have such an address, with their names.
+    pub peers: Vec<(String, SocketAddr)>,
+}
+
 pub(super) struct ResolvedHosts {
     pub identity: Identity,
     pub hosts: Vec<Host>,
     pub previous_hosts: Vec<Host>,
     pub endpoints: Vec<(String, Endpoint)>,
     pub warnings: Vec<String>,
+    pub dual_stack_addresses: Option<[VersionAddresses; 2]>,
 }
 
 /// An entry of `hosts` or `previous_hosts`.
@@ -70,7 +79,8 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
         // Port 0: a cluster of one daemon has no peer that needs to know the port.
         let identity = build_identity(file, own_name.unwrap_or("localhost"), (Ipv4Addr::LOCALHOST, 0).into(), None)?;
         let hosts = vec![Host { name: identity.name.clone(), address: Some(identity.address) }];
-        return Ok(ResolvedHosts { identity, hosts, previous_hosts: vec![], endpoints: vec![], warnings: vec![] });
+        let (previous_hosts, endpoints, warnings, dual_stack_addresses) = Default::default();
+        return Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses });
     }
     let entries = resolve_entries("hosts", &file.hosts, file.port, own_name)?;
     let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port, own_name)?;
@@ -84,6 +94,19 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
     let mut warnings = Vec::new();
     let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
+    let list_own_candidates = || match &non_voter_endpoint {
+        Some(endpoint) => resolve_endpoints(&[endpoint], LOOKUP_GRACE_PERIOD).pop()?.ok(),
+        None => {
+            let entry = entries.iter().chain(&previous_entries).find(|entry| entry.name == identity.name)?;
+            entry.candidates.as_ref().ok().cloned()
+        }
+    };
+    let dual_stack_addresses = match find_written_address(file, &entries) {
+        None => {
+            list_own_candidates().and_then(|candidates| list_dual_stack_addresses(&entries, &identity, &candidates))
+        }
+        Some(_) => None,
+    };
     // Of several endpoints with one name, the first applies.
     let listed_endpoints = entries.into_iter().chain(previous_entries).map(|entry| (entry.name.into(), entry.endpoint));
     let mut endpoints: Vec<_> = non_voter_endpoint
@@ -93,7 +116,33 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
         .collect();
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
-    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings })
+    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses })
+}
+
+/// Returns an IP address in `file`, which determines the cluster's IP version.
+fn find_written_address(file: &ConfigFile, entries: &[Entry]) -> Option<SocketAddr> {
+    let get_literal = |entry: &Entry| match entry.endpoint {
+        Endpoint::Literal(address) => Some(address),
+        Endpoint::Dns { .. } => None,
+    };
+    entries.iter().find_map(get_literal).or(file.multicast_address)
+}
+
+/// Returns the addresses of the version of `identity`, and then those of the other, if this daemon and a peer have that too.
+fn list_dual_stack_addresses(
+    entries: &[Entry],
+    identity: &Identity,
+    own_candidates: &[SocketAddr],
+) -> Option<[VersionAddresses; 2]> {
+    let list_addresses = |own_address| {
+        let peers = entries.iter().filter(|entry| entry.name != identity.name).filter_map(|entry| {
+            let address = select_reachable_address(entry.candidates.as_ref().ok()?, own_address).ok()?;
+            Some((entry.name.to_owned(), address))
+        });
+        VersionAddresses { own_address, peers: peers.collect() }
+    };
+    let other = list_addresses(select_address(own_candidates, !identity.address.is_ipv4()).ok()?);
+    (!other.peers.is_empty()).then(|| [list_addresses(identity.address), other])
 }
 
 fn resolve_entries<'a>(
@@ -178,9 +227,15 @@ fn find_identity(
     previous_entries: &[Entry],
     non_voter_endpoint: Option<&Endpoint>,
 ) -> anyhow::Result<Identity> {
-    // Every daemon must select the same IP version: IPv4, unless some host has no such address.
-    let mut candidate_lists = entries.iter().filter_map(|entry| entry.candidates.as_ref().ok());
-    let is_ipv4 = candidate_lists.all(|candidates| candidates.iter().any(SocketAddr::is_ipv4));
+    // Every daemon must select the same IP version. At a start, that of a running cluster overrides this one.
+    let count_hosts = |has_version: fn(&SocketAddr) -> bool| {
+        let candidate_lists = entries.iter().filter_map(|entry| entry.candidates.as_ref().ok());
+        candidate_lists.filter(|candidates| candidates.iter().any(has_version)).count()
+    };
+    let is_ipv4 = match find_written_address(file, entries) {
+        Some(address) => address.is_ipv4(),
+        None => count_hosts(SocketAddr::is_ipv4) >= count_hosts(SocketAddr::is_ipv6),
+    };
     let select_own = |candidates: &[SocketAddr]| select_address(candidates, is_ipv4);
     let mut resolved_hosts = Vec::new();
     for entry in entries {
@@ -324,12 +379,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the IP version depends on which names resolve")]
-    fn unresolved_name_does_not_change_the_ip_version() {
-        let [first, second] = [&["192.0.2.1", "2001:db8::1"][..], &["192.0.2.2", "2001:db8::2"]];
-        let [address, later_address] =
-            [&["2001:db8::3"][..], &[]].map(|third| select_own_address([first, second, third]).unwrap());
-        assert_eq!(address, later_address, "the IP version depends on which names resolve");
+    fn peer_that_has_only_the_other_ip_version_prevents_no_start() {
+        assert!(select_own_address([&["192.0.2.1"], &["192.0.2.2"], &["2001:db8::3"]]).unwrap().is_ipv4());
+        assert!(select_own_address([&["2001:db8::1"], &["2001:db8::2"], &["192.0.2.3"]]).unwrap().is_ipv6());
     }
 
     #[test]

@@ -22,7 +22,7 @@ pub(crate) use addresses::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
-pub(crate) use hosts::is_local;
+pub(crate) use hosts::{VersionAddresses, is_local};
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
@@ -33,6 +33,7 @@ use crate::clients::{ClientLimits, ClientOptions};
 use crate::envelope;
 
 const MAX_FILE_BYTES: u64 = 4 << 20;
+const MIN_SOCKET_BUFFER_BYTES: usize = 1 << 17;
 const DEFAULT_METRICS_ADDRESS: &str = "127.0.0.1:9813";
 /// Leaves room for the headers of a tunnel on an Ethernet link.
 const DEFAULT_MTU: usize = 1400;
@@ -66,6 +67,8 @@ pub struct Config {
     pub(crate) endpoints: Vec<(String, Endpoint)>,
     /// The host names that do not resolve, or resolve to an unusable or duplicate address.
     pub warnings: Vec<String>,
+    /// Present if the hosts could also use the other IP version. The first is that of `node.address`.
+    pub(crate) dual_stack_addresses: Option<[VersionAddresses; 2]>,
     /// The first key encrypts.
     pub keys: Vec<ClusterKey>,
     pub socket_path: PathBuf,
@@ -80,6 +83,15 @@ impl Config {
 
     pub(crate) fn get_mtu(&self) -> usize {
         select_mtu(&self.file, self.node.address)
+    }
+
+    /// Returns the configuration of a further unicast socket at `address`, which has little traffic.
+    pub(crate) fn build_auxiliary_config(&self, address: SocketAddr) -> Self {
+        let mut config = self.clone();
+        (config.node.address, config.node.hosts) = (address, Vec::new());
+        (config.file.multicast_address, config.file.shaper) = (None, None);
+        config.file.tuning.socket_buffer_bytes = MIN_SOCKET_BUFFER_BYTES;
+        config
     }
 
     pub(crate) fn log_warnings(&self) {
@@ -119,6 +131,15 @@ impl ConfigSource {
     /// The alternate format (`{:#}`) of the error names the file, the key and the value.
     pub fn load_config(&self) -> anyhow::Result<Config> {
         self.load_adjusted_config(None, |_| Ok(()))
+    }
+
+    /// Loads the configuration again for the daemon of `initial`, at `address`.
+    pub(crate) fn load_config_at(&self, initial: &Config, address: SocketAddr) -> anyhow::Result<Config> {
+        let source = Self { name: Some(initial.node.name.clone()), ..self.clone() };
+        let mut config = source.load_adjusted_config(Some(address), |_| Ok(()))?;
+        // A reload compares the values as written.
+        config.file.name = initial.file.name.clone();
+        Ok(config)
     }
 
     fn load_adjusted_config(
@@ -189,7 +210,7 @@ impl ConfigSource {
     ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
         check_ranges(&file)?;
-        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings } =
+        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses } =
             hosts::resolve_hosts(&file, running_address)?;
         let address = identity.address;
         let keys = match &file.key_file {
@@ -232,7 +253,18 @@ impl ConfigSource {
         let socket_mode = parse_socket_mode(&file.socket_mode)?;
         let metrics_address = parse_metrics_address(file.metrics_address.as_deref())?;
         let path = self.format_absolute_path();
-        Ok(Config { file, path, node, endpoints, warnings, keys, socket_path, socket_mode, metrics_address })
+        Ok(Config {
+            file,
+            path,
+            node,
+            endpoints,
+            warnings,
+            dual_stack_addresses,
+            keys,
+            socket_path,
+            socket_mode,
+            metrics_address,
+        })
     }
 }
 
@@ -287,7 +319,11 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     let min_budget_bytes = limits.receive_limit_bytes.max(4 * MAX_PAYLOAD_BYTES);
     check_range("limits.receive_budget_bytes", limits.receive_budget_bytes, min_budget_bytes..=usize::MAX >> 1)?;
     check_range("limits.retention_bytes", limits.retention_bytes, 4 * MAX_PAYLOAD_BYTES..=usize::MAX >> 1)?;
-    check_range("tuning.socket_buffer_bytes", tuning.socket_buffer_bytes, 1 << 17..=MAX_BUFFER_BYTES / 2)?;
+    check_range(
+        "tuning.socket_buffer_bytes",
+        tuning.socket_buffer_bytes,
+        MIN_SOCKET_BUFFER_BYTES..=MAX_BUFFER_BYTES / 2,
+    )?;
     check_range("tuning.stream_batch_spacing_us", tuning.stream_batch_spacing_us, 0..=10_000)?;
     check_range("tuning.ring_member_nice", tuning.ring_member_nice, -20..=0)?;
     if let Some(shaper) = &file.shaper {

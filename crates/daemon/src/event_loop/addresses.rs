@@ -58,16 +58,23 @@ impl EventLoop {
     fn check_loopback_address(&mut self, Lookup { request, candidates }: &Lookup) {
         let own_address = self.config.node.address;
         if own_address.ip().is_loopback()
-            && self.node.get_state() == State::Searching
-            && !self.is_stopping
             && self.config.endpoints.contains(request)
             && self.config.node.hosts.iter().any(|host| host.name == request.0)
             && let Ok(candidates) = candidates
             && let Ok(address) = select_address(candidates, candidates.iter().any(SocketAddr::is_ipv4))
             && !address.ip().is_loopback()
         {
-            self.restart_cause =
-                Some(format!("it has the loopback address {own_address}, but {:?} resolves to {address}", request.0));
+            self.request_restart(format!(
+                "it has the loopback address {own_address}, but {:?} resolves to {address}",
+                request.0
+            ));
+        }
+    }
+
+    /// Stops a searching daemon with a failure, so that its next start selects its address again.
+    pub fn request_restart(&mut self, cause: String) {
+        if self.node.get_state() == State::Searching && !self.is_stopping {
+            self.restart_cause = Some(cause);
             self.begin_stop();
         }
     }

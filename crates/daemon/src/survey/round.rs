@@ -8,7 +8,7 @@ use ordercast_core::Time;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::{Request, Response};
-use crate::admin::{Incompatibility, SurveyEntry, SurveyError, Topic};
+use crate::admin::{Incompatibility, Report, SurveyEntry, SurveyError, Topic};
 
 /// Requests leave in small batches, and a large response delays the next, so that the responses displace no token.
 const BATCH_REQUEST_COUNT: usize = 8;
@@ -74,6 +74,10 @@ impl Round {
         non_voters.into_iter().for_each(|(name, address)| self.add_daemon(name, Some(address)));
     }
 
+    pub fn iterate_reports(&self) -> impl Iterator<Item = &Report> {
+        self.entries.values().filter_map(|entry| entry.result.as_ref().ok())
+    }
+
     /// Returns the requests that are due, each with its destination.
     pub fn poll_requests(&mut self, now: Time) -> Vec<(SocketAddr, Request)> {
         let mut requests = Vec::new();
@@ -120,7 +124,6 @@ impl Round {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::admin::Report;
 
     #[test]
     fn survey_of_the_largest_cluster_is_paced_and_retries_only_silent_daemons() {

@@ -100,6 +100,24 @@ impl RoutedCluster {
         ));
     }
 
+    /// Gives each host the further address `fd00:HOST::2`. Returns `None` if the kernel has no IPv6.
+    pub fn add_ipv6_addresses(&self) -> Option<()> {
+        if !fs::exists("/proc/sys/net/ipv6").unwrap() {
+            eprintln!("skipped a test that needs IPv6");
+            return None;
+        }
+        self.run_script(
+            "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+            for host in 1 2 3; do
+                ip address add fe80::1/64 dev r$host nodad
+                ip address add fd00:$host::1/64 dev r$host nodad
+                ip -n h$host address add fd00:$host::2/64 dev eth0 nodad
+                ip -n h$host route add fd00::/16 via fd00:$host::1
+            done",
+        );
+        Some(())
+    }
+
     pub fn get_socket_path(&self, host: usize) -> PathBuf {
         self.directory.path().join(format!("h{host}.sock"))
     }
@@ -108,6 +126,8 @@ impl RoutedCluster {
     pub fn start_daemon(&mut self, host: usize) {
         self.daemons[host - 1] = None;
         let mut command = self.build_router_command(&["ip", "netns", "exec", &format!("h{host}"), EXECUTABLE]);
+        // The resolver otherwise reads only a name's first line of `/etc/hosts`.
+        command.env("RESOLV_MULTI", "on");
         command.args(["daemon", "--config"]).arg(self.directory.path().join("ordercast.toml"));
         self.daemons[host - 1] = Some(Process::start(command.arg("--socket").arg(self.get_socket_path(host))));
     }
