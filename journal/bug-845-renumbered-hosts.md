@@ -1,13 +1,15 @@
-# 845: a restarted daemon does not rejoin after every host got a new address
-
-**Open.** No fix was built.
+# 845: a restarted daemon did not rejoin after every host got a new address
 
 **Found by** an independent test of the operator's tools (a model), on c696bf0, with the script `renumbered_hosts_block_restart`.
 
-**Symptom.** Each host has its old and its new address, and the file names the new ones. Every reload succeeds. A daemon that then restarts stays `searching`.
+**Symptom.** Each host has its old and its new address, and the file names the new ones. Every reload succeeded. A daemon that then restarted stayed `searching`.
 
-**Cause.** A move disconnects clients, so a running daemon keeps its old address while that works. The restarted one probes only the new ones.
+**Cause.** A move disconnects clients, so a running daemon keeps its old address while that works. The restarted one probed only the new ones, where no socket was bound.
 
-**Option, from reading.** A daemon could also bind the configured address, and answer probes there. Its replies would have to name the old address, which sessions and admissions do not allow today.
+**Fix.** Until its move, a daemon also binds the configured address. It reads that socket every 500 ms, and answers from its present address.
 
-**Test.** The expected failure `reloads::restarted_daemon_rejoins_after_every_host_got_a_new_address`.
+**A wrong guess.** The replies seemed to need a new field for the old address. They do not: a searching daemon accepts a referral or an offer from any authentic source, and then learns the addresses in use from the cluster.
+
+**Cost.** One more socket while a move is pending. An admission through it takes up to 500 ms longer. Another process cannot bind the new address and port meanwhile.
+
+**Test.** `reloads::restarted_daemon_rejoins_after_every_host_got_a_new_address`, which fails without the fix.

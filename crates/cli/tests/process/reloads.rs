@@ -95,7 +95,6 @@ fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
 }
 
 #[test]
-#[should_panic(expected = "the daemon's state is searching")]
 fn restarted_daemon_rejoins_after_every_host_got_a_new_address() {
     let mut cluster = TestCluster::start(3, &[]);
     for index in 0..3 {

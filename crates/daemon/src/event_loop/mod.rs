@@ -86,6 +86,8 @@ pub struct EventLoop {
     config: Config,
     /// Differs from `config.node.address` until the daemon has moved.
     configured_address: SocketAddr,
+    /// Bound to `configured_address` until the daemon has moved there.
+    pending_network: Option<Network>,
     resolver: Resolver,
     /// The keys whose values in the last reloaded file are not in use.
     restart_keys: Vec<String>,
@@ -149,6 +151,7 @@ impl EventLoop {
             metrics_address,
             config: Config { node: node_config.clone(), ..config.clone() },
             configured_address: node_config.address,
+            pending_network: None,
             resolver: Resolver::spawn_thread(now)?,
             restart_keys: Vec::new(),
             maintenance: Maintenance::default(),

@@ -166,6 +166,7 @@ impl EventLoop {
         set_log_level(config.file.log_level);
         self.clients.set_access_rules(config.file.access.take());
         self.network.set_cluster_keys(config.keys.clone());
+        self.pending_network.iter_mut().for_each(|network| network.set_cluster_keys(config.keys.clone()));
         self.config.keys = config.keys;
         tracing::info!(
             host_count = self.config.node.hosts.len(),

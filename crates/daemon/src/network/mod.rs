@@ -79,6 +79,11 @@ impl Network {
         Ok(())
     }
 
+    /// Binds `config.node.address` too, and returns that socket as a network of its own.
+    pub fn bind_further_socket(&self, config: &Config) -> anyhow::Result<Self> {
+        Self::create_network(config, Some(Arc::clone(&self.initial_socket)))
+    }
+
     fn create_network(config: &Config, initial_socket: Option<Arc<Socket>>) -> anyhow::Result<Self> {
         let (file, requested_address) = (&config.file, config.node.address);
         let options = SocketOptions {
