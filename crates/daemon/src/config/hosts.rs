@@ -101,7 +101,7 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
             entry.candidates.as_ref().ok().cloned()
         }
     };
-    let dual_stack_addresses = match find_written_address(file, &entries) {
+    let dual_stack_addresses = match running_address.or(find_written_address(file, &entries)) {
         None => {
             list_own_candidates().and_then(|candidates| list_dual_stack_addresses(&entries, &identity, &candidates))
         }

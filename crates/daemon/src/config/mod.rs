@@ -67,7 +67,7 @@ pub struct Config {
     pub(crate) endpoints: Vec<(String, Endpoint)>,
     /// The host names that do not resolve, or resolve to an unusable or duplicate address.
     pub warnings: Vec<String>,
-    /// Present if the hosts could also use the other IP version. The first is that of `node.address`.
+    /// Present at a start if the hosts could also use the other IP version. The first is that of `node.address`.
     pub(crate) dual_stack_addresses: Option<[VersionAddresses; 2]>,
     /// The first key encrypts.
     pub keys: Vec<ClusterKey>,
