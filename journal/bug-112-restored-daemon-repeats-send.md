@@ -10,13 +10,12 @@
 
 A connection that was made before the daemon had noticed a restore could also get an id of the lost past. Once a clock shows pauses of `suspicion_timeout`, the daemon now skips one id for each 10 µs of them, up to 2^24.
 
-**What remains.**
+A later generation has no record of the first one, so a restore into it still repeated the send. Since the fix of [681](bug-681-direct-message-across-generations.md), a daemon accepts no request before it is bound to a generation.
 
-- A restore into a later generation still repeats the send. That generation has no record of the first one, and the process has the state of one that was only paused. Accepting no connection before the admission closes it, but was tried and not kept: see [681](bug-681-direct-message-across-generations.md).
-- An id is still reused if every clock omits the gap. The process then has the state and the input that the lost past had, and gives the same answer. Only a round trip to the cluster for each connection would differ, and a daemon without a quorum could then accept none.
-  A random step between ids would only make a reuse less likely. It was not built, because it widens every daemon's range of ids, and two ranges must not overlap.
+**What remains.** An id is still reused if every clock omits the gap. The process then has the state and the input that the lost past had, and gives the same answer. Only a round trip to the cluster for each connection would differ, and a daemon without a quorum could then accept none.
+A random step between ids would only make a reuse less likely. It was not built, because it widens every daemon's range of ids, and two ranges must not overlap.
 
 **Cost.** One id in each admission and in each remembered removal, and one more read of the wall clock in each iteration with requests.
 
-**Tests.** `generation_continuity::daemon_that_is_restored_to_before_its_admission_ends_its_connections` and `restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap`.
-The expected failures are `daemon_that_is_restored_into_a_later_generation_ends_its_connections` and `restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap`, which is the second test without a gap.
+**Tests.** `generation_continuity::daemon_that_is_restored_to_before_its_admission_ends_its_connections`, `daemon_that_is_restored_into_a_later_generation_ends_its_connections` and `restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap`.
+The expected failure `restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap` is the last test without a gap.

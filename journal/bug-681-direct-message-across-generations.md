@@ -1,4 +1,4 @@
-# 681: an early connection misses a direct message of an earlier generation (open)
+# 681: an early connection misses a direct message of an earlier generation
 
 **Found by** an independent test of the fix of [102](bug-102-direct-message-before-admission.md) (a model).
 
@@ -8,13 +8,19 @@
 
 **Why no exact fix exists.** If the other hosts have restarted, every process has the same state and inputs as in a cold start with an early client, which has missed nothing. Any fix must therefore also change that cold start.
 
+**Fix.** The daemon holds HELLO until it has seen a quorum in its present generation. From then on, each end of the incarnation gives its connections a notice, so no connection outlives a generation.
+After 9 s, or a shorter `removal_timeout`, it sends WELCOME and the `no_quorum` notice, and takes no request. That is what a client of a searching daemon got from 1f108d6, and it precedes the libraries' default timeout.
+
 | Option | Result |
 | --- | --- |
+| A new REJECT reason at the timeout | Not built. Released libraries cannot decode it, and a program that reconnects after notices may treat a failed `connect` as fatal |
 | End every connection that is older than its daemon's generation | Not built. Each client that starts before the quorum would get a notice without a fault, against P6.4 |
-| Send WELCOME only once the daemon has a quorum | Tried, and not kept. No early connection exists then, so by construction it also closes 682 and the repeated send of 112. But `connect` blocks on a searching daemon, and fails after 5 s, where existing programs expect it to succeed and to queue their sends |
 | Let each host state when it last had a quorum, and end the connections that are older | Not built. A rebooted or crashed host knows only a bound, so many cold starts would still give notices |
+| Let the libraries report whether the application has read the address | Not built. Released libraries would get the notice in each cold start, and the repeated send of [112](bug-112-restored-daemon-repeats-send.md) would remain |
 
-The attempt on 693cd65 held HELLO in the way that it waits for a name. All 117 process tests passed. Of the Rust library's 54 tests, 4 failed, among them those of the full send buffer and of a flush during a crash.
-At least 5 of the daemon's unit tests failed too, and that suite did not end within 120 s. Keeping it needs a new REJECT reason, an upgrade step for programs that start before the quorum, and another way for those tests to hold back the ordering.
+A first attempt, on 693cd65, was dropped because several tests used a searching daemon to keep requests unordered. They now use a daemon that has lost its peer, with the same assertions.
 
-**Test.** The expected failure `generation_continuity::direct_message_of_a_generation_that_ends_before_the_admission_ends_its_recipient`.
+**Cost.** `connect` to a searching daemon blocks, and such a daemon queues no sends. With a `removal_timeout` above 9 s, a client that starts before the quorum gets its notice earlier than it did.
+
+**Tests.** `clients::tests::held_hellos`, `connection_to_a_searching_daemon_begins_with_its_notice`, and `generation_continuity::direct_message_of_a_generation_that_ends_before_the_delivery_ends_its_recipient`, whose client connects as early as a daemon allows.
+The simulator's other clients still connect to the core in any state, which is more than a daemon permits.

@@ -201,7 +201,16 @@ impl Node {
         self.deferral
     }
 
-    /// Registers a connection, in any state but stopping, and returns its connection id.
+    /// Whether a new connection would be bound to this incarnation, whose stream has every later message for it.
+    ///
+    /// An unbound connection can outlive a generation that has ordered a message for it. The caller therefore neither
+    /// tells a client its connection id nor accepts its requests before this holds.
+    #[inline]
+    pub fn can_bind_connections(&self) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum)
+    }
+
+    /// Registers a connection, in any state but stopping, and returns its connection id. See [`Node::can_bind_connections`].
     /// The caller has checked that `name` has 1 to `MAX_CLIENT_NAME_BYTES` bytes and no `@`.
     pub fn connect_client(
         &mut self,

@@ -15,6 +15,11 @@ impl Cluster {
             && self.hosts[host].process.as_ref().is_some_and(|process| !process.is_stopping)
     }
 
+    /// Whether the host's daemon would answer a hello now. [`Self::connect_client`] does not wait for that.
+    pub fn can_bind_connections(&self, host: HostIndex) -> bool {
+        self.get_node(host).is_some_and(Node::can_bind_connections)
+    }
+
     pub fn is_open(&self, connection: ConnectionIndex) -> bool {
         self.clients.connections[connection].is_open
     }

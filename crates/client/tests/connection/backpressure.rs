@@ -29,8 +29,7 @@ pub fn send_until_refused(connection: &mut Connection, group: &str) -> (u64, Ref
 #[test]
 fn full_window_refuses_only_its_own_connection() {
     for_each_transport(|options| {
-        let [config, peer_config] = create_pair_configs(SMALL_BUFFER);
-        let daemon = TestDaemon::start(&config);
+        let (daemon, peer_directory) = TestDaemon::start_without_quorum(SMALL_BUFFER);
         let mut sender = daemon.connect(&options);
         sender.join("g").unwrap();
         // The join costs 129 bytes of the 20,000, and each send costs 1,001.
@@ -40,7 +39,7 @@ fn full_window_refuses_only_its_own_connection() {
         assert!(matches!(sender.flush(SHORT_TIMEOUT), Err(Error::Timeout)));
         daemon.connect(&options).send(Service::Agreed, &["other"], b"").unwrap();
 
-        let _peer = TestDaemon::start(&peer_config);
+        let _peer = TestDaemon::start_in_directory(peer_directory);
         sender.wait_until_sendable(Some(TIMEOUT)).unwrap();
         sender.send(Service::Agreed, &["g"], b"after the refusal").unwrap();
         sender.flush(Some(TIMEOUT)).unwrap();
@@ -53,8 +52,7 @@ fn full_window_refuses_only_its_own_connection() {
 #[test]
 fn full_daemon_refuses_sends_and_keeps_those_of_exited_clients() {
     for_each_transport(|options| {
-        let [config, peer_config] = create_pair_configs(SMALL_BUFFER);
-        let daemon = TestDaemon::start(&config);
+        let (daemon, peer_directory) = TestDaemon::start_without_quorum(SMALL_BUFFER);
         let mut receiver = daemon.connect(&options);
         receiver.join("g").unwrap();
         wait_until(|| daemon.list_clients()[0]["unordered_bytes"] != 0);
@@ -65,7 +63,7 @@ fn full_daemon_refuses_sends_and_keeps_those_of_exited_clients() {
         assert_eq!(send_until_refused(&mut late_sender, "g"), (0, Refusal::DaemonBufferFull));
         late_sender.join("other").unwrap();
 
-        let _peer = TestDaemon::start(&peer_config);
+        let _peer = TestDaemon::start_in_directory(peer_directory);
         (0..accepted_count).for_each(|_| assert_eq!(receive_message(&mut receiver).payload.len(), 869));
         late_sender.send_blocking(Service::Agreed, &["g"], b"last", Some(TIMEOUT)).unwrap();
         assert_eq!(receive_message(&mut receiver).payload, b"last");

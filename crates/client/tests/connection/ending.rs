@@ -98,8 +98,7 @@ fn first_send_after_a_crash_fails() {
 #[test]
 fn flush_fails_when_the_daemon_crashes_with_an_unordered_request() {
     for_each_transport(|options| {
-        let [config, _] = create_pair_configs("");
-        let daemon = TestDaemon::start(&config);
+        let (daemon, _) = TestDaemon::start_without_quorum("");
         let mut sender = daemon.connect(&options);
         send_payload(&mut sender, "g", 0, 8);
         thread::spawn(|| drop(daemon));

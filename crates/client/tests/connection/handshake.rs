@@ -3,11 +3,11 @@
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 use std::os::unix::thread::JoinHandleExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ordercast::wire::handshake::Answer;
-use ordercast::{ConnectOptions, Connection, Error, RejectReason, Result, Transport};
+use ordercast::{ConnectOptions, Connection, Error, NoticeReason, RejectReason, Result, Transport};
 use ordercast_daemon::{ConfigSource, start_daemon};
 
 use crate::support::*;
@@ -48,13 +48,24 @@ fn immediate_reconnect_under_one_name_keeps_the_order_of_messages() {
 #[test]
 fn name_is_released_only_once_the_disconnect_is_ordered() {
     for_each_transport(|options| {
-        let [config, peer_config] = create_pair_configs("");
-        let daemon = TestDaemon::start(&config);
+        let (daemon, peer_directory) = TestDaemon::start_without_quorum("");
         let options = options.name("reused");
         send_payload(&mut daemon.connect(&options), "g", 0, 8);
         assert_eq!(get_reject_reason(options.connect(&daemon.socket_path)), RejectReason::NameNotReleased);
-        let _peer = TestDaemon::start(&peer_config);
+        let _peer = TestDaemon::start_in_directory(peer_directory);
         wait_until(|| options.connect(&daemon.socket_path).is_ok());
+    });
+}
+
+#[test]
+fn connection_to_a_searching_daemon_begins_with_its_notice() {
+    for_each_transport(|options| {
+        let [config, _] = create_pair_configs("");
+        let daemon = TestDaemon::start(&config.replace("removal_timeout_ms = 120000", "removal_timeout_ms = 2000"));
+        let start = Instant::now();
+        let mut connection = daemon.connect(&options);
+        assert!(start.elapsed() >= Duration::from_secs(2), "the client has an address before the first quorum");
+        assert!(matches!(connection.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::NoQuorum))));
     });
 }
 

@@ -32,7 +32,7 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// The configurations of the daemons `a` and `b`. Either alone has no quorum, so its requests stay unordered.
+/// The configurations of the daemons `a` and `b`. Either alone has no quorum.
 pub fn create_pair_configs(extra_config: &str) -> [String; 2] {
     static PAIR_COUNT: AtomicU8 = AtomicU8::new(1);
     // An address of its own per test and process avoids a race for free ports.
@@ -44,6 +44,23 @@ pub fn create_pair_configs(extra_config: &str) -> [String; 2] {
 }
 
 impl TestDaemon {
+    /// Returns a daemon that has lost its quorum, so that its requests stay unordered, and the directory of its crashed
+    /// peer. [`Self::start_in_directory`] with that directory restores the quorum.
+    pub fn start_without_quorum(extra_config: &str) -> (Self, tempfile::TempDir) {
+        let [config, peer_config] = create_pair_configs(extra_config);
+        let daemon = Self::start(&config);
+        let peer = Self::start(&format!("leaf_only = true\n{peer_config}"));
+        wait_until(|| daemon.has_state("active") && peer.has_state("active"));
+        drop(peer.handle);
+        wait_until(|| daemon.has_state("no_quorum"));
+        (daemon, peer.directory)
+    }
+
+    pub fn has_state(&self, state: &str) -> bool {
+        let reply = query_daemon(&self.socket_path, br#""status""#, TIMEOUT).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&reply).unwrap()["status"]["state"] == state
+    }
+
     pub fn connect(&self, options: &ConnectOptions) -> Connection {
         options.connect(&self.socket_path).unwrap()
     }

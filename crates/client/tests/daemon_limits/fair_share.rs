@@ -9,12 +9,20 @@ use crate::raw_client::*;
 use crate::support::*;
 
 /// The long `suspicion_timeout` keeps the lower limit of an overload from applying.
-const CONFIG: &str = "suspicion_timeout_ms = 30000\nlimits.send_buffer_bytes = 400000";
+const CONFIG: &str = "suspicion_timeout_ms = 5000\nlimits.send_buffer_bytes = 400000";
+
+/// Returns a daemon whose requests stay unordered. With `CONFIG`, a ring member would keep ordering without its peer for 20 s.
+fn start_leaf_without_ring() -> TestDaemon {
+    let [peer_config, config] = create_pair_configs(CONFIG);
+    let (_peer, daemon) = (TestDaemon::start(&peer_config), TestDaemon::start(&format!("leaf_only = true\n{config}")));
+    wait_until(|| daemon.has_state("active"));
+    daemon
+}
 
 #[test]
 fn connection_within_its_share_is_not_refused_beside_busy_senders() {
     for_each_transport(|options| {
-        let daemon = TestDaemon::start(&create_pair_configs(CONFIG)[0]);
+        let daemon = start_leaf_without_ring();
         let mut busy_senders = [(); 4].map(|()| daemon.connect(&options));
         let get_accepted_count = || get_counter(&daemon, "clients", "sent_count");
         // The senders take turns, as they would if the buffer were draining.
@@ -39,7 +47,7 @@ fn connection_within_its_share_is_not_refused_beside_busy_senders() {
 
 #[test]
 fn requests_that_a_busy_sender_leaves_at_its_exit_cause_no_refusal() {
-    let daemon = TestDaemon::start(&create_pair_configs(CONFIG)[0]);
+    let daemon = start_leaf_without_ring();
     let mut busy_senders = [(); 4].map(|()| RawClient::connect(&daemon, Transport::Socket).unwrap());
     let frames = encode_send("g", &[0; 4000]).repeat(20);
     let mut write_frames = || busy_senders.iter_mut().for_each(|sender| sender.stream.write_all(&frames).unwrap());

@@ -15,8 +15,7 @@ const CONFIG: &str = "limits = { send_buffer_bytes = 400000, request_budget_byte
 #[test]
 fn short_lived_senders_are_refused_and_then_rejected() {
     const PAYLOAD_BYTES: usize = 50_000;
-    let [config, peer_config] = create_pair_configs(CONFIG);
-    let daemon = TestDaemon::start(&config);
+    let (daemon, peer_directory) = TestDaemon::start_without_quorum(CONFIG);
     let mut receiver = daemon.connect(&ConnectOptions::new());
     let (mut accepted_count, mut last_following_bytes) = (0, Vec::new());
     // These senders ignore the refusal.
@@ -35,7 +34,7 @@ fn short_lived_senders_are_refused_and_then_rejected() {
     let refusal = ControlFrame::Credit(Credit { is_daemon_full: true, ..Credit::default() });
     assert_eq!(ControlFrame::decode(&last_following_bytes), Ok(Some(refusal)));
 
-    let _peer = TestDaemon::start(&peer_config);
+    let _peer = TestDaemon::start_in_directory(peer_directory);
     let mut payloads = Vec::from_iter((0..accepted_count).map(|_| receive_message(&mut receiver).payload));
     payloads.sort();
     assert!(payloads.into_iter().eq((0..accepted_count).map(|index| create_payload(index, PAYLOAD_BYTES))));
@@ -46,8 +45,7 @@ fn short_lived_senders_are_refused_and_then_rejected() {
 #[test]
 fn open_connections_wait_for_the_budget_and_lose_nothing() {
     const SENDER_COUNT: u64 = 20;
-    let [config, peer_config] = create_pair_configs(CONFIG);
-    let daemon = TestDaemon::start(&config);
+    let (daemon, peer_directory) = TestDaemon::start_without_quorum(CONFIG);
     let mut receiver = daemon.connect(&ConnectOptions::new().receive_limit_bytes(64 << 20));
     let frame = encode_send(&receiver.get_direct_address(), &create_payload(0, 1 << 20));
     let clients = Vec::from_iter((0..SENDER_COUNT).map(|_| RawClient::connect(&daemon, Transport::Socket).unwrap()));
@@ -58,7 +56,7 @@ fn open_connections_wait_for_the_budget_and_lose_nothing() {
         wait_until(|| get_counter(&daemon, "clients", "request_memory_bytes") >= BUDGET_BYTES);
         // Each query is an iteration, in which every sender could have had a turn.
         let peak_bytes = (0..200).map(|_| get_counter(&daemon, "clients", "request_memory_bytes")).max().unwrap();
-        let _peer = TestDaemon::start(&peer_config);
+        let _peer = TestDaemon::start_in_directory(peer_directory);
         for _ in 0..2 * SENDER_COUNT {
             assert!(receive_message(&mut receiver).payload == create_payload(0, 1 << 20));
         }

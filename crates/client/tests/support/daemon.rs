@@ -2,7 +2,8 @@
 pub struct TestDaemon {
     pub handle: ordercast_daemon::DaemonHandle,
     pub socket_path: std::path::PathBuf,
-    _directory: tempfile::TempDir,
+    #[allow(dead_code, reason = "only some tests restart a daemon")]
+    pub directory: tempfile::TempDir,
 }
 
 impl TestDaemon {
@@ -18,7 +19,13 @@ impl TestDaemon {
         let has_hosts = config.lines().any(|line| line.starts_with("hosts"));
         let default_hosts = if has_hosts { "" } else { "hosts = []" };
         std::fs::write(&config_path, format!("{common_config}\n{default_hosts}\n{config}")).unwrap();
+        Self::start_in_directory(directory)
+    }
+
+    /// `directory` has the files that [`Self::start`] writes.
+    pub fn start_in_directory(directory: tempfile::TempDir) -> Self {
+        let config_path = directory.path().join("daemon.toml");
         let handle = ordercast_daemon::start_daemon(ordercast_daemon::ConfigSource::from_path(config_path)).unwrap();
-        Self { socket_path: handle.get_socket_path().to_owned(), handle, _directory: directory }
+        Self { socket_path: handle.get_socket_path().to_owned(), handle, directory }
     }
 }

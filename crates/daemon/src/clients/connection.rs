@@ -30,7 +30,7 @@ const MIN_REFUSAL_INTERVAL_NS: u128 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// The first frame is incomplete, or its client name is not yet released.
+    /// The first frame is incomplete, or waits for a quorum or for the release of its client name.
     Handshake,
     /// The event loop has yet to answer.
     Query { serial_number: u64 },
@@ -98,7 +98,7 @@ pub struct Connection {
     pub timer: Time,
     pub name: String,
     pub connection_id: u64,
-    accepted_at: Time,
+    pub accepted_at: Time,
     /// The highest plausible count that the client has reported.
     refused_count: u64,
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
+use ordercast_core::status::State;
 use ordercast_core::{ClientKey, ConnectError, Node, Time};
 use ordercast_shm::DaemonChannel;
 use ordercast_wire::DecodeError;
-use ordercast_wire::event::ViewCause;
+use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, capability, check_client_name,
     encode_reply_header,
@@ -29,6 +30,8 @@ use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a hello waits for a quorum at most. The libraries' default timeout of 10 s must not expire first.
+const MAX_HOLD_TIME: Duration = Duration::from_secs(9);
 /// How long a client has to read a reply or a rejection.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(2);
@@ -122,12 +125,22 @@ impl Clients {
 
     /// Gives a connection in `Phase::Handshake` one time slice, and returns its cost.
     pub(super) fn continue_handshake(&mut self, key: ClientKey, node: &mut Node) -> usize {
+        self.held_hellos.remove(&key);
         if self.connections[key].output.is_closed() {
             self.connections[key].phase = Phase::Ended;
         } else if let Err(rejection) = self.handle_opening(key, node) {
             self.reject_connection(key, rejection);
         }
         if self.connections[key].phase == Phase::Handshake { 0 } else { SETUP_COST_BYTES }
+    }
+
+    /// Gives each held hello a time slice once `node` can bind or must reject its connection.
+    pub(super) fn release_held_hellos(&mut self, node: &Node) {
+        if !self.held_hellos.is_empty() && !must_hold_hellos(node) {
+            for key in std::mem::take(&mut self.held_hellos) {
+                self.schedule.mark_runnable(key, &mut self.connections[key]);
+            }
+        }
     }
 
     fn handle_opening(&mut self, key: ClientKey, node: &mut Node) -> Result<(), Rejection> {
@@ -181,6 +194,16 @@ impl Clients {
     }
 
     fn register_client(&mut self, key: ClientKey, hello: Hello, node: &mut Node) -> Result<(), Rejection> {
+        if !hello.name.is_empty() {
+            check_client_name(hello.name).map_err(|message| Rejection(RejectReason::InvalidName, message))?;
+        }
+        let hold_deadline = self.connections[key].accepted_at + MAX_HOLD_TIME.min(self.options.removal_timeout);
+        if must_hold_hellos(node) && self.now < hold_deadline {
+            self.check_client_limit()?;
+            self.held_hellos.insert(key);
+            self.schedule.set_timer(key, &mut self.connections[key], hold_deadline);
+            return Ok(());
+        }
         let Some((name, connection_id)) = self.acquire_name(key, hello, node)? else {
             let connection = &mut self.connections[key];
             if self.now >= connection.deadline {
@@ -207,6 +230,20 @@ impl Clients {
         self.sessions.insert(connection.name.clone(), key);
         self.schedule.set_timer(key, connection, Time::NEVER);
         self.schedule.mark_runnable(key, connection);
+        if !node.can_bind_connections() {
+            // Every library knows this notice, whereas a new `RejectReason` would be a protocol error for released ones.
+            node.disconnect_client(key, ViewCause::Disconnect);
+            self.end_client(key, NoticeReason::NoQuorum);
+        }
+        Ok(())
+    }
+
+    fn check_client_limit(&self) -> Result<(), Rejection> {
+        let max_client_count = self.options.limits.max_client_count;
+        if self.sessions.len() + self.held_hellos.len() >= max_client_count {
+            let message = format!("the daemon has max_client_count = {max_client_count} clients");
+            return Err(Rejection(RejectReason::ClientLimit, message));
+        }
         Ok(())
     }
 
@@ -217,9 +254,6 @@ impl Clients {
         hello: Hello,
         node: &mut Node,
     ) -> Result<Option<(String, u64)>, Rejection> {
-        if !hello.name.is_empty() {
-            check_client_name(hello.name).map_err(|message| Rejection(RejectReason::InvalidName, message))?;
-        }
         if let Some(&previous_key) = self.sessions.get(hello.name) {
             let previous = &mut self.connections[previous_key];
             // A client that closes and reconnects can be ahead of the epoll event for its close.
@@ -231,11 +265,7 @@ impl Clients {
                 return Ok(None);
             }
         }
-        let max_client_count = self.options.limits.max_client_count;
-        if self.sessions.len() >= max_client_count {
-            let message = format!("the daemon has max_client_count = {max_client_count} clients");
-            return Err(Rejection(RejectReason::ClientLimit, message));
-        }
+        self.check_client_limit()?;
         let (closed_bytes, budget_bytes) =
             (self.request_budget.total.closed_bytes, self.options.limits.request_budget_bytes);
         if closed_bytes > budget_bytes {
@@ -306,6 +336,10 @@ impl Clients {
         self.flush_connection(key);
         self.check_receive_budget();
     }
+}
+
+fn must_hold_hellos(node: &Node) -> bool {
+    !node.can_bind_connections() && !matches!(node.get_state(), State::Stopping | State::Stopped)
 }
 
 /// Writes a frame that is smaller than the smallest socket buffer to an empty socket, which takes all of it.

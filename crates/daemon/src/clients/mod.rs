@@ -29,7 +29,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
@@ -88,6 +88,8 @@ pub struct Clients {
     connections: Slab<Connection>,
     /// The connections that the node knows, by client name.
     sessions: HashMap<String, ClientKey>,
+    /// The connections whose hello waits for [`Node::can_bind_connections`].
+    held_hellos: BTreeSet<ClientKey>,
     schedule: Schedule,
     /// `None` allows every request.
     access_policy: Option<AccessPolicy>,
@@ -131,6 +133,7 @@ impl Clients {
             status_page: StatusPage::new()?,
             connections: Slab::new(),
             sessions: HashMap::new(),
+            held_hellos: BTreeSet::new(),
             schedule: Schedule::default(),
             remnants: Remnants::default(),
             request_budget: RequestBudget::default(),
@@ -177,6 +180,7 @@ impl Clients {
         self.status_page.set_fair_share(share_bytes);
         // The node needs another poll once copies have ended that state.
         let is_delivery_stopped = self.get_copy_backlog() == CopyBacklog::Full;
+        self.release_held_hellos(node);
         self.send_heartbeats();
         for _ in 0..MAX_FLUSH_COUNT {
             let Some(key) = self.schedule.take_flush(&mut self.connections) else { break };

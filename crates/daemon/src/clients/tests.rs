@@ -1,6 +1,7 @@
 //! Interleavings that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
 
 mod fixture;
+mod held_hellos;
 mod receiving;
 mod writing;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 use ordercast_core::{Node, Time};
 use ordercast_wire::handshake::{Answer, Hello, Opening, RejectReason, Transport};
 
-use self::fixture::Fixture;
+use self::fixture::{Fixture, found_generation};
 use super::{ClientLimits, Clients, Phase};
 use crate::ConfigSource;
 
@@ -22,6 +23,7 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
     let config = ConfigSource { socket_path: Some(socket_path.clone()), ..Default::default() }.load_config().unwrap();
     let mut clients = Clients::bind(config.get_client_options(), Time(0)).unwrap();
     let mut node = Node::new(config.node, 1, Time(0));
+    found_generation(&mut node);
     let mut frame = Vec::new();
     let hello = Hello { transport: Transport::Socket, receives_own_messages: true, receive_limit_bytes: 0, name: "n" };
     Opening::Hello(hello).write(&mut frame);

@@ -232,16 +232,21 @@ fn direct_message_before_the_admission_ends_only_its_recipient() {
     }
 }
 
-/// For the recipient's daemon, this does not differ from a cold start with an early client.
+/// Connects a client at the first time at which a daemon answers its hello.
+fn connect_earliest_client(simulation: &mut Simulation, host: HostIndex) -> ConnectionIndex {
+    simulation.wait_until("the daemon can bind connections", 2 * SECOND, |cluster| cluster.can_bind_connections(host));
+    simulation.cluster.connect_client(host, "client").unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the recipient has missed a message")]
-fn direct_message_of_a_generation_that_ends_before_the_admission_ends_its_recipient() {
-    let mut simulation = Simulation::new(build_parameters(3));
+fn direct_message_of_a_generation_that_ends_before_the_delivery_ends_its_recipient() {
+    let mut simulation = Simulation::new(build_ring_parameters(3, 1));
     simulation.start_cluster(2);
+    let sender = connect_earliest_client(&mut simulation, 0);
+    simulation.cluster.start_daemon(2);
+    let recipient = connect_earliest_client(&mut simulation, 2);
     let cluster = &mut simulation.cluster;
     let partition = cluster.inject_fault(Fault::Partition(vec![2]));
-    cluster.start_daemon(2);
-    let [sender, recipient] = [0, 2].map(|host| cluster.connect_client(host, "client").unwrap());
     assert!(cluster.send_message(sender, Service::Agreed, &[&cluster.get_direct_address(recipient)], 10));
     simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
     simulation.cluster.restart_daemons(&[0, 1]);
@@ -270,7 +275,8 @@ fn daemon_of_another_cluster_at_the_address_of_a_crashed_leaf_does_not_stop_the_
 }
 
 /// The snapshot has a connection, which the lost past has then used.
-fn restore_to_before_admission(restarted_hosts: &[HostIndex]) {
+#[test]
+fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
     let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
         let mut simulation = Simulation::new(build_ring_parameters(5, 3));
         simulation.start_cluster(4);
@@ -280,7 +286,6 @@ fn restore_to_before_admission(restarted_hosts: &[HostIndex]) {
     });
     simulation.cluster.send_unrecorded_message(0, b"add one pallet");
     simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(0) == 0);
-    simulation.cluster.restart_daemons(restarted_hosts);
     simulation.restore_snapshot(snapshot, SECOND);
     simulation.wait_until("the client has a notice", SECOND, |cluster| !cluster.is_open(0));
     assert!(simulation.cluster.events.iter().any(|reported| reported.event == Event::StateRollback));
@@ -288,15 +293,21 @@ fn restore_to_before_admission(restarted_hosts: &[HostIndex]) {
 }
 
 #[test]
-fn daemon_that_is_restored_to_before_its_admission_ends_its_connections() {
-    restore_to_before_admission(&[]);
-}
-
-/// Bug 112.
-#[test]
-#[should_panic(expected = "the client has a notice")]
 fn daemon_that_is_restored_into_a_later_generation_ends_its_connections() {
-    restore_to_before_admission(&[0, 1, 2, 3]);
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::new(build_ring_parameters(5, 3));
+        simulation.start_cluster(4);
+        simulation.cluster.start_daemon(4);
+        assert_eq!(connect_earliest_client(&mut simulation, 4), 0);
+        (simulation, 4)
+    });
+    simulation.cluster.send_unrecorded_message(0, b"add one pallet");
+    simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(0) == 0);
+    simulation.cluster.restart_daemons(&[0, 1, 2, 3]);
+    simulation.restore_snapshot(snapshot, SECOND);
+    simulation.wait_until_formed();
+    assert!(!simulation.cluster.is_open(0), "the connection continues in the later generation");
+    simulation.finish_run();
 }
 
 /// Two nodes with one seed stand for a process and its snapshot. `report_gap` tells the second what its clocks show.

@@ -1,12 +1,13 @@
 //! [`Clients`] with real connections, a simulated clock, and the test in the role of the stream.
 
+use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
 use ordercast::{ConnectOptions, Connection, Error, Event, Service, Transport};
-use ordercast_core::status::State;
-use ordercast_core::{ClientKey, Node, Time};
-use ordercast_wire::event::{MESSAGE_FRAME, Member};
+use ordercast_core::status::{self, State};
+use ordercast_core::{ClientKey, Node, Output, Time};
+use ordercast_wire::event::{MESSAGE_FRAME, Member, NoticeReason};
 use ordercast_wire::frame::write_frame;
 use ordercast_wire::request::Content;
 
@@ -48,8 +49,40 @@ impl Reader {
     }
 }
 
+/// The output of a node that has neither peers nor clients.
+struct DiscardedOutput;
+
+impl Output for DiscardedOutput {
+    fn begin_datagrams(&mut self, _: &[SocketAddr]) {}
+    fn push_datagram(&mut self, _: &[u8], _: &[u8]) {}
+    fn flush_datagrams(&mut self) {}
+    fn get_pushed_bytes(&self) -> u64 {
+        0
+    }
+    fn deliver_frame(&mut self, _: ClientKey, _: &[u8]) {}
+    fn confirm_request(&mut self, _: ClientKey, _: usize) {}
+    fn end_client(&mut self, _: ClientKey, _: NoticeReason) {}
+    fn report_event(&mut self, _: status::Event) {}
+    fn record_token_visit(&mut self, _: Time, _: Duration) {}
+}
+
+/// Polls the only node of a cluster, on a clock of its own, until it has a quorum. It orders nothing afterwards.
+pub fn found_generation(node: &mut Node) {
+    let mut now = Time(0);
+    while !node.can_bind_connections() {
+        assert!(now < Time(0) + Duration::from_secs(5), "the node's state stays {:?}", node.get_state());
+        now = node.poll_output(now, &mut DiscardedOutput);
+    }
+}
+
 impl Fixture {
     pub fn new(limits: ClientLimits) -> Self {
+        let mut fixture = Self::create_searching(limits);
+        found_generation(&mut fixture.node);
+        fixture
+    }
+
+    pub fn create_searching(limits: ClientLimits) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let socket_path = Some(directory.path().join("daemon.sock"));
         let config = ConfigSource { socket_path, ..Default::default() }.load_config().unwrap();
