@@ -16,3 +16,5 @@ Without a running cluster, an IP address in the file decides, and otherwise the 
 
 **Tests.** `network_changes::restarted_daemon_keeps_the_ip_version_of_the_running_cluster`, `daemon_that_started_with_the_other_ip_version_during_a_partition_exits` and `config::hosts::tests::peer_that_has_only_the_other_ip_version_prevents_no_start`. Each fails without the fix.
 The first replaces the expected failure `unresolved_name_does_not_change_the_ip_version`, which required the answer from the records alone. No fix can give that: its second input is also that of an IPv4 cluster with one unresolved host.
+
+The script held in 3 of 3 runs.

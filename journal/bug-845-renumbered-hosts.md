@@ -12,4 +12,4 @@
 
 **Cost.** One more socket while a move is pending. An admission through it takes up to 500 ms longer. Another process cannot bind the new address and port meanwhile.
 
-**Test.** `reloads::restarted_daemon_rejoins_after_every_host_got_a_new_address`, which fails without the fix.
+**Test.** `reloads::restarted_daemon_rejoins_after_every_host_got_a_new_address`, which fails without the fix. The script held in 3 of 3 runs.

@@ -97,13 +97,25 @@ impl Clients {
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
         connection.ended_at = self.now;
+        self.record_queue_reads(key);
         self.end_connection(key, READ_CHECK_INTERVAL);
+    }
+
+    /// A read need not lead to a copy, because the queue can be at its limit, and other queues can take the freed pages.
+    fn record_queue_reads(&mut self, key: ClientKey) {
+        let connection = &mut self.connections[key];
+        if let Output::Queue(events) = &mut connection.output
+            && events.queue.take_read_progress()
+        {
+            connection.read_at = Some(self.now);
+        }
     }
 
     /// Handles the deadline of a connection of which only the last output remains.
     pub(super) fn expire_output(&mut self, key: ClientKey) {
         if self.connections[key].has_unsent_notice() {
             // A socket reports space only once three quarters of its buffer are free, so only a write shows each read.
+            self.record_queue_reads(key);
             self.copy_frames(key);
             let connection = &self.connections[key];
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };

@@ -286,6 +286,23 @@ fn stop_waits_for_the_first_read_of_a_backlog() {
 }
 
 #[test]
+fn stop_waits_for_a_reader_whose_queue_gets_no_further_pages() {
+    let mut fixture = create_fixture(8 * MIB, 24 * MIB);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 12);
+    fixture.deliver_messages(&mut readers, 1000, 4 * MIB);
+    readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped));
+    while !readers.is_empty() {
+        readers.retain_mut(|reader| {
+            let Err(error) = reader.receive_messages(50) else { return true };
+            assert!(matches!(error, Error::Disconnected(NoticeReason::DaemonStopped)), "{error:?}");
+            assert_eq!(reader.received_count, reader.delivered_count);
+            false
+        });
+        fixture.run_iterations(SECOND / 2);
+    }
+}
+
+#[test]
 fn stop_does_not_wait_for_a_client_whose_socket_is_full_of_heartbeats() {
     for message_count in [0, 1] {
         let mut fixture = create_fixture(MIB, 512 * MIB);
