@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -312,6 +313,29 @@ def test_graceful_stop_delivers_accepted_sends_then_notice(start_cluster, connec
     assert (received, error.name, error.reason) == ([b"last"], "disconnected", "daemon_stopped")
     with expect_error("disconnected", "daemon_stopped"):
         client.receive()
+
+
+def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client):
+    cluster = start_cluster()
+    sender, *readers = (
+        connect_client(cluster.socket_paths[0], command=name) for name in ("connect", "connect", "open")
+    )
+    for reader in readers:
+        reader.run_command("join", group="g")
+        reader.receive_type("view")
+    payloads = [bytes([index]) * 10_000 for index in range(250)]
+    for index, payload in enumerate(payloads):
+        sender.send(["g"], payload)
+        if index == 100:
+            for client in [sender, *readers]:
+                client.send(["other"], b"")
+                client.flush()
+    sender.flush()
+    cluster.processes[0].terminate()
+    for index, payload in enumerate(payloads):
+        assert [reader.receive_payload() for reader in readers] == [payload] * 2
+        # 25 KB/s for 13 s. The daemon discards the backlog of a client that reads nothing for 10 s.
+        time.sleep(0.4 if index < 33 else 0)
 
 
 def test_crash_differs_from_notice_and_loses_no_delivered_event(start_cluster, connect_client):

@@ -38,6 +38,8 @@ pub struct SocketChannel {
     input: ByteQueue,
     /// Event frames. The last is incomplete while its fragments arrive.
     events: ByteQueue,
+    /// The size of the frames that have left `events` since the last read.
+    taken_bytes: usize,
     /// Signals the events that a call other than a receive has taken out of the socket.
     pub wakeup: Wakeup,
     pub credit: Credit,
@@ -58,6 +60,7 @@ impl SocketChannel {
         Ok(Self {
             input: ByteQueue::default(),
             events: ByteQueue::default(),
+            taken_bytes: 0,
             wakeup: Wakeup::new()?,
             credit: Credit::default(),
             ending: None,
@@ -72,13 +75,19 @@ impl SocketChannel {
 
     /// Whether an event frame is available. If not, the socket had no more bytes.
     pub fn poll_frame(&mut self, stream: &UnixStream) -> bool {
+        if self.taken_bytes >= READ_BYTES && self.has_frame() {
+            // Another call has read ahead. Only reads show a stopping daemon that the application still receives.
+            self.read_frames(stream);
+        }
         while !self.has_frame() && self.read_frames(stream) {}
         self.has_frame()
     }
 
     /// Returns the next event frame. [`SocketChannel::poll_frame`] must have returned true.
     pub fn take_frame(&mut self) -> &[u8] {
-        self.events.consume(peek_frame_size(self.events.get_bytes()).expect("a frame is available"))
+        let frame_bytes = peek_frame_size(self.events.get_bytes()).expect("a frame is available");
+        self.taken_bytes += frame_bytes;
+        self.events.consume(frame_bytes)
     }
 
     /// Reads the newest credit, and keeps the events before it. Fails if they exceed the receive limit.
@@ -173,6 +182,7 @@ impl SocketChannel {
 
     /// Reads once, and returns whether the socket may have more.
     fn read_frames(&mut self, stream: &UnixStream) -> bool {
+        self.taken_bytes = 0;
         if self.ending.is_some() {
             return false;
         }

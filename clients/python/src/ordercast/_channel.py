@@ -137,6 +137,9 @@ class Channel:
 
     def _take_events(self, take: Callable[[], _Result]) -> _Result:
         """Returns `take()`. From now on, an exception that ends the current call also ends the connection."""
+        if self._session.has_taken_batch():
+            # Another call has read ahead. Only reads show a stopping daemon that the application still receives.
+            self._poll_socket()
         self._calls.current.recovery = partial(self._discard_events, self._session.reported_denial_count)
         return take()
 

@@ -63,10 +63,13 @@ class Session:
             self._batches.append((self._decoded_count, len(data) + fragment_bytes))
             self._buffered_bytes += len(data) + fragment_bytes
 
+    def has_taken_batch(self) -> bool:
+        """Whether the application has taken the last event of a read since the last `is_receive_buffer_full`."""
+        return bool(self._batches) and self._batches[0][0] <= self._decoded_count - len(self.events)
+
     def is_receive_buffer_full(self) -> bool:
         """Whether the events that the application has not taken reach the receive limit."""
-        taken_count = self._decoded_count - len(self.events)
-        while self._batches and self._batches[0][0] <= taken_count:
+        while self.has_taken_batch():
             # No signal handler can run between these two statements.
             self._buffered_bytes -= self._batches[0][1]
             self._batches.popleft()
