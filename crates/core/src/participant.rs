@@ -401,11 +401,12 @@ impl Participant {
         let is_served = self.has_quorum()
             && !self.is_uplink_local
             && context.now - self.heard_at < context.config.settings.removal_timeout / 2;
+        let has_receipt = self.uplink.as_ref().is_some_and(|uplink| clients.origin.check_receipt(uplink));
         self.is_removed |= self.record_stall.check_timeout(
             context,
             clients.origin.next_seq,
             self.is_reported_suspended,
-            is_served,
+            is_served && !has_receipt,
             self.delivery.settings.sent_proposal,
         );
         self.poll_origin_requests(context, clients);

@@ -28,6 +28,8 @@ pub(crate) struct Origin {
     checksums: VecDeque<u32>,
     /// The bytes of `records` that the current upstream has been given since the last reason to submit again.
     submitted_bytes: usize,
+    /// An offset of the uplink at which it had been given every record. See [`Self::check_receipt`].
+    receipt_offset: Option<u64>,
     /// The `origin_seq` after the last client request. No item frees a proposal, so its age means nothing.
     requests_end_seq: u64,
     /// `(origin_seq, time)`: the records before that number existed at that time. At most one for each record.
@@ -61,6 +63,7 @@ impl Origin {
             next_seq: first_seq,
             checksums: VecDeque::from([0]),
             submitted_bytes: 0,
+            receipt_offset: None,
             requests_end_seq: first_seq,
             creation_times: VecDeque::new(),
             retained: RetainedMessages::default(),
@@ -159,7 +162,18 @@ impl Origin {
 
     /// Starts again from the first record, for a new upstream or after a loss of the quorum.
     pub fn restart_submission(&mut self) {
-        self.submitted_bytes = 0;
+        (self.submitted_bytes, self.receipt_offset) = (0, None);
+    }
+
+    /// Returns whether the upstream has acknowledged all records that existed at an earlier call, or as many as it
+    /// accepts. The path to it is then not the reason why they are unordered.
+    pub fn check_receipt(&mut self, uplink: &Channel) -> bool {
+        let (acked_offset, end_offset) = (uplink.sender.acked_offset, uplink.sender.get_end_offset());
+        let has_reached_offset = self.receipt_offset.take_if(|offset| *offset <= acked_offset).is_some();
+        if acked_offset < end_offset && self.submitted_bytes == self.records.get_size() {
+            self.receipt_offset.get_or_insert(end_offset);
+        }
+        has_reached_offset || (acked_offset > 0 && acked_offset == end_offset)
     }
 
     /// Copies records to `uplink` while its window has room.

@@ -59,13 +59,6 @@ fn daemon_that_is_admitted_to_an_ending_generation_joins_the_next_one() {
 
 /// Bug 902.
 #[test]
-#[should_panic(expected = "nobody delivered safe message")]
-fn send_of_a_closed_connection_outlasts_repeated_ring_faults() {
-    run_seeds([91_002_199]);
-}
-
-/// Bug 902.
-#[test]
 #[should_panic(expected = "ended after a loss of holders")]
 fn paused_leaf_outlasts_the_crash_of_every_follower() {
     run_seeds([91_001_502]);
@@ -82,7 +75,7 @@ fn new_generation_forms_before_the_next_notice() {
 #[test]
 #[should_panic(expected = "returned within removal_timeout")]
 fn daemon_that_returns_in_time_keeps_its_clients() {
-    run_seeds([91_018_800, 91_018_907]);
+    run_seeds([91_018_800]);
 }
 
 /// Bug 902.

@@ -207,3 +207,26 @@ fn rolling_restart_does_not_postpone_the_removal_of_a_crashed_daemon() {
         assert!(is_removed, "the crashed daemon was not removed within 11 s");
     }
 }
+
+/// Bug 902. The ring runs for 200 ms between its pauses, which is shorter than its wait for the leaves after each.
+#[test]
+fn suspended_daemon_keeps_its_clients_while_the_ring_orders_no_record() {
+    for seed in 0..4 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(7, 3) });
+        loaded.simulation.get_workload_mut().mean_interval = 50 * MILLISECOND;
+        let (leaf, cluster) = (loaded.leaves[0], &mut loaded.simulation.cluster);
+        let sender = cluster.connect_client(leaf, "sender").unwrap();
+        let partition = cluster.inject_fault(Fault::Partition(vec![leaf]));
+        assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 100));
+        loaded.simulation.run_for(300 * MILLISECOND);
+        for _ in 0..5 {
+            let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(loaded.ring.clone()));
+            loaded.simulation.cluster.heal_fault(partition);
+            loaded.simulation.run_for(3 * SECOND);
+            loaded.simulation.cluster.heal_fault(pause);
+            loaded.simulation.run_for(200 * MILLISECOND);
+        }
+        assert_eq!(loaded.simulation.cluster.get_unconfirmed_count(sender), 1, "seed {seed}");
+        loaded.finish_run().assert_no_disconnect();
+    }
+}
