@@ -11,11 +11,11 @@ That member gives its notices and starts again. No format changes, and a member 
 
 **Wrong guess.** The find and this journal first held that only outside state can distinguish the restore from a pause. In the script, the stale member had seen 0.3 s of the lost past.
 
-**What remains.** The check needs a member of the quorum that has seen the token complete a rotation after the snapshot, which takes 25 ms in an idle ring. The gap is still silent if all of them were cut off by then, or if the only other voter is the witness of a ring of two.
+**What remains.** The check needs a member of the quorum that has seen the token complete a rotation after the snapshot, which takes 25 ms in an idle ring. The gap is still silent if all of them were cut off by then. [863](bug-863-restored-witness.md) has the case of a ring of two.
 
-In the first case no protocol can help. Compare the run in which the restored member pauses at the moment of the snapshot, and the other one crashes then. Both survivors have the same state, clocks and inputs, and there they must continue:
+In that case no protocol can help. Compare the run in which the restored member pauses at the moment of the snapshot, and the other one crashes then. Both survivors have the same state, clocks and inputs, and there they must continue:
 a majority is back within `removal_timeout`. A member could refuse to vote after every pause, but an ordinary pause beside a crash would then end the generation, and restored clocks would still hide the gap.
-A complete fix needs state outside the snapshot, such as the hypervisor's generation id. Neither that nor a comparison of the witness's position was built.
+A complete fix needs state outside the snapshot, such as the hypervisor's generation id. That was not built.
 
 **Test.** `snapshots::restored_member_causes_no_gap_at_a_stale_member_that_has_seen_a_later_token` fails without the fix. `restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot` is an expected failure.
 

@@ -70,7 +70,8 @@ fn get_control_kind(message: &Control) -> &'static str {
 fn get_reformation_kind(message: &ReformationMessage) -> &'static str {
     match message {
         ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
-        ReformationMessage::Heartbeat(_) => "Heartbeat",
+        ReformationMessage::Heartbeat(_) | ReformationMessage::HopMissing => "Heartbeat",
+        ReformationMessage::StoreHop(_) | ReformationMessage::HopStored(_) => "Heartbeat",
         ReformationMessage::Prepare(_) => "Prepare",
         ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
         ReformationMessage::Accept { .. } => "Accept",

@@ -16,14 +16,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::context::Context;
-use crate::datagram::{Control, RingMessage};
-use crate::ring::{Circulation, Peer, Ring, RingConfig};
+use crate::datagram::RingMessage;
+use crate::ring::{Circulation, Ring, RingConfig};
 use crate::timeouts::Timeouts;
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
 pub(crate) use coordinator::Plan;
 use heartbeats::Heartbeats;
 pub(crate) use redundancy::{MIN_FAULT_TOLERANT_COUNT, get_min_member_count, restore_members};
+use witness::WitnessLink;
 pub(crate) use witness::{WITNESS_INDEX, Witness, WitnessRequest, needs_witness};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
@@ -64,6 +65,11 @@ pub(crate) enum ReformationMessage {
     Rejected(Ballot),
     /// The sender is running, and its token is overdue. It states the members' longest stall, for promoted ones.
     Heartbeat(Duration),
+    /// Asks the witness to remember this hop of the token.
+    StoreHop(u64),
+    HopStored(u64),
+    /// The witness lacks a hop that it has confirmed, so it may have forgotten a vote too.
+    HopMissing,
 }
 
 /// One member's state for one epoch, as a voter and possibly as a coordinator.
@@ -78,6 +84,7 @@ pub(crate) struct Reformation {
     preempted_count: u32,
     coordinator: Option<Coordinator>,
     heartbeats: Heartbeats,
+    witness_link: WitnessLink,
     /// Whether a pre-vote was granted after its attempt had ended.
     has_late_grant: bool,
     /// No attempt starts earlier, because another one is in progress or has just failed.
@@ -97,6 +104,7 @@ impl Reformation {
             preempted_count: 0,
             coordinator: None,
             heartbeats: Heartbeats::default(),
+            witness_link: WitnessLink::default(),
             has_late_grant: false,
             backoff_until: context.now,
             jitter: context.random.f32(),
@@ -177,6 +185,8 @@ impl Reformation {
                 ring.stalls.record_stall(context, stall);
                 return self.heartbeats.record_heartbeat(context.now, sender_index);
             }
+            ReformationMessage::HopStored(hop) => return self.witness_link.record_confirmation(hop),
+            ReformationMessage::HopMissing => return self.witness_link.record_missing_hop(ring),
             ReformationMessage::Rejected(ballot) => return self.yield_to_ballot(context, ring, ballot),
             ReformationMessage::PreVoteGranted(ballot)
                 if self.coordinator.as_ref().is_none_or(|coordinator| coordinator.ballot != ballot) =>
@@ -268,6 +278,7 @@ impl Reformation {
         if !ring.is_caught_up() {
             return None;
         }
+        self.witness_link.poll_output(context, ring);
         self.poll_acceptance(context, ring, circulation);
         let spread = coordinator::get_spread(context, ring);
         let timeout =
@@ -292,11 +303,8 @@ impl Reformation {
             return Some(decision);
         }
         let (request, mut member_indexes) = coordinator.poll_request(context, ring)?;
-        if let Some(Peer { incarnation, address }) = ring.config.witness
-            && member_indexes.pop_if(|index| *index == WITNESS_INDEX).is_some()
-        {
-            let request = WitnessRequest { incarnation, epoch: ring.config.epoch, message: request.clone() };
-            context.send_control(address, &Control::Witness(Box::new(request)));
+        if ring.config.witness.is_some() && member_indexes.pop_if(|index| *index == WITNESS_INDEX).is_some() {
+            self.witness_link.send_request(context, ring, request.clone());
         }
         let others = member_indexes.iter().filter(|&&index| index != self.index);
         let destinations: Vec<_> = others.map(|&index| ring.config.members[index].address).collect();

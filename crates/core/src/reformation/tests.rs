@@ -209,6 +209,9 @@ fn describe_message(message: &ReformationMessage) -> String {
         }
         ReformationMessage::Accepted(ballot) => format!("Accepted {}", describe_ballot(ballot)),
         ReformationMessage::Heartbeat(_) => "Heartbeat".into(),
+        ReformationMessage::StoreHop(_) | ReformationMessage::HopStored(_) | ReformationMessage::HopMissing => {
+            format!("{message:?}")
+        }
         ReformationMessage::Rejected(ballot) => format!("Rejected promised={}", describe_ballot(ballot)),
     }
 }

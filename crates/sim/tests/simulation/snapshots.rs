@@ -322,33 +322,41 @@ fn restored_member_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot() 
     assert_stale_member_gets_notice(0, Duration::ZERO);
 }
 
-/// In a ring of two, one member reforms with the witness, flushes a message and loses power. The witness is then restored
-/// from an earlier snapshot if `is_restored`, and restarted otherwise, and reaches the other member.
-fn assert_stale_member_of_two_gets_notice(is_restored: bool) {
-    let (sender_host, stale_host, witness) = (0, 1, 2);
-    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
-        let mut simulation = Simulation::new(build_parameters(3));
-        simulation.cluster.get_config_mut(witness).tuning.is_leaf_only = true;
+const WITNESS: usize = 2;
+
+/// Returns a ring of two with one client on each member, and a snapshot of its witness.
+fn take_witness_snapshot(seed: u64) -> (Simulation, Snapshot) {
+    let (simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::new(Parameters { seed, ..build_parameters(3) });
+        simulation.cluster.get_config_mut(WITNESS).tuning.is_leaf_only = true;
         simulation.start_cluster(3);
-        for host in [sender_host, stale_host] {
+        for host in 0..WITNESS {
             let client = simulation.cluster.connect_client(host, "client").unwrap();
             simulation.cluster.join_group(client, "g0");
         }
-        simulation.run_for(2 * SECOND);
-        (simulation, witness)
+        simulation.run_for(2 * SECOND + 7 * seed as u32 * MILLISECOND);
+        (simulation, WITNESS)
     });
-    let (sender, stale_client) = (0, 1);
     assert_eq!(simulation.cluster.list_ring_members().len(), 2);
-    simulation.run_for(SECOND);
+    (simulation, snapshot)
+}
+
+/// In a ring of two, one member reforms with the witness, flushes a message and loses power. The witness is then restored
+/// from a snapshot that precedes the partition by `snapshot_age`, or else restarted, and reaches the other member.
+fn assert_stale_member_of_two_gets_notice(seed: u64, snapshot_age: Option<Duration>) {
+    let (mut simulation, snapshot) = take_witness_snapshot(seed);
+    let (sender_host, stale_host) = (seed as usize % 2, 1 - seed as usize % 2);
+    let (sender, stale_client) = (sender_host, stale_host);
+    simulation.run_for(snapshot_age.unwrap_or(SECOND));
     let partition = simulation.cluster.inject_fault(Fault::Partition(vec![stale_host]));
     simulation.run_for(500 * MILLISECOND);
     send_messages(&mut simulation.cluster, sender, 1);
     simulation.wait_until("the message is flushed", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
     assert!(simulation.cluster.is_open(sender) && simulation.cluster.is_open(stale_client));
     simulation.cluster.inject_fault(Fault::PowerLoss(vec![sender_host]));
-    match is_restored {
-        true => simulation.restore_snapshot(snapshot, Duration::ZERO),
-        false => simulation.cluster.restart_daemons(&[witness]),
+    match snapshot_age {
+        Some(_) => simulation.restore_snapshot(snapshot, Duration::ZERO),
+        None => simulation.cluster.restart_daemons(&[WITNESS]),
     }
     simulation.cluster.heal_fault(partition);
     simulation.run_for(25 * SECOND);
@@ -358,12 +366,34 @@ fn assert_stale_member_of_two_gets_notice(is_restored: bool) {
 
 #[test]
 fn restarted_witness_causes_no_gap_at_a_stale_member() {
-    assert_stale_member_of_two_gets_notice(false);
+    assert_stale_member_of_two_gets_notice(0, None);
 }
 
-/// Bug 863. The witness has forgotten its vote, so both members reform alone from the same epoch.
+#[test]
+fn restored_witness_causes_no_gap_at_a_stale_member() {
+    assert_stale_member_of_two_gets_notice(0, Some(SECOND));
+    (0..16).for_each(|seed| assert_stale_member_of_two_gets_notice(seed, Some(80 * MILLISECOND)));
+}
+
+/// Bug 863. No running daemon has seen anything that the witness did after the snapshot.
 #[test]
 #[should_panic(expected = "missed a message without a notice")]
-fn restored_witness_causes_no_gap_at_a_stale_member() {
-    assert_stale_member_of_two_gets_notice(true);
+fn restored_witness_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot() {
+    assert_stale_member_of_two_gets_notice(0, Some(Duration::ZERO));
+}
+
+#[test]
+fn witness_that_was_restored_beside_a_working_ring_votes_again() {
+    for seed in 0..8 {
+        let (mut simulation, snapshot) = take_witness_snapshot(seed);
+        simulation.run_for(SECOND);
+        simulation.restore_snapshot(snapshot, Duration::ZERO);
+        simulation.run_for(300 * MILLISECOND);
+        let survivor = seed as usize % 2;
+        simulation.cluster.inject_fault(Fault::PowerLoss(vec![1 - survivor]));
+        send_messages(&mut simulation.cluster, survivor, 1);
+        simulation.run_for(3 * SECOND);
+        assert!(simulation.cluster.is_open(survivor), "seed {seed}");
+        assert_eq!(simulation.cluster.get_unconfirmed_count(survivor), 0, "seed {seed}");
+    }
 }
