@@ -124,6 +124,17 @@ impl<'a> FaultIndex<'a> {
         })
     }
 
+    /// Returns the end of the first `recovery_timeout_ns` from `time_ns` in which no fault starts. A request that exists
+    /// at `time_ns` can be unordered until then, because each fault interrupts the recovery from the previous one.
+    pub fn find_recovery_end(&self, time_ns: u64) -> u64 {
+        let mut start_times = Vec::from_iter(self.entries.iter().map(|fault| fault.start_ns));
+        start_times.sort_unstable();
+        let add_timeout = |start_ns: u64| start_ns.saturating_add(self.scenario.recovery_timeout_ns);
+        let extend_period =
+            |end_ns: u64, start_ns| if start_ns <= end_ns { end_ns.max(add_timeout(start_ns)) } else { end_ns };
+        start_times.into_iter().fold(add_timeout(time_ns), extend_period)
+    }
+
     fn has_retention_overflow(&self, daemon_key: u64, period: &Range<u64>) -> bool {
         let overflows =
             self.scenario.retention_overflows.iter().filter(|overflow| has_overlap(&overflow.period_ns, period));

@@ -162,10 +162,11 @@ impl<'a> Submissions<'a> {
             || removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
         // An outage that starts while the sends are in flight ends them one `removal_timeout` later.
         let deadline_ns = self.info.end_ns.saturating_add(scenario.recovery_timeout_ns + scenario.removal_timeout_ns);
+        let outage_deadline_ns = faults.find_recovery_end(self.info.end_ns).saturating_add(scenario.removal_timeout_ns);
         let may_be_lost = |period: Range<u64>| {
             let mut own_faults = faults.list_faults(daemon_key, period.clone());
             own_faults.any(|fault| fault.loses_state() && fault.kind != FaultKind::Stop)
-                || faults.has_long_outage(daemon_key, period.clone())
+                || faults.has_long_outage(daemon_key, period.start..outage_deadline_ns)
                 || faults.may_lose_ring(period)
         };
         self.undelivered
