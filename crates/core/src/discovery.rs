@@ -6,10 +6,12 @@
 //!
 //! That argument needs one host list. Hosts with an outdated list can be a majority of it, so a founder first probes
 //! every host that has not answered, and founds nothing if one of them belongs to a running cluster with another list.
-//! If one is searching with another list, the founder gives that list's hosts the time to found first.
+//! Its voters probe those hosts too. If one is searching with another list, the founder gives that list's hosts the
+//! time to found first.
 
 mod candidacy;
 mod path_check;
+mod voter_survey;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,6 +19,7 @@ use std::time::Duration;
 
 use crate::admission::{Applicant, RefusalReply};
 use crate::context::Context;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{Control, ProbeOptions, SearchState, Suffix, compute_digest};
 use crate::founder_load::scale_request_interval;
 use crate::host_list::HostList;
@@ -25,6 +28,7 @@ use crate::timeouts::Timeouts;
 use crate::{Host, Time};
 use candidacy::Candidacy;
 use path_check::PathCheck;
+use voter_survey::VoterSurvey;
 
 /// Hosts before the candidate that are probed in each round.
 const SWEEP_HOST_COUNT: usize = 3;
@@ -45,12 +49,21 @@ pub(crate) fn compute_quorum_mark(name: &str) -> QuorumMark {
     (compute_digest(name.bytes()) as u32).to_le_bytes()
 }
 
+#[derive(Clone, Copy)]
+struct FoundingVote {
+    received_at: Time,
+    /// See [`Applicant::is_list_confirmed`].
+    is_list_confirmed: bool,
+    /// See [`ProbeOptions::has_surveyed`].
+    has_surveyed: bool,
+}
+
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
     /// When each host last answered that it is searching too.
-    answered_at: Vec<Option<Time>>,
-    /// The time of each host's last founding vote, and its `Applicant::is_list_confirmed`.
-    founding_votes: Vec<Option<(Time, bool)>>,
+    answered_at: Box<[Option<Time>]>,
+    /// Each host's last founding vote.
+    founding_votes: Box<[Option<FoundingVote>]>,
     /// The time of the last founding vote of each host in `previous_hosts`, by its index there.
     previous_founding_votes: BTreeMap<usize, Time>,
     /// When each host last answered as a daemon of a running cluster with another list or key.
@@ -64,6 +77,9 @@ pub(crate) struct Discovery {
     path_check: Option<Box<PathCheck>>,
     candidacy: Box<Candidacy>,
     survey_round_count: u32,
+    /// The indexes of the hosts that have not answered this founder's survey.
+    silent_hosts: Box<DaemonSet>,
+    voter_survey: Box<VoterSurvey>,
     /// When a daemon last referred to a running generation. None is founded while that is recent.
     redirected_at: Option<Time>,
     /// The first of the referrals that have been recent ever since.
@@ -83,6 +99,10 @@ fn is_recent(context: &Context, time: Option<Time>) -> bool {
 
 fn find_host(context: &Context, name: &str) -> Option<usize> {
     context.config.hosts.binary_search_by(|host| host.name.as_str().cmp(name)).ok()
+}
+
+fn list_addresses(context: &Context, indexes: impl Iterator<Item = Slot>) -> Vec<SocketAddr> {
+    indexes.filter_map(|index| context.config.hosts[usize::from(index)].address).collect()
 }
 
 pub(crate) fn send_probe(
@@ -113,8 +133,8 @@ fn find_host_at(context: &Context, name: &str, address: SocketAddr) -> Option<us
 impl Discovery {
     pub fn new(now: Time, host_count: usize) -> Self {
         Self {
-            answered_at: vec![None; host_count],
-            founding_votes: vec![None; host_count],
+            answered_at: vec![None; host_count].into(),
+            founding_votes: vec![None; host_count].into(),
             previous_founding_votes: BTreeMap::new(),
             vetoes: BTreeMap::new(),
             marking_index: None,
@@ -123,6 +143,8 @@ impl Discovery {
             path_check: None,
             candidacy: Box::default(),
             survey_round_count: 0,
+            silent_hosts: Box::default(),
+            voter_survey: Box::default(),
             redirected_at: None,
             first_redirected_at: now,
             sweep_index: 0,
@@ -137,15 +159,18 @@ impl Discovery {
         source: SocketAddr,
         applicant: &Applicant,
         is_founding_vote: bool,
+        has_surveyed: bool,
     ) {
         let is_valid_vote = is_founding_vote && applicant.hosts_digest == hosts.digest;
         if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_vote) {
-            self.founding_votes[index] = Some((context.now, applicant.is_list_confirmed));
+            let (received_at, is_list_confirmed) = (context.now, applicant.is_list_confirmed);
+            self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_surveyed });
         }
         let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
-        context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state });
+        let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
+        context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state, silent_hosts });
     }
 
     pub fn remove_vote(&mut self, context: &Context, name: &str) {
@@ -182,8 +207,8 @@ impl Discovery {
         hosts: &HostList,
         source: SocketAddr,
         name: &str,
-        hosts_digest: u64,
-        state: SearchState,
+        (hosts_digest, state): (u64, SearchState),
+        silent_hosts: Option<DaemonSet>,
     ) {
         self.record_search(context, hosts, source, name, (state.host_count, hosts_digest));
         if hosts_digest != hosts.digest {
@@ -197,6 +222,9 @@ impl Discovery {
             });
         } else if let Some(index) = find_host(context, name) {
             self.answered_at[index] = Some(context.now);
+            if let Some(silent_hosts) = silent_hosts {
+                self.voter_survey.record_request(index, &silent_hosts);
+            }
             if state.is_founding && self.survey_round_count == 0 {
                 self.candidacy.record_founder();
             }
@@ -259,9 +287,11 @@ impl Discovery {
 
     /// Whether this daemon and its founding votes are a majority. After a veto only the daemons with a confirmed list count:
     /// a change of that list needs a majority of it, so one of them would have loaded another.
-    fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant) -> bool {
-        let founding_votes = self.founding_votes.iter().flatten().filter(|(time, _)| is_recent(context, Some(*time)));
-        let confirmations = founding_votes.map(|&(_, is_confirmed)| is_confirmed).chain([applicant.is_list_confirmed]);
+    fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant, needs_survey: bool) -> bool {
+        let is_counted =
+            |vote: &&FoundingVote| is_recent(context, Some(vote.received_at)) && (vote.has_surveyed || !needs_survey);
+        let founding_votes = self.founding_votes.iter().flatten().filter(is_counted);
+        let confirmations = founding_votes.map(|vote| vote.is_list_confirmed).chain([applicant.is_list_confirmed]);
         hosts.is_majority(confirmations.filter(|&is_confirmed| is_confirmed || self.vetoes.is_empty()).count())
     }
 
@@ -277,14 +307,22 @@ impl Discovery {
     }
 
     fn is_searching(&self, context: &Context, index: usize) -> bool {
-        is_recent(context, self.answered_at[index].max(self.founding_votes[index].map(|(time, _)| time)))
+        is_recent(context, self.answered_at[index].max(self.founding_votes[index].map(|vote| vote.received_at)))
+    }
+
+    /// Returns the indexes of the other hosts that could belong to a running cluster.
+    fn list_silent_hosts(&self, context: &Context) -> DaemonSet {
+        let is_silent = |&index: &usize| {
+            !self.is_searching(context, index) && context.config.hosts[index].name != context.config.name
+        };
+        (0..context.config.hosts.len()).filter(is_silent).map(|index| index as Slot).collect()
     }
 
     /// Returns whether the founding may proceed. `has_requested_votes` is false for the first host by name.
     fn check_paths(&mut self, context: &mut Context, has_requested_votes: bool) -> bool {
         let check = self.path_check.get_or_insert_with(|| {
             let votes = self.founding_votes.iter().zip(&context.config.hosts);
-            let votes = votes.filter(|(vote, _)| is_recent(context, vote.map(|(time, _)| time)));
+            let votes = votes.filter(|(vote, _)| is_recent(context, vote.map(|vote| vote.received_at)));
             let voters = Vec::from_iter(votes.filter_map(|(_, host)| host.address));
             Box::new(PathCheck::new(context, voters))
         });
@@ -300,22 +338,25 @@ impl Discovery {
         has_ended
     }
 
-    /// Probes the hosts that could belong to a running cluster. Returns whether none is left, or none has answered.
-    fn survey_hosts(&mut self, context: &mut Context, applicant: &Applicant) -> bool {
-        let silent_addresses: Vec<_> = (context.config.hosts.iter().enumerate())
-            .filter(|(index, host)| !self.is_searching(context, *index) && host.name != applicant.name)
-            .filter_map(|(_, host)| host.address)
-            .collect();
+    /// Probes the silent hosts. Returns whether none is left, or none has answered this daemon and a majority of voters.
+    fn survey_hosts(&mut self, context: &mut Context, hosts: &HostList, applicant: &Applicant) -> bool {
+        let silent_hosts = self.list_silent_hosts(context);
         let round_count = match () {
             _ if is_recent(context, self.yielded_at) => YIELDING_SURVEY_ROUND_COUNT,
             _ if is_recent(context, self.contested_at) => CONTESTED_SURVEY_ROUND_COUNT,
             _ => SURVEY_ROUND_COUNT,
         };
-        if silent_addresses.is_empty() || self.survey_round_count >= round_count {
+        if silent_hosts.is_empty()
+            || (self.survey_round_count >= round_count && self.has_majority(context, hosts, applicant, true))
+        {
             return true;
         }
-        self.survey_round_count += 1;
-        send_probe(context, applicant, &silent_addresses, false);
+        send_probe(context, applicant, &list_addresses(context, silent_hosts.iterate_slots()), false);
+        // Until the first round is answered, up to half of the hosts are silent only because no probe has reached them.
+        if self.survey_round_count > 0 {
+            *self.silent_hosts = silent_hosts;
+        }
+        self.survey_round_count = self.survey_round_count.saturating_add(1);
         false
     }
 
@@ -340,11 +381,11 @@ impl Discovery {
         let is_founder = own_index.is_some() && candidate == own_index && !is_recent(context, self.redirected_at);
         if !is_founder
             || context.has_inherited_lease()
-            || !self.has_majority(context, hosts, applicant)
+            || !self.has_majority(context, hosts, applicant, false)
             || !self.has_previous_majority(context)
         {
-            (self.survey_round_count, self.path_check) = (0, None);
-        } else if self.check_paths(context, requester.is_some()) && self.survey_hosts(context, applicant) {
+            (self.survey_round_count, self.path_check, *self.silent_hosts) = (0, None, DaemonSet::default());
+        } else if self.check_paths(context, requester.is_some()) && self.survey_hosts(context, hosts, applicant) {
             return true;
         }
         let sweep_end = candidate.unwrap_or(config.hosts.len());
@@ -369,6 +410,7 @@ impl Discovery {
             let options = ProbeOptions {
                 previous_hosts_digest: applicant.previous_hosts_digest,
                 has_veto: !self.vetoes.is_empty(),
+                has_surveyed: self.poll_voter_survey(context, applicant, candidate),
                 ..ProbeOptions::default()
             };
             let destinations = config.hosts[candidate].address.as_slice();

@@ -121,8 +121,8 @@ impl Lifecycle {
         let Some(message) = self.handle_handshake(context, source, message) else { return };
         let applicant = &self.admission.applicant;
         match (message, &mut self.phase) {
-            (Control::Searching { name, hosts_digest, state }, Phase::Searching(discovery)) => {
-                discovery.handle_searching(context, &self.hosts, source, &name, hosts_digest, state.0)
+            (Control::Searching { name, hosts_digest, state, silent_hosts }, Phase::Searching(discovery)) => {
+                discovery.handle_searching(context, &self.hosts, source, &name, (hosts_digest, state.0), silent_hosts.0)
             }
             (Control::PathProbe { is_reply: false, padding }, Phase::Searching(_)) => {
                 context.send_control(source, &Control::PathProbe { is_reply: true, padding })

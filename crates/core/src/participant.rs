@@ -131,13 +131,19 @@ impl Participant {
     }
 
     /// When to give up on a generation in which this incarnation has seen no quorum: the contact may have failed, and a
-    /// generation that was founded at the same time as another stops growing before it has one.
+    /// generation that was founded at the same time as another stops growing before it has one. A leaf
+    /// also gives up on a silent ring, because the founding of the next generation may need its vote.
     pub fn get_quorum_deadline(&self, context: &Context) -> Time {
         let growth_timeout = (context.config.settings.removal_timeout / 3)
             .clamp(context.get_duration(Timeouts::MIN_GROWTH_WAIT), context.get_duration(Timeouts::MAX_GROWTH_WAIT));
         let is_founding = self.delivery.ring.as_ref().is_none_or(|ring| ring.reason == ReformationReason::Founding);
         let deadline = self.started_at + context.get_duration(Timeouts::FIRST_QUORUM_WAIT);
-        if is_founding { deadline.min(self.progress_at + growth_timeout) } else { deadline }
+        let silent_at = self.heard_at.max(self.confirmed_at) + context.get_duration(Timeouts::UPSTREAM_SILENCE);
+        match () {
+            _ if is_founding => deadline.min(self.progress_at + growth_timeout),
+            _ if self.replica.get_upstream().is_none() => deadline.min(silent_at + growth_timeout),
+            _ => deadline,
+        }
     }
 
     /// Returns `None` unless a payload may depend on this former holder. The value changes while other replicas copy.

@@ -219,7 +219,14 @@ impl Lifecycle {
                         let own_digest = admission.applicant.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
-                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote);
+                        discovery.handle_probe(
+                            context,
+                            &self.hosts,
+                            source,
+                            &applicant,
+                            is_founding_vote,
+                            options.has_surveyed,
+                        );
                         if options.has_veto && !applicant.is_list_confirmed {
                             discovery.remove_vote(context, &applicant.name);
                         }
@@ -297,6 +304,8 @@ impl Lifecycle {
         };
         let is_refused = match (replica, verdict) {
             (Some(replica), Verdict::Admit) => !replica.handle_join(context, identity),
+            // A reply would keep the applicant from other contacts, and from the founding of the next generation.
+            (Some(replica), Verdict::Wait) if !replica.is_working(context) => return,
             (Some(_), Verdict::Wait) => false,
             _ => true,
         };
@@ -331,7 +340,7 @@ mod tests {
         (0..1000).any(|_| {
             environment.now = environment.now + environment.create_context().get_duration(Timeouts::DISCOVERY_INTERVAL);
             let context = &mut environment.create_context();
-            discovery.handle_probe(context, &hosts, get_address(1), &voter, true);
+            discovery.handle_probe(context, &hosts, get_address(1), &voter, true, true);
             discovery.handle_refusal(context, &hosts, get_address(2), &reply);
             discovery.poll_founding(context, &hosts, &applicant)
         })

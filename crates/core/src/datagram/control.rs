@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Suffix;
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
+use crate::daemon_set::DaemonSet;
 use crate::dynamic_settings::SettingsProposal;
 use crate::failure_detector::{LatenessReport, Ping};
 use crate::item_recovery::{ItemChunk, ItemRequest};
@@ -73,6 +74,8 @@ pub(crate) struct ProbeOptions {
     pub previous_hosts_digest: Option<u64>,
     /// Whether the sender of a founding vote has a veto, from a host that the receiver may not reach.
     pub has_veto: bool,
+    /// Whether the sender of a founding vote has probed the receiver's `silent_hosts`, or has a confirmed list.
+    pub has_surveyed: bool,
 }
 
 /// What a daemon without a generation states in its answer to a probe.
@@ -98,6 +101,8 @@ pub(crate) enum Control {
         name: String,
         hosts_digest: u64,
         state: Suffix<SearchState>,
+        /// Present in the reply to a founding vote: the indexes in `hosts` that the voter is to probe.
+        silent_hosts: Suffix<Option<DaemonSet>>,
     },
     Refusal(RefusalReply),
     /// From a ring member to the daemon whose name or address an applicant uses.

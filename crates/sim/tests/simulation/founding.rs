@@ -4,7 +4,9 @@ use ordercast_core::status::{Event, State};
 use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation};
 
 use crate::cluster_identity::{configure_cluster, start_daemons, wait_for_cluster};
-use crate::support::{BLOCKED, SECOND, block_links, build_parameters};
+use crate::support::{
+    BLOCKED, MILLISECOND, SECOND, block_links, build_parameters, build_ring_parameters, disable_followers,
+};
 
 fn build_simulation(host_count: usize, seed: u64) -> Simulation {
     Simulation::new(Parameters { seed, ..build_parameters(host_count) })
@@ -153,9 +155,8 @@ fn retired_host_with_a_veto_does_not_vote_for_one_without() {
     start_retired_hosts_with_a_broken_link(0);
 }
 
-/// Bug 848. A voter probes one random host in each round, and misses the running one with about 1 seed in 50.
+/// A voter's one random probe in each round misses the running host with about 1 seed in 50.
 #[test]
-#[should_panic(expected = "the retired hosts have a cluster")]
 fn retired_host_asks_the_running_one_before_its_vote_takes_effect() {
     (0..1000).for_each(start_retired_hosts_with_a_broken_link);
 }
@@ -195,5 +196,52 @@ fn admission_depends_on_every_entry_of_a_long_list() {
         simulation.cluster.start_daemon(applicant);
         simulation.run_for(SECOND);
         assert_eq!(simulation.cluster.get_status(applicant).state, expected_state, "racks {listed_racks:?}");
+    }
+}
+
+/// Returns 9 hosts whose `removal_timeout` is below the 3 s for which an incarnation waits for its first quorum, the 3
+/// ring members, and the leaves. The leaves have lost power.
+fn form_ring_without_leaves(seed: u64) -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
+    let mut parameters = Parameters { seed, ..disable_followers(build_ring_parameters(9, 3)) };
+    parameters.settings.removal_timeout = 2400 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaves = Vec::from_iter((0..9).filter(|host| !ring.contains(host)));
+    simulation.cluster.inject_fault(Fault::PowerLoss(leaves.clone()));
+    simulation.run_for(300 * MILLISECOND);
+    (simulation, ring, leaves)
+}
+
+/// Requires that `hosts`, a bare majority, found a generation before the first of them gives its clients a notice.
+fn expect_founding_before_notice(simulation: &mut Simulation, hosts: &[HostIndex]) {
+    let clients = Vec::from_iter(hosts.iter().map(|&host| simulation.cluster.connect_client(host, "early").unwrap()));
+    simulation.run_for(4 * SECOND);
+    assert!(clients.iter().all(|&client| simulation.cluster.is_open(client)), "a notice precedes the founding");
+    assert!(hosts.iter().all(|&host| simulation.cluster.get_status(host).state == State::Active));
+}
+
+#[test]
+fn leaf_that_has_seen_no_quorum_leaves_a_lost_ring() {
+    for seed in 0..4 {
+        let (mut simulation, ring, leaves) = form_ring_without_leaves(seed);
+        simulation.cluster.start_daemon(leaves[0]);
+        simulation.wait_until("the leaf is admitted", 200 * MILLISECOND, |cluster| {
+            cluster.get_status(leaves[0]).state == State::NoQuorum
+        });
+        simulation.cluster.inject_fault(Fault::PowerLoss(ring));
+        start_daemons(&mut simulation, &leaves[1..5]);
+        expect_founding_before_notice(&mut simulation, &leaves[..5]);
+    }
+}
+
+/// The last member offers its generation until it notices that the token has stopped.
+#[test]
+fn member_of_a_lost_ring_does_not_retain_joining_daemons() {
+    for seed in 0..4 {
+        let (mut simulation, ring, leaves) = form_ring_without_leaves(seed);
+        simulation.cluster.inject_fault(Fault::PowerLoss(ring[1..].to_vec()));
+        start_daemons(&mut simulation, &leaves[..5]);
+        expect_founding_before_notice(&mut simulation, &leaves[..5]);
     }
 }

@@ -52,35 +52,7 @@ fn a_seed_determines_the_run() {
 
 /// Bug 902.
 #[test]
-#[should_panic(expected = "no fault explains it")]
-fn daemon_that_is_admitted_to_an_ending_generation_joins_the_next_one() {
-    run_seeds([91_002_284]);
-}
-
-/// Bug 902.
-#[test]
 #[should_panic(expected = "ended after a loss of holders")]
 fn paused_leaf_outlasts_the_crash_of_every_follower() {
     run_seeds([91_001_502]);
-}
-
-/// Bug 902.
-#[test]
-#[should_panic(expected = "no fault explains it")]
-fn new_generation_forms_before_the_next_notice() {
-    run_seeds([91_015_481, 91_017_170]);
-}
-
-/// Bug 902.
-#[test]
-#[should_panic(expected = "returned within removal_timeout")]
-fn daemon_that_returns_in_time_keeps_its_clients() {
-    run_seeds([91_018_800]);
-}
-
-/// Bug 902.
-#[test]
-#[should_panic(expected = "nobody delivered agreed message")]
-fn accepted_send_outlasts_a_change_of_the_generation() {
-    run_seeds([91_019_798]);
 }
