@@ -168,6 +168,18 @@ fn daemon_that_cannot_remove_its_generation_file_exits_before_it_joins_another_g
     assert_contains(&cluster.read_log(0), &["cannot remove", path.to_str().unwrap()]);
 }
 
+#[test]
+fn daemon_restores_its_deleted_generation_and_lease_files() {
+    let cluster = TestCluster::start(3, &[]);
+    for extension in [".generation", ".lease"] {
+        let mut path = cluster.get_socket_path(0);
+        path.as_mut_os_string().push(extension);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        wait_until("the file is restored", || std::fs::read_to_string(&path).is_ok_and(|restored| restored == text));
+    }
+}
+
 /// Bug 725. The two other daemons report the veto, and cannot tell it from one against an outdated list and key.
 #[test]
 #[should_panic(expected = "the majority has founded no cluster")]

@@ -35,6 +35,11 @@ pub(super) fn replace_file(path: &Path, line: &str) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether `path` certainly does not exist.
+pub(super) fn is_absent(path: &Path) -> bool {
+    path.try_exists().is_ok_and(|exists| !exists)
+}
+
 impl LeaseFile {
     /// The caller has bound `socket_path`, so the previous process has ended before `now`.
     pub fn open(socket_path: &Path, lease_limit: Duration, now: Time) -> Self {
@@ -56,6 +61,13 @@ impl LeaseFile {
         let mut file = Self { path, stored_limit, has_failed: false, inherited_lease_end };
         file.store_limit(lease_limit, now);
         file
+    }
+
+    /// Writes the file again if it was deleted. The next call repeats a failed write.
+    pub fn restore_file(&self) {
+        if is_absent(&self.path) {
+            _ = replace_file(&self.path, &self.stored_limit.as_millis().to_string());
+        }
     }
 
     /// Writes `lease_limit` if it has changed. A lower value waits for `inherited_lease_end`.

@@ -26,6 +26,11 @@ impl EventLoop {
         self.apply_timeouts();
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
+        // After a fault, another daemon may own the socket's path and the files next to it.
+        if listener_fault.is_none() {
+            self.lease_file.restore_file();
+            self.presence_file.restore_file();
+        }
         let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).collect();
         if faults != self.maintenance.faults {
             match faults.is_empty() {

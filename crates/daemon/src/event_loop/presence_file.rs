@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use ordercast_core::Presence;
 
-use super::lease_file::replace_file;
+use super::lease_file::{is_absent, replace_file};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -49,18 +49,29 @@ impl PresenceFile {
     #[cold]
     fn write_file(&self) -> anyhow::Result<()> {
         self.remove_file()?;
-        if let Some((Presence { generation, position }, owner)) = self.stored_presence.zip(self.owner.as_ref())
-            && let Err(error) = replace_file(&self.path, &format!("{generation} {position} {owner}"))
-        {
+        if let Err(error) = self.create_file() {
             tracing::warn!(path = %self.path.display(), %error, "cannot store the generation for the next process");
         }
         Ok(())
     }
 
+    /// Writes the file again if it was deleted, or its write has failed. The caller still owns the socket's path.
+    pub fn restore_file(&self) {
+        if is_absent(&self.path) {
+            _ = self.create_file();
+        }
+    }
+
+    fn create_file(&self) -> std::io::Result<()> {
+        let Some((Presence { generation, position }, owner)) = self.stored_presence.zip(self.owner.as_ref()) else {
+            return Ok(());
+        };
+        replace_file(&self.path, &format!("{generation} {position} {owner}"))
+    }
+
     fn remove_file(&self) -> anyhow::Result<()> {
         // A read-only file system also refuses the removal of a file that does not exist.
-        let is_absent = || self.path.try_exists().is_ok_and(|exists| !exists);
-        (std::fs::remove_file(&self.path).or_else(|error| if is_absent() { Ok(()) } else { Err(error) }))
+        (std::fs::remove_file(&self.path).or_else(|error| if is_absent(&self.path) { Ok(()) } else { Err(error) }))
             .with_context(|| format!("cannot remove {:?}, which must not outlast its generation", self.path))
     }
 }
