@@ -25,7 +25,7 @@ SENDER = Member(1234, "sender@d0")
 # The frame types of docs/client-protocol.md, independent of the library's constants.
 SEND, JOIN, LEAVE, FLUSH = 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE = 0x10, 0x11, 0x12, 0x13
-WELCOME, CREDIT, FRAGMENT = 0x20, 0x23, 0x24
+WELCOME, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x23, 0x24, 0x25
 # The cost of an empty message to the group "g".
 SEND_COST_BYTES = 132
 
@@ -120,7 +120,7 @@ def test_requests_match_protocol_example(daemon):
     with daemon.connect_client() as connection:
         connection.join("g")
         connection.send("g", b"hi")
-        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 05000000")
+        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 0d000000")
         assert daemon.read_frame() + daemon.read_frame() == bytes.fromhex("02000000 04 67 07000000 03 00 01 01 67 6869")
         assert SENDER.direct_address == "@00000000000004d2@d0"
 
@@ -168,6 +168,26 @@ def test_flush_bounds_buffered_events_and_loses_none(daemon):
         events += [connection.receive() for _ in range(1000 - len(events))]
         assert [event.position for event in events] == list(range(1000))
         connection.flush()
+
+
+@pytest.mark.parametrize("is_reconnecting", [False, True])
+def test_poll_outlasts_its_timeout_only_while_the_daemon_has_more(daemon, monkeypatch, is_reconnecting):
+    monkeypatch.setattr("ordercast._session._REFILL_TIMEOUT", 10 * TIMEOUT)
+    daemon.executor.submit(daemon.accept_client, encode_welcome())
+    with (ordercast.ReconnectingConnection if is_reconnecting else ordercast.connect)(daemon.path) as connection:
+        if is_reconnecting:
+            assert isinstance(connection.receive(TIMEOUT), ordercast.Connected)
+        stream_parts = [
+            (encode_message(1)[:1], encode_message(1)[1:]),
+            (encode_frame(BACKLOG, b"\1"), encode_frame(BACKLOG, b"\0") + encode_message(2)),
+        ]
+        for position, (first_bytes, later_bytes) in enumerate(stream_parts, 1):
+            daemon.socket.sendall(first_bytes)
+            event = daemon.executor.submit(connection.receive, 0)
+            assert not futures.wait([event], 0.1).done
+            daemon.socket.sendall(later_bytes)
+            assert event.result(TIMEOUT).position == position
+        assert isinstance(daemon.executor.submit(connection.receive, 0).exception(TIMEOUT), TimeoutError)
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

@@ -143,6 +143,14 @@ impl Channel {
         Err(ending.into())
     }
 
+    /// See [`SocketChannel::wait_for_refill`]. A queue in shared memory can hold the whole receive limit.
+    pub fn wait_for_refill(&mut self) -> bool {
+        match &mut self.carrier {
+            Carrier::SharedMemory(_) => false,
+            Carrier::Socket(socket) => socket.wait_for_refill(&self.stream),
+        }
+    }
+
     /// Returns the next event, after applying it to `views`. [`Channel::poll_event`] must have returned true.
     #[inline]
     pub fn take_event(&mut self, views: Option<&mut Views>, connection_id: u64) -> Result<EventRef<'_>> {

@@ -50,7 +50,7 @@ impl Default for ConnectOptions {
             transport: Transport::SharedMemory,
             tracks_views: true,
             timeout: Duration::from_secs(10),
-            capabilities: capability::DENIALS | capability::SINGLE_PROCESS,
+            capabilities: capability::DENIALS | capability::SINGLE_PROCESS | capability::BACKLOG,
         }
     }
 }

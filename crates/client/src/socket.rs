@@ -22,6 +22,8 @@ use crate::{Error, Refusal, Result};
 const READ_BYTES: usize = 64 << 10;
 /// A sender that does not receive reads its credit this often.
 const CREDIT_READ_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a receive that has emptied the socket waits for frames that the daemon has announced.
+const REFILL_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Returns whether `stream` has one of `flags`, a hang-up or an error within `timeout`. A signal ends the wait early.
 pub fn poll_socket(stream: &UnixStream, flags: PollFlags, timeout: Duration) -> bool {
@@ -40,6 +42,10 @@ pub struct SocketChannel {
     events: ByteQueue,
     /// The size of the frames that have left `events` since the last read.
     taken_bytes: usize,
+    /// The value in the last backlog frame.
+    has_backlog: bool,
+    /// Whether the daemon has more bytes, and no wait for those has begun since the last read.
+    is_refill_due: bool,
     /// Signals the events that a call other than a receive has taken out of the socket.
     pub wakeup: Wakeup,
     pub credit: Credit,
@@ -61,6 +67,8 @@ impl SocketChannel {
             input: ByteQueue::default(),
             events: ByteQueue::default(),
             taken_bytes: 0,
+            has_backlog: false,
+            is_refill_due: false,
             wakeup: Wakeup::new()?,
             credit: Credit::default(),
             ending: None,
@@ -81,6 +89,11 @@ impl SocketChannel {
         }
         while !self.has_frame() && self.read_frames(stream) {}
         self.has_frame()
+    }
+
+    /// Returns whether the daemon has announced more bytes, and has then written some within [`REFILL_TIMEOUT`].
+    pub fn wait_for_refill(&mut self, stream: &UnixStream) -> bool {
+        std::mem::take(&mut self.is_refill_due) && poll_socket(stream, PollFlags::IN, REFILL_TIMEOUT)
     }
 
     /// Returns the next event frame. [`SocketChannel::poll_frame`] must have returned true.
@@ -188,11 +201,15 @@ impl SocketChannel {
         }
         let previous_bytes = self.input.get_bytes().len();
         let outcome = self.input.read_from(stream, READ_BYTES);
-        self.progress_count += u64::from(self.input.get_bytes().len() > previous_bytes);
+        let has_read = self.input.get_bytes().len() > previous_bytes;
+        self.progress_count += u64::from(has_read);
         if let Err(error) = self.sort_frames() {
             self.ending = Some(Ending::InvalidFrame(error));
         } else if outcome == ReadOutcome::Ended {
             self.ending.get_or_insert(Ending::Lost);
+        }
+        if has_read {
+            self.is_refill_due = self.has_backlog || !self.input.get_bytes().is_empty();
         }
         outcome == ReadOutcome::LimitReached
     }
@@ -204,6 +221,7 @@ impl SocketChannel {
             match ControlFrame::decode(frame)? {
                 None => self.events.get_tail().extend_from_slice(frame),
                 Some(ControlFrame::Fragment(bytes)) => self.events.get_tail().extend_from_slice(bytes),
+                Some(ControlFrame::Backlog(has_backlog)) => self.has_backlog = has_backlog,
                 Some(ControlFrame::Credit(credit)) => self.credit = credit,
                 Some(ControlFrame::Notice(reason)) => self.ending = Some(Ending::Notice(reason)),
             }

@@ -81,6 +81,8 @@ pub mod capability {
     pub const CLAIMS: u32 = 2;
     /// Only the process that has connected uses the socket, so the daemon may end the connection once that has exited.
     pub const SINGLE_PROCESS: u32 = 4;
+    /// [`ControlFrame::Backlog`](crate::session::ControlFrame).
+    pub const BACKLOG: u32 = 8;
 }
 
 impl Hello<'_> {

@@ -17,6 +17,7 @@ pub const NOTICE_FRAME: u8 = 0x13;
 pub const SEND_DENIED_FRAME: u8 = 0x14;
 pub const CREDIT_FRAME: u8 = 0x23;
 pub const FRAGMENT_FRAME: u8 = 0x24;
+pub const BACKLOG_FRAME: u8 = 0x25;
 
 /// Largest frame that a client can send, prefix included.
 pub const MAX_REQUEST_FRAME_BYTES: usize =
@@ -169,6 +170,8 @@ pub enum ControlFrame<'a> {
     Notice(NoticeReason),
     /// The next bytes of a frame that is longer than [`FRAGMENT_BYTES`].
     Fragment(&'a [u8]),
+    /// Whether the daemon has frames that it writes as soon as the socket has space.
+    Backlog(bool),
 }
 
 impl<'a> ControlFrame<'a> {
@@ -187,6 +190,9 @@ impl<'a> ControlFrame<'a> {
                 write_header(output, FRAGMENT_FRAME, bytes.len());
                 output.extend_from_slice(bytes);
             }
+            Self::Backlog(has_backlog) => {
+                write_frame(output, BACKLOG_FRAME, |output| output.push((*has_backlog).into()))
+            }
         }
     }
 
@@ -203,6 +209,7 @@ impl<'a> ControlFrame<'a> {
             }),
             NOTICE_FRAME => Self::Notice(reader.read_u8()?.try_into()?),
             FRAGMENT_FRAME => Self::Fragment(body),
+            BACKLOG_FRAME => Self::Backlog(reader.read_u8()? != 0),
             _ => return Ok(None),
         }))
     }

@@ -128,6 +128,8 @@ class Channel:
         if not session.events:
             try:
                 has_event = yield from self._wait_until(session.events.__len__, get_deadline(timeout))
+                while not has_event and (refill_timeout := session.take_refill_timeout()):
+                    has_event = yield from self._wait_until(session.events.__len__, get_deadline(refill_timeout))
             except ConnectionEndedError:
                 self._check_lost_denials()
                 raise

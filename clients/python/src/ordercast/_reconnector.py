@@ -144,7 +144,7 @@ class Reconnector:
 
     def receive_event(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
         deadline, call = get_deadline(timeout), self._calls.current
-        step_end_time = math.inf
+        step_end_time, refill_deadline = math.inf, -math.inf
         while True:
             self._require_open()
             if self._elections.get_scan_delay() <= 0:
@@ -173,8 +173,11 @@ class Reconnector:
                 wait = self.channel._create_idle_wait(0) if now >= step_end_time and not self._events else None
             else:
                 wait = self._poll_connection()
+                if wait is not None and (refill_timeout := self.channel._session.take_refill_timeout()):
+                    refill_deadline = get_deadline(refill_timeout)
             if wait is not None:
-                if (remaining_time := deadline - monotonic()) <= 0:
+                wait_deadline = max(deadline, refill_deadline) if wait.needs_read else deadline
+                if (remaining_time := wait_deadline - monotonic()) <= 0:
                     raise TimeoutError(f"no event arrived within timeout={timeout} s")
                 yield wait._replace(timeout=max(min(wait.timeout, remaining_time, self._elections.get_scan_delay()), 0))
                 step_end_time = math.inf

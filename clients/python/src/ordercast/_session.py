@@ -15,6 +15,7 @@ _CREDIT_FIELDS: Final = struct.Struct("<Q?")
 _COUNT_FIELD: Final = struct.Struct("<Q")
 _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
+_REFILL_TIMEOUT: Final = 0.02
 
 
 def get_cost_bytes(frame: bytes) -> int:
@@ -41,6 +42,9 @@ class Session:
         self._send_window_bytes = 0
         self._receive_limit_bytes = _MAX_FRAME_BYTES
         self._is_daemon_full = False
+        self._has_backlog = False
+        # Whether the daemon has more bytes, and no wait for those has begun since the last read.
+        self._is_refill_due = False
         self._incomplete_frame = b""
         self._fragments = bytearray()
         self._groups: dict[str, dict[int, Member]] = {}
@@ -58,10 +62,19 @@ class Session:
             self._incomplete_frame = data[self._handle_frames(data) :]
         except _codec.DECODE_ERRORS as error:
             self.end_error = ProtocolError(f"the daemon sent an invalid frame: {error}")
+        self._is_refill_due = self._has_backlog or bool(self._incomplete_frame)
         if len(self.events) > queued_count:
             self._decoded_count += len(self.events) - queued_count
             self._batches.append((self._decoded_count, len(data) + fragment_bytes))
             self._buffered_bytes += len(data) + fragment_bytes
+
+    def take_refill_timeout(self) -> float:
+        """Returns how long a receive must outlast its timeout, because the daemon has announced more frames.
+
+        Without that wait, an application that polls would receive only one socket buffer in each interval.
+        """
+        is_due, self._is_refill_due = self._is_refill_due, False
+        return _REFILL_TIMEOUT if is_due else 0
 
     def has_taken_batch(self) -> bool:
         """Whether the application has taken the last event of a read since the last `is_receive_buffer_full`."""
@@ -126,7 +139,7 @@ class Session:
                 raise ValueError(f"length is {length}, expected 1 to {_MAX_FRAME_BYTES}")
             if offset + LENGTH_BYTES + length > len(data):
                 break
-            if self._fragments and frame_type not in (_codec.FRAGMENT, _codec.CREDIT, _codec.NOTICE):
+            if self._fragments and frame_type not in (_codec.FRAGMENT, _codec.CREDIT, _codec.BACKLOG, _codec.NOTICE):
                 raise ValueError(f"frame type {frame_type:#04x} is between fragments")
             offset = self._handle_frame(data, offset)
         return offset
@@ -158,6 +171,8 @@ class Session:
             self.events.append(_codec.decode_view(body))
         elif frame_type == _codec.FRAGMENT:
             self._handle_fragment(body)
+        elif frame_type == _codec.BACKLOG:
+            self._has_backlog = body[0] != 0
         elif frame_type == _codec.JOIN_REFUSED:
             self.events.append(_codec.decode_join_refused(body))
         elif frame_type == _codec.NOTICE:

@@ -5,6 +5,7 @@ mod send;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ordercast_wire::handshake::Welcome;
@@ -27,6 +28,8 @@ pub struct Connection {
     poller: Option<Poller>,
     /// Whether the application waits on the poller's descriptor.
     is_poller_exported: bool,
+    /// Whether it has the raw descriptors.
+    has_raw_descriptors: AtomicBool,
     views: Option<Box<Views>>,
     identity: Member,
     /// Total cost of the accepted requests.
@@ -61,6 +64,7 @@ let connection = Connection::connect(socket_path)?;
             channel,
             poller: None,
             is_poller_exported: false,
+            has_raw_descriptors: AtomicBool::new(false),
             views: tracks_views.then(Box::default),
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
             sent_bytes: 0,
@@ -150,6 +154,7 @@ epoll::add(&epoll, descriptors.event, EventData::new_u64(0), EventFlags::IN | Ev
 epoll::add(&epoll, descriptors.socket, EventData::new_u64(1), EventFlags::IN | EventFlags::ET)?;
 "#)]
     pub fn get_raw_descriptors(&self) -> RawDescriptors<'_> {
+        self.has_raw_descriptors.store(true, Ordering::Relaxed);
         self.channel.get_raw_descriptors()
     }
 
@@ -169,6 +174,17 @@ assert!(connection.try_receive_ref()?.is_none());
 
     pub(crate) fn is_open(&self) -> bool {
         self.require_owner().is_ok() && self.channel.get_ending().is_none()
+    }
+
+    /// Waits for the frames that the daemon has announced to an empty socket, and returns whether some have arrived.
+    /// Without this, an application that polls would receive only one socket buffer in each interval.
+    pub(crate) fn wait_for_refill(&mut self) -> bool {
+        self.channel.wait_for_refill()
+    }
+
+    /// Whether the application has a descriptor that signals a refill.
+    fn has_event_loop(&self) -> bool {
+        self.is_poller_exported || self.has_raw_descriptors.load(Ordering::Relaxed)
     }
 
     fn require_owner(&self) -> Result<()> {

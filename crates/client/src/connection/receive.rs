@@ -18,7 +18,7 @@ let event = connection.receive(Some(std::time::Duration::from_secs(60)))?;
 assert!(matches!(event, Event::View(view) if view.cause == ViewCause::Join));
 "#)]
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<Event> {
-        self.wait_until(timeout, Self::poll_event)?;
+        self.wait_until(timeout, Self::poll_refilled_event)?;
         self.take_owned_event()
     }
 
@@ -30,7 +30,7 @@ connection.send(Service::Agreed, &[connection.get_direct_address()], b"text")?;
 assert!(matches!(connection.receive_ref(None)?, EventRef::Message(message) if message.content.payload == b"text"));
 "#)]
     pub fn receive_ref(&mut self, timeout: Option<Duration>) -> Result<EventRef<'_>> {
-        self.wait_until(timeout, Self::poll_event)?;
+        self.wait_until(timeout, Self::poll_refilled_event)?;
         self.take_event()
     }
 
@@ -53,7 +53,7 @@ while let Some(event) = connection.try_receive_ref()? {
 "#)]
     #[inline]
     pub fn try_receive_ref(&mut self) -> Result<Option<EventRef<'_>>> {
-        if !self.poll_event()? {
+        if !self.poll_refilled_event()? {
             if !self.is_poller_exported {
                 return Ok(None);
             }
@@ -93,6 +93,16 @@ assert_eq!(names, [connection.get_name()]);
     #[inline]
     pub(crate) fn poll_event(&mut self) -> Result<bool> {
         self.channel.poll_event()
+    }
+
+    #[inline]
+    fn poll_refilled_event(&mut self) -> Result<bool> {
+        while !self.poll_event()? {
+            if self.has_event_loop() || !self.wait_for_refill() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(crate) fn take_owned_event(&mut self) -> Result<Event> {

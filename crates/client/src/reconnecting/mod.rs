@@ -13,6 +13,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 #[cfg(feature = "tokio")]
@@ -73,6 +74,8 @@ pub struct ReconnectingConnection {
     reported_failure: Option<String>,
     /// Whether the connector's timer is set for an election, or has expired for one.
     is_wakeup_set: bool,
+    /// Whether the application has the descriptor, which signals the refill of a socket.
+    is_descriptor_exported: AtomicBool,
     memberships: Memberships,
     next_send_id: u64,
     /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
@@ -90,6 +93,7 @@ impl ReconnectingConnection {
             connection: None,
             reported_failure: None,
             is_wakeup_set: false,
+            is_descriptor_exported: AtomicBool::new(false),
             memberships: Memberships::default(),
             next_send_id: 0,
             unconfirmed_offsets: VecDeque::new(),
@@ -105,6 +109,7 @@ impl ReconnectingConnection {
     /// Returns a descriptor for `poll`, `select` or `epoll`, which is the same for all connections.
     /// When it is readable, call [`ReconnectingConnection::try_receive`] until that returns `None`.
     pub fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.is_descriptor_exported.store(true, Ordering::Relaxed);
         self.connector.as_fd()
     }
 
@@ -157,6 +162,7 @@ impl ReconnectingConnection {
                         return Ok(Some(ReconnectingEvent::Received(event)));
                     }
                 }
+                Ok(None) if !*self.is_descriptor_exported.get_mut() && connection.wait_for_refill() => {}
                 Ok(None) if self.elections.has_deferred_claim => self.elections.scan_elections(connection, true),
                 Ok(None) => {
                     // After a refusal the descriptor signals when to retry, and after any other error the ending.

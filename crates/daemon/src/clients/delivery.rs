@@ -214,6 +214,8 @@ impl Clients {
             connection.extra_socket_bytes = enlarge_buffer(&connection.stream)?;
             output.write_backlog(&connection.stream)?;
         }
+        let has_deferred = connection.deferred.get_byte_count() > 0;
+        output.report_backlog(&connection.stream, has_deferred, connection.extra_socket_bytes)?;
         connection.deferred.set_blocked(output.has_backlog());
         if !output.has_backlog() && connection.deferred.get_byte_count() > 0 {
             self.schedule.add_copy(key, connection);

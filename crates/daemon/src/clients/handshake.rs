@@ -177,6 +177,9 @@ impl Clients {
                 let capabilities = hello.read_capabilities(&frame);
                 connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
+                if let Output::Socket(output) = &mut connection.output {
+                    output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
+                }
                 if capabilities & capability::SINGLE_PROCESS != 0 {
                     connection.owner_process = OwnerProcess::from_stream(&connection.stream);
                 }

@@ -13,7 +13,7 @@ use ordercast_wire::frame::peek_frame_size;
 use ordercast_wire::session::{ControlFrame, Credit, FRAGMENT_BYTES};
 
 use super::receive_budget::ReceiveCharge;
-use super::socket_buffer::open_notice_space;
+use super::socket_buffer::{open_notice_space, resize_buffer};
 
 /// The events in a socket's backlog. Further ones are deferred, so that no growth or release copies more than this.
 pub const MAX_BACKLOG_BYTES: usize = 2 * FRAGMENT_BYTES + (1 << 10);
@@ -129,6 +129,8 @@ pub struct SocketOutput {
     pub is_daemon_full: bool,
     /// Whether the socket is registered for `EPOLLOUT`. It is not otherwise, since every read would cause an event.
     pub awaits_socket_space: bool,
+    /// The value in the last backlog frame. `None` unless the client has announced the capability `BACKLOG`.
+    pub reported_backlog: Option<bool>,
     /// The last credit and the notice, once the stream has ended. `backlog` ends with the same bytes.
     notice_frames: Vec<u8>,
 }
@@ -188,23 +190,52 @@ impl SocketOutput {
 
     /// Writes as much as the socket takes. Fails if the client no longer reads.
     pub fn write_backlog(&mut self, stream: &UnixStream) -> nix::Result<()> {
-        self.write_frames(stream)?;
+        self.write_frames(stream, usize::MAX)?;
         while self.backlog.get_size() == 0
             && let Some(chunk) = self.answer_chunks.pop_front()
         {
             self.answer_bytes -= chunk.len();
             (self.partial_frame_bytes, self.backlog) = (chunk.len(), chunk.into());
-            self.write_frames(stream)?;
+            self.write_frames(stream, usize::MAX)?;
         }
         Ok(())
     }
 
-    fn write_frames(&mut self, stream: &UnixStream) -> nix::Result<()> {
+    /// Lets a client that has emptied its socket know whether more frames follow at once. Call it after each write.
+    ///
+    /// A full socket cannot take the backlog frame, so its last frame stays incomplete, which has the same meaning.
+    pub fn report_backlog(&mut self, stream: &UnixStream, has_deferred: bool, extra_bytes: usize) -> nix::Result<()> {
+        if self.reported_backlog.is_none() {
+            return Ok(());
+        }
+        if !has_deferred && !self.has_backlog() {
+            self.push_backlog_frame(false);
+            self.write_backlog(stream)?;
+        }
+        if self.has_backlog() {
+            self.push_backlog_frame(true);
+            if self.partial_frame_bytes == 0 {
+                open_notice_space(stream)?;
+                self.write_frames(stream, 1)?;
+                resize_buffer(stream, extra_bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn push_backlog_frame(&mut self, has_backlog: bool) {
+        if self.notice_frames.is_empty() && self.reported_backlog.replace(has_backlog) != Some(has_backlog) {
+            ControlFrame::Backlog(has_backlog).write(self.backlog.get_tail());
+        }
+    }
+
+    fn write_frames(&mut self, stream: &UnixStream, max_bytes: usize) -> nix::Result<()> {
         let bytes = self.backlog.get_bytes();
         if bytes.is_empty() {
             return Ok(());
         }
-        let written_bytes = match socket::send(stream.as_raw_fd(), bytes, MsgFlags::MSG_NOSIGNAL) {
+        let offered_bytes = &bytes[..bytes.len().min(max_bytes)];
+        let written_bytes = match socket::send(stream.as_raw_fd(), offered_bytes, MsgFlags::MSG_NOSIGNAL) {
             Err(Errno::EAGAIN | Errno::ENOBUFS | Errno::ENOMEM) => 0,
             result => result?,
         };

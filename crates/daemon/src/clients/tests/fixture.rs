@@ -92,7 +92,14 @@ impl Fixture {
         Self { clients, node, now, state: State::Active, position: 0, _directory: directory }
     }
 
+    /// The reader counts as an event loop, so it never waits for the daemon, which runs on the same thread.
     pub fn connect_reader(&mut self, transport: Transport) -> Reader {
+        let reader = self.connect_polling_reader(transport);
+        reader.connection.get_raw_descriptors();
+        reader
+    }
+
+    pub fn connect_polling_reader(&mut self, transport: Transport) -> Reader {
         let socket_path = self.clients.options.socket_path.clone();
         let options = ConnectOptions::new().transport(transport).timeout(Duration::from_secs(60));
         let thread = thread::spawn(move || options.connect(socket_path).unwrap());

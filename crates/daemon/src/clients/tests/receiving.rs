@@ -1,6 +1,6 @@
 //! The limits on unread events, with the interleavings and clocks that a test cannot produce from outside.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ordercast::{Error, NoticeReason, Transport};
 use ordercast_core::CopyBacklog;
@@ -8,6 +8,7 @@ use ordercast_core::status::{Event, State, SuspensionReason};
 
 use super::fixture::*;
 use crate::clients::ClientLimits;
+use crate::clients::output::Output;
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -35,6 +36,28 @@ fn backlog_of_stalled_socket_readers_is_stored_once() {
         let memory_bytes = fixture.clients.get_counters().receive_memory_bytes as usize;
         assert!(memory_bytes < 7 * MIB + 20 * 3 * MIB / 4, "receive_memory_bytes = {memory_bytes}");
         readers.iter_mut().for_each(|reader| _ = fixture.drain_reader(reader));
+    }
+}
+
+/// The daemon cannot run during a receive here, so each wait for a refill lasts its whole timeout.
+#[test]
+fn polling_socket_reader_waits_for_a_refill_whenever_the_daemon_has_more() {
+    for payload_bytes in PAYLOAD_SIZES {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        let mut readers = [fixture.connect_polling_reader(Transport::Socket)];
+        for _ in 0..2 {
+            fixture.deliver_messages(&mut readers, payload_bytes, 2 * MIB);
+            let [reader] = &mut readers;
+            while reader.received_count < reader.delivered_count {
+                let start = Instant::now();
+                reader.receive_messages(u64::MAX).unwrap();
+                let has_waited = start.elapsed() >= Duration::from_millis(20);
+                assert!(has_waited || reader.received_count == reader.delivered_count, "{}", reader.received_count);
+                fixture.run_iterations(Duration::from_micros(100));
+            }
+            let output = &fixture.clients.connections[reader.key].output;
+            assert!(matches!(output, Output::Socket(output) if output.reported_backlog == Some(false)));
+        }
     }
 }
 
