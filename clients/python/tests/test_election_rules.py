@@ -114,6 +114,15 @@ def test_repeated_token_of_a_rival_ends_the_term(rival_token):
     assert candidate.events == [Elected("e", 100), Deposed("e", 100)]
 
 
+@pytest.mark.parametrize(("rival_tokens", "expected_events"), [([500], [Elected("e", 100)]), ([500, 501], [])])
+def test_release_validates_a_claim_only_if_the_rival_has_sent_one_message(rival_tokens, expected_events):
+    candidate = Candidate()
+    for payload in [*(struct.pack("<QI", token, 1000) for token in rival_tokens), bytes(12)]:
+        deliver_payload(candidate, RIVAL, payload, 1.1)
+    candidate.deliver_message(OWN, 1.1)
+    assert candidate.events == expected_events
+
+
 def test_candidate_with_unread_events_claims_only_while_it_keeps_receiving():
     candidate = Candidate()
     candidate.deliver_message(OWN, 2)

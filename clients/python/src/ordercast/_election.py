@@ -1,8 +1,9 @@
 """One candidate's state in a leader election. It does no I/O and reads no clock.
 
 A candidate sends lease messages to the election's group, one at a time. A claim succeeds if no other sender's lease
-message arrives from one lease before its send until its own delivery. A renewal extends the term if it arrives before
-the expiry. docs/failover.md has the rules, which the Rust library shares.
+message arrives from one lease before its send until its own delivery, apart from failed claims that are released by
+then. A renewal extends the term if it arrives before the expiry. docs/failover.md has the rules, which the Rust library
+shares.
 """
 
 import math
@@ -48,6 +49,9 @@ class Election:
         self._deferral_time = -math.inf
         # The send time of the lease message that has not yet arrived. Minus infinity once it can no longer succeed.
         self._pending_send_time: float | None = None
+        # By connection id, how many messages each rival has sent since the pending claim, unless it has released its
+        # only one.
+        self._contest_counts: dict[int, int] = {}
         # Whether a rival's message has invalidated the last claim, which then needs a release.
         self._is_claim_contested = False
         self._token: int | None = None
@@ -88,6 +92,7 @@ class Election:
             self._end_term(now)
         if now >= self._get_send_time():
             token = self._token or self._get_reserved_token() or max(wall_clock_us, self.highest_token + 1)
+            self._contest_counts.clear()
             if self._is_claim_contested:
                 if send_message(_RELEASE_MESSAGE):
                     self._pending_send_time, self._is_claim_contested = -math.inf, False
@@ -125,6 +130,10 @@ class Election:
             return
         if message.payload == _RELEASE_MESSAGE:
             self._rival_expiry_times.pop(sender_id, None)
+            # Otherwise two candidates could invalidate each other's claims in turn. The first of several messages can
+            # have started a term, whose token the pending claim need not exceed.
+            if self._contest_counts.get(sender_id) == 1:
+                del self._contest_counts[sender_id]
             if sender_id == own_id:
                 self._end_pending(now)
             return
@@ -140,14 +149,15 @@ class Election:
             self._rival_expiry_times = {key: time for key, time in self._rival_expiry_times.items() if time > now}
             self._rival_expiry_times[sender_id] = now + sender_lease_ms / 1000
             if self._token is None:
-                self._is_claim_contested |= self._pending_send_time not in (None, -math.inf)
-                self._invalidate_pending()
+                if self._pending_send_time not in (None, -math.inf):
+                    self._contest_counts[sender_id] = self._contest_counts.get(sender_id, 0) + 1
             elif self._rival_tokens.get(sender_id) == token:
                 # Each claim has a new token, and an expired term has at most one message left. So the rival leads too.
                 self._end_term(now)
             else:
                 self._rival_tokens[sender_id] = token
-        elif self._is_claim_contested:
+        elif self._pending_send_time is not None and self._contest_counts:
+            self._is_claim_contested = True
             self._end_pending(now)
         elif self._pending_send_time is not None:
             expiry_time, self._pending_send_time = self._pending_send_time + self._lease * _TERM_FRACTION, None
@@ -164,7 +174,6 @@ class Election:
     def handle_denial(self, now: float) -> None:
         """The daemon has denied the pending lease message, so it never arrives. A term lasts until its expiry."""
         if self._pending_send_time is not None and self._token is None:
-            self._is_claim_contested = False
             self._delay_claim(now)
         self._pending_send_time = None
 

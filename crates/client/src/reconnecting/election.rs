@@ -1,9 +1,10 @@
 //! One candidate's state in a leader election. It does no I/O and reads no clock.
 //!
 //! A candidate sends *lease messages* to the election's group, one at a time. The first is its claim, which succeeds
-//! if no other sender's lease message arrives from one lease before the send until the claim's own delivery. Later
-//! ones renew the term, if they arrive before it expires. A term expires less than one lease after the send of its
-//! last delivered message, so a rival's claim either follows the expiry or is ordered after a renewal, and fails.
+//! if no other sender's lease message arrives from one lease before the send until the claim's own delivery, apart from
+//! failed claims that are released by then. Later ones renew the term, if they arrive before it expires. A term expires
+//! less than one lease after the send of its last delivered message, so a rival's claim either follows the expiry or is
+//! ordered after a renewal, and fails.
 //!
 //! `docs/failover.md` specifies the message. clients/python has the same rules in `_election.py`.
 
@@ -53,6 +54,8 @@ pub struct Election {
     /// Since when a claim has waited for unread events.
     deferred_at: Option<Duration>,
     pending: Option<PendingMessage>,
+    /// By connection id, how many messages each rival has sent since the pending claim, unless it has released its only one.
+    contest_counts: HashMap<u64, u32>,
     /// Whether a rival's message has invalidated the last claim, which then needs a release.
     is_claim_contested: bool,
     term: Option<Term>,
@@ -71,6 +74,7 @@ impl Election {
             rival_tokens: HashMap::new(),
             deferred_at: None,
             pending: None,
+            contest_counts: HashMap::new(),
             is_claim_contested: false,
             term: None,
         }
@@ -133,6 +137,7 @@ impl Election {
         if send_message(&message.encode()) {
             self.pending = Some(PendingMessage { sent_at: now, is_valid: !self.is_claim_contested });
             self.is_claim_contested = false;
+            self.contest_counts.clear();
         }
         self.next_send_at = Some(now + self.lease / RENEWALS_PER_LEASE);
     }
@@ -169,6 +174,11 @@ impl Election {
         let message = LeaseMessage::decode(payload).filter(|_| self.member_ids.contains(&sender_id))?;
         if message == LeaseMessage::RELEASE {
             self.rival_expiries.remove(&sender_id);
+            // Otherwise two candidates could invalidate each other's claims in turn. The first of several messages can
+            // have started a term, whose token the pending claim need not exceed.
+            if self.contest_counts.get(&sender_id) == Some(&1) {
+                self.contest_counts.remove(&sender_id);
+            }
             if sender_id == own_id {
                 (self.pending, self.next_send_at) = (None, self.next_send_at.map(|_| now));
             }
@@ -181,8 +191,9 @@ impl Election {
             self.rival_expiries.retain(|_, expires_at| *expires_at > now);
             self.rival_expiries.insert(sender_id, now + sender_lease);
             if self.term.is_none() {
-                self.is_claim_contested |= self.pending.is_some_and(|pending| pending.is_valid);
-                self.invalidate_pending();
+                if self.pending.is_some_and(|pending| pending.is_valid) {
+                    *self.contest_counts.entry(sender_id).or_default() += 1;
+                }
             } else if self.rival_tokens.insert(sender_id, token) == Some(token) {
                 // Each claim has a new token, and an expired term has at most one message left. So the rival leads too.
                 return self.end_term(now);
@@ -190,6 +201,7 @@ impl Election {
             return expiry;
         }
         let Some(pending) = self.pending.take() else { return expiry };
+        self.is_claim_contested = !self.contest_counts.is_empty();
         if self.is_claim_contested {
             self.next_send_at = self.next_send_at.map(|_| now);
             return expiry;
@@ -209,7 +221,6 @@ impl Election {
     /// The daemon has denied the pending lease message, so it never arrives. A term lasts until its expiry.
     pub fn handle_denial(&mut self, now: Duration) {
         if self.pending.take().is_some() && self.term.is_none() {
-            self.is_claim_contested = false;
             self.delay_claim(now);
         }
     }

@@ -20,6 +20,8 @@ struct Candidate {
     /// `None` until the join is ordered.
     log_index: Option<usize>,
     stalled_until_ms: [u64; 3],
+    /// How much longer a safe message takes than an agreed one.
+    safe_delay_ms: u64,
 }
 
 fn create_member(connection_id: u64) -> Member {
@@ -47,7 +49,15 @@ impl Candidate {
     fn new(connection_id: u64, clock_offset_ms: u64) -> Self {
         let (election, outbox) =
             (Election::new(Duration::from_millis(LEASE_MS), 0), [Item::View(ViewCause::Join)].into());
-        Self { election, connection_id, clock_offset_ms, outbox, log_index: None, stalled_until_ms: [0; 3] }
+        Self {
+            election,
+            connection_id,
+            clock_offset_ms,
+            outbox,
+            log_index: None,
+            stalled_until_ms: [0; 3],
+            safe_delay_ms: 0,
+        }
     }
 
     fn run_step(&mut self, now_ms: u64, log: &mut Vec<(u64, Item)>) -> Vec<Transition> {
@@ -76,7 +86,9 @@ impl Candidate {
                 }
             }
         }
+        let delay_ms = if self.election.get_service() == Service::Safe { self.safe_delay_ms } else { 0 };
         self.election.send_if_due(now, (now_ms + self.clock_offset_ms) * 1000, |payload| {
+            self.stalled_until_ms[0] = self.stalled_until_ms[0].max(now_ms + delay_ms);
             self.outbox.push_back(Item::Message(payload.to_vec()));
             true
         });
@@ -86,10 +98,20 @@ impl Candidate {
 
 #[test]
 fn terms_never_overlap_and_tokens_increase() {
+    run_random_schedules(0);
+}
+
+#[test]
+fn terms_never_overlap_and_tokens_increase_with_slow_claims() {
+    run_random_schedules(50);
+}
+
+fn run_random_schedules(safe_delay_ms: u64) {
+    let create_candidate = |id, clock_offset_ms| Candidate { safe_delay_ms, ..Candidate::new(id, clock_offset_ms) };
     let mut term_count = 0;
     for seed in 0..200 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let mut candidates: Vec<_> = (0..1 + seed % 4).map(|id| Candidate::new(id, random.u64(..LEASE_MS))).collect();
+        let mut candidates: Vec<_> = (0..1 + seed % 4).map(|id| create_candidate(id, random.u64(..LEASE_MS))).collect();
         let (mut log, mut last_token) = (Vec::new(), 0);
         // A candidate whose daemon has failed may not know of it, and keeps its term until the expiry.
         let mut removed_elections = Vec::new();
@@ -100,7 +122,7 @@ fn terms_never_overlap_and_tokens_increase() {
                 7 => {
                     let cause = random.choice([ViewCause::Disconnect, ViewCause::DaemonFailed]).unwrap();
                     log.push((candidates[index].connection_id, Item::View(cause)));
-                    let successor = Candidate::new(10 + now_ms, random.u64(..LEASE_MS));
+                    let successor = create_candidate(10 + now_ms, random.u64(..LEASE_MS));
                     let removed = std::mem::replace(&mut candidates[index], successor);
                     removed_elections.extend((cause == ViewCause::DaemonFailed).then_some(removed.election));
                 }
@@ -193,6 +215,46 @@ fn each_exit_of_a_leader_gives_a_successor_at_once() {
         }
     }
     assert_eq!(exit_times_ms, [1000, 1010, 1020, 1030]);
+}
+
+#[test]
+fn exit_of_a_leader_during_the_claims_of_two_rivals_gives_a_successor_within_one_lease() {
+    for first_delay_ms in 1..50 {
+        for second_delay_ms in first_delay_ms..50 {
+            let mut candidates =
+                Vec::from_iter((0..3).map(|id| Candidate { safe_delay_ms: 50, ..Candidate::new(id, 0) }));
+            candidates[1].stalled_until_ms[0] = first_delay_ms;
+            candidates[2].stalled_until_ms[0] = second_delay_ms;
+            let mut log = Vec::new();
+            for now_ms in 0..2 * LEASE_MS + 50 {
+                let transitions = Vec::from_iter(candidates.iter_mut().map(|each| each.run_step(now_ms, &mut log)));
+                if candidates.len() == 3 && !transitions[0].is_empty() {
+                    log.push((candidates.remove(0).connection_id, Item::View(ViewCause::Disconnect)));
+                }
+            }
+            let now = Duration::from_millis(2 * LEASE_MS + 50);
+            let leader_count = candidates.iter().filter_map(|candidate| candidate.election.get_token(now)).count();
+            assert_eq!((candidates.len(), leader_count), (2, 1), "delays of {first_delay_ms} and {second_delay_ms} ms");
+        }
+    }
+}
+
+/// After two messages, the first can have started a term with a higher token.
+#[test]
+fn release_validates_a_claim_only_if_the_rival_has_sent_one_message() {
+    let (lease, now) = (Duration::from_secs(1), Duration::ZERO);
+    for (message_count, expected_transition) in [(1, Some(Transition::Elected(100))), (2, None)] {
+        let mut election = create_election(lease);
+        election.send_if_due(now, 100, |_| true);
+        for token in 0..message_count {
+            election.handle_message(&LeaseMessage { token: 500 + token, lease }.encode(), 2, 1, now);
+        }
+        election.handle_message(&LeaseMessage::RELEASE.encode(), 2, 1, now);
+        assert_eq!(
+            election.handle_message(&LeaseMessage { token: 100, lease }.encode(), 1, 1, now),
+            expected_transition
+        );
+    }
 }
 
 #[test]
