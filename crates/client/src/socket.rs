@@ -1,6 +1,7 @@
 //! The socket transport.
 
 use std::io::{self, IoSlice};
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
@@ -151,7 +152,8 @@ impl SocketChannel {
                 Err(Errno::AGAIN) if self.wait_until_writable(stream) => {}
                 Err(error) if !is_started => return Err(Error::Io(error.into())),
                 Err(error) => {
-                    // No frame can follow an incomplete one.
+                    // The daemon would take a later frame for the rest of this one.
+                    let _ = stream.shutdown(Shutdown::Both);
                     let ending = if error == Errno::AGAIN { Ending::Silent } else { Ending::Lost };
                     return Err((*self.ending.get_or_insert(ending)).into());
                 }
@@ -227,5 +229,34 @@ impl SocketChannel {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn no_frame_follows_an_incomplete_one() {
+        let (stream, mut daemon_stream) = UnixStream::pair().unwrap();
+        [&stream, &daemon_stream].iter().for_each(|each| each.set_nonblocking(true).unwrap());
+        let welcome = Welcome {
+            connection_id: 1,
+            send_window_bytes: 1,
+            receive_limit_bytes: 1,
+            silence_timeout_ms: 20,
+            name: "",
+        };
+        let mut channel = SocketChannel::new(&welcome).unwrap();
+        let result = channel.send_frame(&stream, &[], &vec![0; 64 << 20]);
+        assert!(matches!(result, Err(Error::DaemonSilent)), "{result:?}");
+        let mut bytes = Vec::new();
+        let _ = daemon_stream.read_to_end(&mut bytes);
+        let written_bytes = bytes.len();
+        channel.request_credit(&stream, 1, 0);
+        let _ = daemon_stream.read_to_end(&mut bytes);
+        assert_eq!(bytes.len(), written_bytes);
     }
 }
