@@ -14,9 +14,11 @@
 
 **Cost.** Three system calls for each client process and heartbeat. From Python they took under 10 µs together.
 
-**Remaining.** The daemon cannot check a process outside its PID namespace. It misses an `exec`, and an exit whose process id is reused within one heartbeat.
+**Another PID namespace.** The first fix assumed that the daemon cannot check a process without an id. `SO_PEERPIDFD` gives it a descriptor for that process, at three system calls for each such connection and heartbeat.
 
-**Test.** `test_exit_disconnects_while_child_lives`, also with a zombie, and `child_neither_uses_nor_keeps_inherited_connection`. The Rust test fails without the fix, and the Python test was an expected failure before it.
+**Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, and an exit whose process id is reused within one heartbeat.
+
+**Test.** `test_exit_disconnects_while_child_lives`, also with a zombie and with the daemon in a PID namespace, and `child_neither_uses_nor_keeps_inherited_connection`. The Rust test fails without the fix, and the Python test was an expected failure before it.
 `test_connection_without_the_capability_outlasts_its_process` covers other clients.
 
 ## The terms
@@ -28,6 +30,7 @@
 **No library can fix it while candidates of 1f108d6 can join.** Let a leader send its last delivered renewal at time T, and then receive nothing.
 In one run the ring stalls. In another the leader's daemon is cut off, and a candidate of 1f108d6 with the default lease joins just after that renewal. It receives no lease message, so it leads from T + 0.3 s.
 The leader sees the same in both runs, so its term must end by T + 0.3 s, whatever lease it announces. A stall of 420 ms is longer, however often it renews.
+The library could withhold the token during the stall and return it afterwards, but the documents promise `Deposed` within 0.9 leases, and that an expired term never resumes.
 What remains is a faster recovery of the ring, or a longer `lease` on all candidates, which the documentation recommends.
 
 **Test.** `test_default_lease_outlasts_a_member_failure_under_load` is expected to fail.

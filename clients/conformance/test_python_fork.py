@@ -5,6 +5,7 @@ import ctypes
 import os
 import signal
 import socket
+import subprocess
 import traceback
 from contextlib import contextmanager
 
@@ -15,6 +16,7 @@ from support import TIMEOUT
 
 # The C function runs none of Python's fork handlers.
 FORK_FUNCTIONS = pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork], ids=["python", "c"])
+SO_PEERPIDFD = 77
 pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
 
 
@@ -143,10 +145,29 @@ def test_child_cannot_reconnect(start_cluster):
             assert isinstance(connection.receive(TIMEOUT), expected_type)
 
 
+def restart_in_pid_namespace(cluster):
+    """The daemon then has no id for the test's processes."""
+    prefix = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
+    try:
+        subprocess.run([*prefix, "true"], check=True)
+        with socket.socket(socket.AF_UNIX) as probe:
+            probe.connect(cluster.socket_paths[0])
+            os.close(probe.getsockopt(socket.SOL_SOCKET, SO_PEERPIDFD))
+    except (OSError, subprocess.CalledProcessError) as error:
+        pytest.skip(f"needs user namespaces and Linux 6.5: {error}")
+    cluster.kill_daemon(0)
+    cluster.processes[0] = subprocess.Popen([*prefix, *cluster.processes[0].args])
+    cluster.wait_until_formed()
+
+
 @FORK_FUNCTIONS
 @pytest.mark.parametrize("is_reaped", [True, False], ids=["reaped", "zombie"])
-def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped):
-    (socket_path,) = start_cluster().socket_paths
+@pytest.mark.parametrize("is_visible", [True, False], ids=["visible", "other-namespace"])
+def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped, is_visible):
+    cluster = start_cluster()
+    (socket_path,) = cluster.socket_paths
+    if not is_visible:
+        restart_in_pid_namespace(cluster)
 
     def exit_without_close():
         with connect_member(socket_path) as connection:

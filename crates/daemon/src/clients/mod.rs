@@ -313,7 +313,8 @@ impl Clients {
             if !prefers_shared_frames {
                 connection.sharing_limit_bytes = deferred::SHARING_UNREAD_BYTES;
             }
-            if connection.owner_process.take_if(|process| process.check_exit(&mut self.running_processes)).is_some() {
+            let (stream, running_processes) = (&connection.stream, &mut self.running_processes);
+            if connection.owner_process.take_if(|process| process.check_exit(stream, running_processes)).is_some() {
                 connection.handle_hangup();
                 self.schedule.mark_runnable(key, connection);
             }
