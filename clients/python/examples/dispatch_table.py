@@ -77,6 +77,9 @@ class Replica:
         self.replies: deque[tuple[int, str, str]] = deque(maxlen=MAX_REPLY_COUNT)
         # When the leader applied its first update since the last message or view of another replica.
         self.unanswered_since = math.inf
+        # By connection id, the update count of each replica that repeats its request instead of answering others.
+        # None after its first request since the last view.
+        self.earlier_replicas: dict[int, int | None] = {}
 
     def run_step(self) -> None:
         timeout = None if self.next_request_time is None else self.next_request_time - monotonic()
@@ -87,6 +90,7 @@ class Replica:
             case ordercast.Message():
                 self.handle_message(event)
             case ordercast.View(group=group):
+                self.earlier_replicas.clear()
                 if group == REPLICA_GROUP:
                     self.unanswered_since = math.inf
                 self.send_replies(0)
@@ -147,7 +151,9 @@ class Replica:
                 print("table", json.dumps(",".join(sorted(self.table.format_rows()))), flush=True)
             case ["applied", update_count] if self.replies and not is_own and self.is_from_replica(message):
                 self.send_replies(parse_number(update_count) + 1)
-            case ["request", _] if is_shared:
+            case ["request", update_count] if is_shared:
+                if not self.is_from_replica(message):
+                    self.record_earlier_replica(message.sender.connection_id, parse_number(update_count))
                 self.handle_request(message, is_own)
             case ["waiting", request_position, update_count] if self.transfer and self.is_from_replica(message):
                 if request_position == self.transfer.request_position:
@@ -186,14 +192,19 @@ class Replica:
             if (token := self.connection.get_fencing_token(GROUP)) is not None:
                 self.send_text(address, f"{row} {token}")
 
+    def record_earlier_replica(self, sender_id: int, update_count: int) -> None:
+        """A replica of 1f108d6 repeats its request only after receiving it, so it has then run since the last view."""
+        if any(member.connection_id == sender_id for member in self.connection.get_members(GROUP) or ()):
+            self.earlier_replicas[sender_id] = update_count if sender_id in self.earlier_replicas else None
+
     def handle_request(self, request: ordercast.Message, is_own: bool) -> None:
         if self.connection.get_fencing_token(GROUP) is not None:
             self.donate_table(request)
         elif not self.is_synchronized:
             if is_own:
-                self.transfer = Transfer(
-                    str(request.position), {member.connection_id for member in self.list_replicas()}
-                )
+                replica_ids = {member.connection_id for member in self.list_replicas()}
+                counts = {key: count for key, count in self.earlier_replicas.items() if count is not None}
+                self.transfer = Transfer(str(request.position), replica_ids, counts)
                 self.next_request_time = monotonic() + TRANSFER_TIMEOUT
             self.send_text(REPLICA_GROUP, f"waiting {request.position} {self.table.update_count}")
 

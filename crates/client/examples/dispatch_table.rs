@@ -71,6 +71,9 @@ struct Replica {
     replies: VecDeque<(u64, String, String)>,
     /// When the leader applied its first update since the last message or view of another replica.
     unanswered_since: Option<Instant>,
+    /// By connection id, the update count of each replica that repeats its request instead of answering others.
+    /// `None` after its first request since the last view.
+    earlier_replicas: HashMap<u64, Option<u64>>,
 }
 
 impl Replica {
@@ -89,6 +92,7 @@ impl Replica {
             }
             ReconnectingEvent::Received(Event::Message(message)) => self.handle_message(&message)?,
             ReconnectingEvent::Received(Event::View(view)) => {
+                self.earlier_replicas.clear();
                 self.unanswered_since.take_if(|_| view.group == REPLICA_GROUP);
                 self.send_replies(None)?
             }
@@ -123,7 +127,7 @@ impl Replica {
         // The replicas apply only what all of them receive.
         let is_shared = message.groups == [GROUP] && command.len() <= MAX_COMMAND_BYTES;
         let sender_id = message.sender.connection_id;
-        let is_from_replica = self.iterate_replicas().any(|member| member.connection_id == sender_id);
+        let is_from_replica = self.has_member(REPLICA_GROUP, sender_id);
         if is_from_replica && !self.is_own_id(sender_id) {
             self.unanswered_since = None;
         }
@@ -151,7 +155,15 @@ impl Replica {
             ["applied", update_count] if is_from_replica && !self.is_own_id(sender_id) => {
                 self.send_replies(update_count.parse().ok())?
             }
-            ["request", _] if is_shared => self.handle_request(message)?,
+            ["request", update_count] if is_shared => {
+                if !is_from_replica && self.has_member(GROUP, sender_id) {
+                    // A replica of 1f108d6 repeats its request only after receiving it, so it has then run since the
+                    // last view.
+                    let update_count = update_count.parse().ok();
+                    self.earlier_replicas.entry(sender_id).and_modify(|count| *count = update_count).or_default();
+                }
+                self.handle_request(message)?
+            }
             ["waiting", request_position, update_count] if is_from_replica => {
                 self.handle_waiting_replica(request_position, sender_id, update_count.parse().unwrap_or(0))?
             }
@@ -177,11 +189,15 @@ impl Replica {
     }
 
     fn iterate_replicas(&self) -> impl Iterator<Item = &Member> {
-        self.connection
-            .get_connection()
-            .and_then(|connection| connection.get_members(REPLICA_GROUP))
-            .into_iter()
-            .flatten()
+        self.iterate_members(REPLICA_GROUP)
+    }
+
+    fn iterate_members(&self, group: &str) -> impl Iterator<Item = &Member> {
+        self.connection.get_connection().and_then(|connection| connection.get_members(group)).into_iter().flatten()
+    }
+
+    fn has_member(&self, group: &str, connection_id: u64) -> bool {
+        self.iterate_members(group).any(|member| member.connection_id == connection_id)
     }
 
     fn is_own_id(&self, connection_id: u64) -> bool {
@@ -216,8 +232,10 @@ impl Replica {
         }
         if self.is_own_id(request.sender.connection_id) {
             let replica_ids = self.iterate_replicas().map(|member| member.connection_id).collect();
-            self.transfer =
-                Some(Transfer { request_position: request.position.to_string(), replica_ids, ..Transfer::default() });
+            let waiting_replicas =
+                self.earlier_replicas.iter().filter_map(|(&id, &count)| Some((id, count?))).collect();
+            let request_position = request.position.to_string();
+            self.transfer = Some(Transfer { request_position, replica_ids, waiting_replicas, ..Transfer::default() });
             self.next_request_at = Some(Instant::now() + TRANSFER_TIMEOUT);
         }
         self.send_text(REPLICA_GROUP, &format!("waiting {} {}", request.position, self.table.update_count))
@@ -289,6 +307,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         next_request_at: None,
         replies: VecDeque::new(),
         unanswered_since: None,
+        earlier_replicas: HashMap::new(),
     };
     loop {
         match replica.run_step() {
