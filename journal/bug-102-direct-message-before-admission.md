@@ -6,13 +6,11 @@
 
 **Cause.** The sequencer routed by the daemon's name, to nobody or to the previous incarnation. The connection then continued in the generation.
 
-**Fix** (80f9cb0). The sequencer records the ids of recipients that no stream reaches (`sequencer/early_connections.rs`). A daemon's first item lists them, and it ends those connections with `daemon_removed`. [681](bug-681-direct-message-across-generations.md) and [682](bug-682-early-connection-overflow.md) are what remains.
+**First fix** (80f9cb0). The sequencer recorded the ids of recipients that no stream reached, and a daemon ended those connections at its admission. That left [681](bug-681-direct-message-across-generations.md) and [682](bug-682-early-connection-overflow.md).
 
-**Cost.** One more lookup for each direct destination, and up to 8 id ranges for each recorded daemon name on every replica.
+**Fix.** That of 681 replaces it: a daemon tells no client its address before it has had a quorum.
 
-**Test.** `generation_continuity::direct_message_before_the_admission_ends_only_its_recipient`.
-
-**A change of the checker's input.** This notice is a new cause of a disconnect. The simulator records it as a close, so P6.4 does not judge it, if a direct message to that connection was accepted and its daemon has seen no quorum yet.
+**Test.** `generation_continuity::restarted_daemon_binds_connections_only_once_their_addresses_work`. The simulator's workload addresses a connection only from that time.
 
 ## A connection between two recipients
 
@@ -22,6 +20,4 @@
 
 **Cause.** The table kept one range of ids for each incarnation, which included every id between two recipients.
 
-**Fix.** It keeps exact ids, and merges the two closest ranges only beyond 8 for a daemon. With more recipients, an unaddressed connection can still get the notice.
-
-**Test.** The unit test `id_between_two_recipients_is_not_named`.
+**Fix.** It then kept exact ids, until the table was removed.

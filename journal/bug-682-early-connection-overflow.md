@@ -1,4 +1,4 @@
-# 682: one overflow ended all early connections of a generation (open for non-voters)
+# 682: one overflow ended all early connections of a generation
 
 **Found by** an independent test of the fix of [102](bug-102-direct-message-before-admission.md) (a model).
 
@@ -6,10 +6,8 @@
 
 **Cause.** The table had dropped a recipient, and one flag then stood for every name.
 
-**Fix.** Names in `hosts` are recorded beyond the limit, so the flag applies only to other names.
+**First fix.** Names in `hosts` were recorded beyond the limit. Early clients of a non-voter still got the notice.
 
-**What remains.** Early clients of a non-voter still get the notice. Clearing the flag needs a bound on the age of connections in positions, and the sequencer has no clock. An ordered record for that was not built. A later WELCOME removes early connections altogether, but was [not kept](bug-681-direct-message-across-generations.md).
+**Fix.** Since [681](bug-681-direct-message-across-generations.md), no client has a connection before its daemon's admission, so the table and the notice are removed.
 
-**Cost.** Up to one more entry for each listed host.
-
-**Tests.** `early_connections::tests::full_table_still_names_every_recipient`, and the expected failure `overflow_does_not_affect_an_unaddressed_non_voter`.
+**Tests.** Those of 681. The table's unit tests were removed with it.

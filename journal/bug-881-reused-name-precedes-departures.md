@@ -1,13 +1,21 @@
 # 881: a new connection precedes the departures of its name's old one
 
-**Open.** No fix was built.
-
 **Found by** an independent test of the core (a model), with the script `same_name_join_precedes_departure`. 1f108d6 has it too.
 
 **Symptom.** A client in over 2,048 groups reconnects under its name. Its new join or agreed message precedes the old connection's departure from the remaining groups. An application that tracks presence by name, across groups, ends with "offline".
 
 **Cause.** A departure is spread over time, and a name is free after the first step.
 
-**Options, from reading.** After a close, the sequencer could confirm the disconnect with the last step, which delays the new connection by 16 ms per 1,000 groups. After a crash, the new daemon does not know the old names, so its admission would have to wait for the departures.
+**Fix.** The sequencer tells a daemon which of its connections remain in groups after the first step, and when each has left the last one. The daemon keeps their names until then.
+A restarted daemon does not know the old names. It is told that its predecessor's departure is incomplete, and holds every HELLO until the end of that.
 
-**Test.** The expected failure `departures::tests::join_under_a_reused_name_follows_every_departure_of_the_old_connection`.
+| Option | Why it was rejected on paper |
+| --- | --- |
+| Confirm the disconnect with the last step | A daemon has one disconnect record in flight, so the views of its other clients would wait too |
+| Delay the admission | The daemon would not count for quorum meanwhile |
+| Send the old names to the new daemon | Finding them scans a group for each connection, in one record |
+
+**Cost.** `connect` waits 16 ms for each 1,000 groups beyond the first 2,048, and longer beside other departures. After a restart that applies to all clients of the daemon. A wait of over 5 s, or 9 s after a restart, ends in `name_not_released`.
+
+**Tests.** `messaging::new_connection_follows_the_last_departure_of_its_name`, `large_group_tables::name_is_released_with_the_last_step_after_a_close_and_after_a_crash`, and two in `departures::tests`.
+The simulation of a rejoin during the steps relied on this bug, and now uses another name.

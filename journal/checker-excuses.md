@@ -13,7 +13,7 @@ A review (a model) of 1f108d6 listed the excuses in the history checker and the 
 | The audit added up separate faults | Only those less than 2 s apart | `removal_needs_an_uninterrupted_isolation_of_removal_timeout` |
 | The audit accepted any notice near an outage of a majority | Only after a crash, a stop or a long isolation | `short_pause_of_a_majority_explains_no_disconnect` |
 
-The simulator also accepts `daemon_removed` for an early connection only if the direct message was sent before the admission. That rule has no failing history.
+The simulator also excused `daemon_removed` for an early connection, until the fix of [681](bug-681-direct-message-across-generations.md) removed that notice.
 
 **Wrong guess:** that a notice follows its outage within one `removal_timeout`. In seed 43, two members of a replaced generation resumed together, and waited for 1.7.
 

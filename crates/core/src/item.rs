@@ -90,8 +90,6 @@ pub(crate) struct StopState {
 pub(crate) struct AdmissionState {
     /// See [`Identity::presence_position`](crate::datagram::Identity::presence_position).
     pub presence_position: u64,
-    /// Inclusive. They contain the ids of the connections that have missed a message to their direct address.
-    pub missed_id_ranges: Vec<(u64, u64)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -128,6 +126,7 @@ pub(crate) enum ClusterItem {
     FencingTokens(TokenTable),
     /// After the loss of a replica that has served the daemon: the wrapping sum of the positions of the daemon's items, including this one.
     PositionSum(u64),
+    Departure(crate::sequencer::DepartureUpdate),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -210,6 +210,12 @@ impl Node {
         self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum)
     }
 
+    /// Whether connections of an earlier incarnation are still in groups. A new connection could have the name of one, so
+    /// the caller registers none meanwhile.
+    pub fn has_departing_predecessor(&self) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_departing_predecessor)
+    }
+
     /// Registers a connection, in any state but stopping, and returns its connection id. See [`Node::can_bind_connections`].
     /// The caller has checked that `name` has 1 to `MAX_CLIENT_NAME_BYTES` bytes and no `@`.
     pub fn connect_client(

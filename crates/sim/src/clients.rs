@@ -6,9 +6,7 @@ use fastrand::Rng;
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 use ordercast_core::status::Event;
 use ordercast_core::{ClientKey, ConnectError, Node, Time};
-use ordercast_wire::event::{
-    MESSAGE_FRAME, Member, Members, Message, NoticeReason, VIEW_FRAME, View, ViewCause, parse_direct_address,
-};
+use ordercast_wire::event::{MESSAGE_FRAME, Member, Members, Message, NoticeReason, VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::{peek_frame_size, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
@@ -39,10 +37,6 @@ pub(crate) struct Connection {
     /// Set from a snapshot of the host until its restore, which discards what the connection has received meanwhile.
     pub is_unrecorded: bool,
     send_count: u32,
-    /// Whether a message to its direct address was accepted.
-    is_addressed: bool,
-    /// Whether that happened before its daemon's admission.
-    is_addressed_early: bool,
     /// The active daemons according to this connection's views of `$daemons`. Empty while it is not a member.
     active_hosts: Vec<HostIndex>,
 }
@@ -64,8 +58,6 @@ pub(crate) struct Clients {
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
     generations: Vec<u64>,
-    /// By host, whether it has seen a quorum in that generation.
-    has_seen_quorum: Vec<bool>,
     ordering_intervals: OrderingIntervals,
     rng: Rng,
     trace_level: TraceLevel,
@@ -81,7 +73,6 @@ impl Clients {
             overflowed: Vec::new(),
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
-            has_seen_quorum: vec![false; parameters.host_count],
             ordering_intervals: OrderingIntervals::default(),
             rng,
             trace_level: parameters.trace_level,
@@ -126,8 +117,6 @@ impl Clients {
             key,
             is_unrecorded: false,
             send_count: 0,
-            is_addressed: false,
-            is_addressed_early: false,
             active_hosts: Vec::new(),
         });
         Ok(index)
@@ -166,12 +155,6 @@ impl Clients {
             let request = Request::Send(Content::decode(&encoded).expect("the content is within the limits"));
             node.submit_request(connection.key, request).expect("only a join can fail");
             connection.unconfirmed.push_back((request.get_cost_bytes(), now));
-            for (_, name) in groups.iter().filter_map(|group| parse_direct_address(group)) {
-                for recipient in self.list_open_connections(parse_host_name(name)) {
-                    let recipient = &mut self.connections[recipient];
-                    recipient.is_addressed |= groups.contains(&recipient.direct_address.as_str());
-                }
-            }
         }
         !is_refused
     }
@@ -218,16 +201,8 @@ impl Clients {
     }
 
     pub fn observe_event(&mut self, host: HostIndex, event: &Event) {
-        match *event {
-            Event::Admission { generation } => {
-                (self.generations[host], self.has_seen_quorum[host]) = (generation, false);
-                for index in self.list_open_connections(host) {
-                    let connection = &mut self.connections[index];
-                    connection.is_addressed_early = connection.is_addressed;
-                }
-            }
-            Event::QuorumChange { has_quorum: true } | Event::StateRollback => self.has_seen_quorum[host] = true,
-            _ => {}
+        if let Event::Admission { generation } = *event {
+            self.generations[host] = generation;
         }
     }
 
@@ -242,11 +217,7 @@ impl Clients {
     pub fn receive_notice(&mut self, now: Time, host: HostIndex, key: ClientKey, reason: NoticeReason) {
         let index = self.get_index(host, key);
         let reason = if self.overflowed.contains(&index) { NoticeReason::SlowReader } else { reason };
-        // The daemon closes a connection that has missed a direct message before the admission, as its client could.
-        let is_closed = reason == NoticeReason::DaemonRemoved
-            && self.connections[index].is_addressed_early
-            && !self.has_seen_quorum[host];
-        self.end_connection(now, index, if is_closed { End::Closed } else { End::Notice(reason) });
+        self.end_connection(now, index, End::Notice(reason));
     }
 
     pub fn confirm_request(&mut self, now: Time, host: HostIndex, key: ClientKey, cost_bytes: usize) {

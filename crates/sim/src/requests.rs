@@ -1,12 +1,12 @@
 //! What a test or a workload can do as a client.
 
 use ordercast_core::{ConnectError, Node, Time};
-use ordercast_wire::event::ViewCause;
+use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::request::Service;
 
 use crate::clients::Clients;
 use crate::limits::check_refusal;
-use crate::{Cluster, ConnectionIndex, HostIndex};
+use crate::{Cluster, ConnectionIndex, HostIndex, get_host_name};
 
 impl Cluster {
     /// Whether the host's daemon reads client requests now.
@@ -26,6 +26,16 @@ impl Cluster {
 
     pub fn get_direct_address(&self, connection: ConnectionIndex) -> String {
         self.clients.connections[connection].direct_address.clone()
+    }
+
+    /// Returns the address of `index`, or that of no connection while a daemon would not have told its client the id.
+    pub(crate) fn get_known_address(&self, index: ConnectionIndex) -> String {
+        let connection = &self.clients.connections[index];
+        if !connection.is_open || self.can_bind_connections(connection.host) {
+            return self.get_direct_address(index);
+        }
+        let name = &format!("@{}", get_host_name(connection.host));
+        Member { connection_id: !connection.connection_id, is_suspended: false, name }.format_direct_address()
     }
 
     fn call_node<T>(&mut self, host: HostIndex, call: impl FnOnce(&mut Clients, Time, &mut Node) -> T) -> T {

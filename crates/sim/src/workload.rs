@@ -173,8 +173,7 @@ impl Workload {
             // The addressed connection may have ended.
             let connections = &cluster.clients.connections;
             let latest = draw_element(rng, &self.connections).filter(|_| rng.u8(..8) > 0);
-            direct_address =
-                connections[latest.unwrap_or_else(|| rng.usize(..connections.len()))].direct_address.clone();
+            direct_address = cluster.get_known_address(latest.unwrap_or_else(|| rng.usize(..connections.len())));
             let extra_groups = [(); 3].map(|()| self.groups[rng.usize(..self.groups.len())].as_str());
             let count = rng.usize(1..=4);
             groups = draw_subset(rng, &[&extra_groups[..], &[&direct_address]].concat(), count);

@@ -5,10 +5,10 @@ use std::process::Stdio;
 
 use nix::sys::signal::Signal;
 use ordercast::limits::MAX_PAYLOAD_BYTES;
-use ordercast::{Connection, Service};
+use ordercast::{ConnectOptions, Connection, Event, Service};
 use serde_json::{Value, json};
 
-use crate::support::{Process, TIMEOUT, TestCluster, run_command, wait_until};
+use crate::support::{Process, TIMEOUT, TestCluster, run_command, wait_for_value, wait_until};
 
 /// Removes `position` from each event, after checking that it increases.
 fn remove_positions(mut events: Vec<Value>) -> Vec<Value> {
@@ -196,4 +196,35 @@ fn arguments_past_a_limit_are_refused_with_the_limit() {
     run(&["listen", &long_name]).expect_failure(&["256", "255"]);
     run(&["listen", "@direct"]).expect_failure(&["cannot join", "@direct"]);
     run(&["listen", "first", "second"]).expect_failure(&["cannot join", "second"]);
+}
+
+/// The departure takes about 60 steps, and the member's last group is in the last one.
+#[test]
+fn new_connection_follows_the_last_departure_of_its_name() {
+    const GROUP_COUNT: usize = 30_000;
+    let mut cluster = TestCluster::start(3, &[]);
+    let last_group = format!("truck/{GROUP_COUNT:05}");
+    let mut observer = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    observer.join(&last_group).unwrap();
+    observer.flush(Some(TIMEOUT)).unwrap();
+    let (options, socket_path) = (ConnectOptions::new().name("depot"), cluster.get_socket_path(2));
+    let mut member = options.connect(&socket_path).unwrap();
+    for is_crash in [false, true] {
+        for number in 1..=GROUP_COUNT {
+            member.wait_until_sendable(Some(TIMEOUT)).unwrap();
+            member.join(&format!("truck/{number:05}")).unwrap();
+        }
+        member.flush(Some(TIMEOUT)).unwrap();
+        if is_crash {
+            cluster.send_signal(2, Signal::SIGKILL).unwrap();
+            cluster.wait_for_exit(2, TIMEOUT).unwrap();
+            cluster.restart_daemon(2).unwrap();
+        }
+        drop(member);
+        member = wait_for_value("a connection", || options.connect(&socket_path).ok());
+        member.send_blocking(Service::Agreed, &[&last_group], b"online", Some(TIMEOUT)).unwrap();
+        while !matches!(observer.receive(Some(TIMEOUT)).unwrap(), Event::Message(_)) {}
+        let member_count = observer.get_members(&last_group).unwrap().len();
+        assert_eq!(member_count, 1, "the message precedes the departure, is_crash = {is_crash}");
+    }
 }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use ordercast_wire::Reader;
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::event::{MESSAGE_FRAME, NoticeReason, VIEW_FRAME, ViewCause};
+use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
 use ordercast_wire::frame::{peek_frame, split_frame};
 use smallvec::SmallVec;
 
@@ -27,7 +27,7 @@ use crate::item::{
 use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
-use crate::sequencer::{LargeGroups, Readiness};
+use crate::sequencer::{DepartureUpdate, LargeGroups, Readiness};
 use crate::settings_change::SettingsExchange;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
@@ -64,6 +64,8 @@ pub(crate) struct Delivery {
     pub hosts: HostList,
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
+    /// See [`DepartureUpdate::Predecessor`].
+    pub has_departing_predecessor: bool,
     /// See [`AdmissionState::presence_position`](crate::item::AdmissionState::presence_position).
     pub presence_position: Option<u64>,
     /// When an item has stated that the generation has ended.
@@ -284,10 +286,7 @@ impl Delivery {
 
     fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut Clients, item: ClusterItem) {
         match item {
-            ClusterItem::Admission(state) => {
-                self.presence_position = Some(state.presence_position);
-                end_clients_in_ranges(context, clients, &state.missed_id_ranges);
-            }
+            ClusterItem::Admission(state) => self.presence_position = Some(state.presence_position),
             ClusterItem::Quorum(quorum) => {
                 self.ended_at = self.ended_at.or(quorum.has_ended.then_some(context.now));
                 if quorum.has_quorum != self.has_quorum() {
@@ -332,6 +331,11 @@ impl Delivery {
             }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::PositionSum(_) => {}
+            ClusterItem::Departure(DepartureUpdate::Incomplete(ids)) => clients.begin_departures(&ids),
+            ClusterItem::Departure(DepartureUpdate::Complete(ids)) => clients.end_departures(&ids),
+            ClusterItem::Departure(DepartureUpdate::Predecessor { is_departing }) => {
+                self.has_departing_predecessor = is_departing
+            }
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
@@ -345,15 +349,6 @@ impl Delivery {
                 context.output.report_event(event);
             }
         }
-    }
-}
-
-/// Gives a notice to each client whose connection id is in one of `id_ranges`. Its requests are still ordered.
-fn end_clients_in_ranges(context: &mut Context, clients: &mut Clients, id_ranges: &[(u64, u64)]) {
-    let is_in_range = |id: u64| id_ranges.iter().any(|&(first_id, last_id)| (first_id..=last_id).contains(&id));
-    for (client, _) in Vec::from_iter(clients.iterate_clients().filter(|&(_, id)| is_in_range(id))) {
-        clients.disconnect_client(client, ViewCause::Disconnect);
-        context.output.end_client(client, NoticeReason::DaemonRemoved);
     }
 }
 

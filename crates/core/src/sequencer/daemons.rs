@@ -8,7 +8,7 @@ use super::{Change, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Identity;
 use crate::host_list::HostList;
-use crate::item::ClusterItem;
+use crate::item::{AdmissionState, ClusterItem};
 use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
 use crate::status::{Event, RemovalReason, SuspensionReason};
@@ -21,7 +21,7 @@ pub(super) struct Removal {
     name: String,
     position: u64,
     /// See [`Daemon::get_bound_connection_id`].
-    pub bound_connection_id: Option<u64>,
+    bound_connection_id: Option<u64>,
 }
 
 pub(crate) struct Daemon {
@@ -72,6 +72,11 @@ pub(crate) struct Daemon {
 }
 
 impl Daemon {
+    /// Returns the first id of its connections, if it has submitted a record. They all end with this incarnation then.
+    fn get_bound_connection_id(&self) -> Option<u64> {
+        (self.next_origin_seq != self.identity.first_origin_seq).then_some(self.identity.first_connection_id)
+    }
+
     #[inline]
     pub fn update_watermark(&self, watermark: &mut Watermark) {
         watermark.raise_consumed_position(self.consumed_position);
@@ -150,10 +155,7 @@ impl Sequencer {
         if let Some(&slot) = self.slots_by_name.get(&identity.name) {
             self.change_state(StateChange::Remove(RemovalReason::Restart), &DaemonSet::from_slot(slot));
         }
-        // A slot is not reused while a group lists a connection of its previous daemon.
-        let is_free = |&index: &usize| {
-            self.daemons[index].is_none() && self.iterate_connection_ids(index as Slot).next().is_none()
-        };
+        let is_free = |&index: &usize| self.daemons[index].is_none() && !self.is_slot_departing(index as Slot);
         let index = (0..self.daemons.len()).find(is_free).unwrap_or_else(|| {
             self.daemons.push(None);
             self.acked_positions.push(u64::MAX);
@@ -200,6 +202,7 @@ impl Sequencer {
         });
         self.attach_new_daemon(slot);
         self.begin_stream(slot);
+        self.report_predecessor(slot);
         self.send_settings(slot);
         if !self.get_daemon(slot).is_host_list_checked {
             self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
@@ -214,6 +217,18 @@ impl Sequencer {
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();
+    }
+
+    /// Emits the first item of the daemon in `slot`.
+    fn begin_stream(&mut self, slot: Slot) {
+        let identity = &self.get_daemon(slot).identity;
+        let state = AdmissionState { presence_position: identity.presence_position };
+        // Only a process that was restored from a memory snapshot has the connection ids of an earlier incarnation, so it
+        // must start again with others.
+        if self.removals.iter().any(|removal| removal.bound_connection_id == Some(identity.first_connection_id)) {
+            self.get_daemon_mut(slot).consumed_position = u64::MAX;
+        }
+        self.emit_cluster_item(ClusterItem::Admission(state), Some(slot));
     }
 
     pub(super) fn record_acks(&mut self, positions: &[(Slot, u64, u64)]) {
@@ -233,7 +248,6 @@ impl Sequencer {
                 daemon.consumed_position = daemon.consumed_position.max(consumed_position);
                 if !std::mem::replace(&mut daemon.is_confirmed, true) {
                     has_confirmation = true;
-                    self.forget_early_connections(slot);
                     self.record_new_voter(slot, false);
                 }
             }

@@ -2,8 +2,10 @@
 //!
 //! The record that ends the connections takes the first step, which usually is the only one. The leader writes a record
 //! for each further step, so every sequencer emits the same views at the same positions.
+//!
+//! A client name must not be used again before its last step. See [`DepartureUpdate`].
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +17,7 @@ use super::Sequencer;
 use super::groups::ConnectionKey;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
-use crate::item::ORDERED_ITEM;
+use crate::item::{ClusterItem, ORDERED_ITEM};
 use crate::record::decode_disconnects;
 
 /// A step ends with the group at which its cost reaches this. A group with one member costs 1, and takes about 3 µs.
@@ -32,15 +34,30 @@ struct Departure {
     keys: BTreeSet<ConnectionKey>,
 }
 
-/// The incomplete departures, in the order of their next steps. `max_group_table_bytes` bounds their number.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Departures(VecDeque<Departure>);
+pub(super) struct Departures {
+    /// The incomplete departures, in the order of their next steps. `max_group_table_bytes` bounds their number.
+    queue: VecDeque<Departure>,
+    /// The names of the removed daemons whose connections a group still lists, by their former slots.
+    removed_names: BTreeMap<Slot, String>,
+}
+
+/// Tells a daemon which client names it must withhold. A departure with only one step causes none.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DepartureUpdate {
+    /// These connections are still in groups. It precedes the confirmations of their disconnects.
+    Incomplete(Vec<u64>),
+    /// These have left their last group.
+    Complete(Vec<u64>),
+    /// Whether connections of an earlier incarnation are still in groups. The daemon does not know their names.
+    Predecessor { is_departing: bool },
+}
 
 impl Sequencer {
     /// Whether a group may still list an ended connection, or a removed daemon.
     #[inline]
     pub fn has_departures(&self) -> bool {
-        !self.departures.0.is_empty()
+        !self.departures.queue.is_empty()
     }
 
     /// Applies a disconnect record: one view for each group, and a confirmation for each connection.
@@ -48,7 +65,13 @@ impl Sequencer {
         let (cause, mut ids) = decode_disconnects(body)?;
         ids.sort_unstable();
         let keys = ids.iter().map(|&id| (slot, id)).collect();
-        self.run_departure_step(Departure { cause: cause as u8, keys }, FIRST_STEP_COST);
+        let mut departure = Departure { cause: cause as u8, keys };
+        self.run_departure_step(&mut departure, FIRST_STEP_COST);
+        departure.keys.retain(|key| self.connections.contains_key(key));
+        if !departure.keys.is_empty() {
+            self.emit_update(slot, DepartureUpdate::Incomplete(departure.keys.iter().map(|&(_, id)| id).collect()));
+        }
+        self.queue_if_incomplete(departure);
         ids.iter().for_each(|&id| self.emit_item(ORDERED_ITEM, &[id], Bytes::new(), DaemonSet::from_slot(slot)));
         Ok(())
     }
@@ -56,35 +79,87 @@ impl Sequencer {
     /// Removes the daemons in `slots` from their group, and then their connections from all groups.
     pub(super) fn remove_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
         let keys = slots.iterate_slots().flat_map(|slot| self.iterate_connection_ids(slot).map(move |id| (slot, id)));
-        let keys = keys.filter(|key| self.departures.0.iter().all(|earlier| !earlier.keys.contains(key))).collect();
-        let departure = Departure { cause: cause as u8, keys };
+        let keys = keys.filter(|key| self.departures.queue.iter().all(|earlier| !earlier.keys.contains(key))).collect();
+        let mut departure = Departure { cause: cause as u8, keys };
         self.remove_departed_members(&departure, DAEMON_GROUP);
-        self.run_departure_step(departure, FIRST_STEP_COST);
+        self.run_departure_step(&mut departure, FIRST_STEP_COST);
+        self.queue_if_incomplete(departure);
+        for slot in slots.iterate_slots() {
+            if self.has_connections(slot) {
+                self.departures.removed_names.insert(slot, self.get_daemon(slot).identity.name.clone());
+            }
+        }
     }
 
     pub(super) fn continue_departures(&mut self) {
-        if let Some(departure) = self.departures.0.pop_front() {
-            self.run_departure_step(departure, LATER_STEP_COST);
-        }
-    }
-
-    /// Removes every ended connection from the group `name` now. A join needs that, because the joiner can have the name
-    /// of such a connection. So does a safe message, which does not wait for a removed daemon.
-    pub(super) fn complete_departures(&mut self, name: &str) {
-        let departures = std::mem::take(&mut self.departures.0);
-        departures.iter().for_each(|departure| _ = self.remove_departed_members(departure, name));
-        self.departures.0 = departures;
-    }
-
-    fn run_departure_step(&mut self, mut departure: Departure, max_cost: usize) {
-        let mut cost = 0;
-        while let Some(key) = departure.keys.first() {
-            match self.connections.get(key).and_then(BTreeSet::first).cloned() {
-                None => _ = departure.keys.pop_first(),
-                Some(_) if cost >= max_cost => return self.departures.0.push_back(departure),
-                Some(name) => cost += self.remove_departed_members(&departure, &name),
+        let Some(mut departure) = self.departures.queue.pop_front() else { return };
+        let completed_keys = self.run_departure_step(&mut departure, LATER_STEP_COST);
+        self.queue_if_incomplete(departure);
+        for keys in completed_keys.chunk_by(|(slot, _), (next_slot, _)| slot == next_slot) {
+            if self.all_daemons.contains(keys[0].0) {
+                self.emit_update(keys[0].0, DepartureUpdate::Complete(keys.iter().map(|&(_, id)| id).collect()));
             }
         }
+        for slot in Vec::from_iter(self.departures.removed_names.keys().copied()) {
+            if !self.has_connections(slot)
+                && let Some(name) = self.departures.removed_names.remove(&slot)
+                && !self.has_departing_predecessor(&name)
+                && let Some(&successor_slot) = self.slots_by_name.get(&name)
+            {
+                self.emit_update(successor_slot, DepartureUpdate::Predecessor { is_departing: false });
+            }
+        }
+    }
+
+    /// Whether the departure of the previous daemon in `slot` is incomplete. No admission reuses the slot until then.
+    pub(super) fn is_slot_departing(&self, slot: Slot) -> bool {
+        self.departures.removed_names.contains_key(&slot)
+    }
+
+    /// Must precede the items from which the new daemon in `slot` learns of a quorum.
+    pub(super) fn report_predecessor(&mut self, slot: Slot) {
+        if self.has_departing_predecessor(&self.get_daemon(slot).identity.name) {
+            self.emit_update(slot, DepartureUpdate::Predecessor { is_departing: true });
+        }
+    }
+
+    fn has_departing_predecessor(&self, daemon_name: &str) -> bool {
+        self.departures.removed_names.values().any(|name| name == daemon_name)
+    }
+
+    fn has_connections(&self, slot: Slot) -> bool {
+        self.iterate_connection_ids(slot).next().is_some()
+    }
+
+    fn emit_update(&mut self, slot: Slot, update: DepartureUpdate) {
+        self.emit_cluster_item(ClusterItem::Departure(update), Some(slot));
+    }
+
+    fn queue_if_incomplete(&mut self, departure: Departure) {
+        if !departure.keys.is_empty() {
+            self.departures.queue.push_back(departure);
+        }
+    }
+
+    /// Removes every ended connection from the group `name` now. A join needs that, so that its view lists no such
+    /// connection. So does a safe message, which does not wait for a removed daemon.
+    pub(super) fn complete_departures(&mut self, name: &str) {
+        let departures = std::mem::take(&mut self.departures.queue);
+        departures.iter().for_each(|departure| _ = self.remove_departed_members(departure, name));
+        self.departures.queue = departures;
+    }
+
+    /// Returns the keys that it has removed from `departure`, in ascending order.
+    fn run_departure_step(&mut self, departure: &mut Departure, max_cost: usize) -> Vec<ConnectionKey> {
+        let (mut cost, mut completed_keys) = (0, Vec::new());
+        while let Some(key) = departure.keys.first() {
+            match self.connections.get(key).and_then(BTreeSet::first).cloned() {
+                None => completed_keys.extend(departure.keys.pop_first()),
+                Some(_) if cost >= max_cost => break,
+                Some(name) => cost += self.remove_departed_members(departure, &name),
+            }
+        }
+        completed_keys
     }
 
     /// Returns the cost.

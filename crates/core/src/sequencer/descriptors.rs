@@ -48,7 +48,7 @@ impl Sequencer {
 
     #[inline]
     pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
-        let destinations = self.address_message(Route::from_names(connection_id, names));
+        let destinations = self.route_message(Route::from_names(connection_id, names));
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         if !destinations.is_empty() {

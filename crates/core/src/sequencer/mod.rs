@@ -11,7 +11,6 @@ mod departures;
 mod descriptors;
 mod digest;
 mod divergence;
-mod early_connections;
 mod eligibility;
 mod export;
 mod fan_out;
@@ -55,11 +54,10 @@ use continuity::Continuity;
 pub use corruption::Corruption;
 use daemons::Removal;
 pub(crate) use daemons::{Daemon, MAX_BACKOFF_FAILURE_COUNT};
-pub(crate) use departures::DEPARTURE_STEP_INTERVAL;
 use departures::Departures;
+pub(crate) use departures::{DEPARTURE_STEP_INTERVAL, DepartureUpdate};
 use divergence::Checkpoints;
 pub(crate) use divergence::Divergence;
-use early_connections::EarlyConnections;
 use export::Export;
 pub(crate) use fan_out::JoinRun;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
@@ -146,7 +144,6 @@ pub(crate) struct Sequencer {
     removals: VecDeque<Removal>,
     /// The position of the latest removal that `removals` no longer lists.
     forgotten_removal_position: u64,
-    early_connections: EarlyConnections,
     /// A snapshot has them separately; see [`Export`].
     groups: GroupTable<Group>,
     /// A learner derives them from the groups.
@@ -197,7 +194,6 @@ impl Sequencer {
             is_topology_stale: false,
             removals: VecDeque::new(),
             forgotten_removal_position: 0,
-            early_connections: EarlyConnections::default(),
             groups: GroupTable::default(),
             connections: Connections::new(),
             group_indexes: GroupIndexes::default(),
@@ -328,7 +324,7 @@ impl Sequencer {
         let encoded_member = &body[..body.len() - reader.0.len()];
         match record_type {
             RecordType::Message => {
-                let destinations = self.address_message(Route::decode(&body)?);
+                let destinations = self.route_message(Route::decode(&body)?);
                 // A message that reaches its origin also confirms the request.
                 let reaches_origin = destinations.contains(origin);
                 match safe_id {

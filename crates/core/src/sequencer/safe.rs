@@ -135,7 +135,7 @@ impl Sequencer {
         let Ok(route) = Route::decode(body) else { return };
         let Some(groups) = self.connections.get(&(origin, connection_id)) else { return };
         if route.iterate_names().flat_map(str::from_utf8).any(|name| groups.contains(name)) {
-            let destinations = self.address_message(route);
+            let destinations = self.route_message(route);
             self.emit_item(CLAIM_RELEASE_ITEM, &[id], Bytes::new(), destinations);
         }
     }

@@ -43,7 +43,6 @@ struct SequencerFormat {
     is_topology_stale: bool,
     removals: VecDeque<Removal>,
     forgotten_removal_position: u64,
-    early_connections: EarlyConnections,
     #[serde(skip)]
     groups: GroupTable<Group>,
     #[serde(skip)]

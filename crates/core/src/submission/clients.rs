@@ -58,7 +58,7 @@ struct RequestHeader {
     submitted_at: Time,
 }
 
-/// Exists until the connection's disconnect has a position.
+/// Exists until the connection's disconnect has a position, and it has left its last group.
 pub(crate) struct Connection {
     /// `None` after the disconnect.
     pub client: Option<ClientKey>,
@@ -78,6 +78,8 @@ pub(crate) struct Connection {
     /// Its elements of [`Clients::withheld_confirmations`].
     withheld_count: usize,
     has_submitted: bool,
+    /// Whether it is still in groups after its disconnect.
+    is_departing: bool,
     disconnect_cause: Option<ViewCause>,
 }
 
@@ -269,6 +271,7 @@ impl Clients {
             changes: None,
             withheld_count: 0,
             has_submitted: false,
+            is_departing: false,
             disconnect_cause: None,
         };
         self.connections.insert(connection_id, connection);
@@ -425,6 +428,24 @@ impl Clients {
         self.origin.push_record(RecordType::Stop, &[]);
     }
 
+    /// Keeps the names of the ended connections `ids` beyond the confirmations of their disconnects.
+    pub fn begin_departures(&mut self, ids: &[u64]) {
+        for id in ids {
+            if let Some(connection) = self.connections.get_mut(id) {
+                connection.is_departing = true;
+            }
+        }
+    }
+
+    /// Releases those names.
+    pub fn end_departures(&mut self, ids: &[u64]) {
+        for &id in ids {
+            if self.connections.get(&id).is_some_and(|connection| connection.is_departing) {
+                self.remove_connection(id);
+            }
+        }
+    }
+
     fn remove_connection(&mut self, connection_id: u64) {
         if let Some(connection) = self.connections.remove(&connection_id) {
             self.ids_by_name.remove(&connection.name);
@@ -441,7 +462,9 @@ impl Clients {
         self.pending_bytes -= request.cost_bytes as usize;
         self.buffer_limit.remove_request(request.cost_bytes as usize);
         if request.record_type == RecordType::Disconnect {
-            self.remove_connection(connection_id);
+            if !connection.is_departing {
+                self.remove_connection(connection_id);
+            }
             self.submitted_disconnect_count -= 1;
             return self.submit_disconnects_if_due();
         }

@@ -257,6 +257,10 @@ impl Clients {
         hello: Hello,
         node: &mut Node,
     ) -> Result<Option<(String, u64)>, Rejection> {
+        if node.can_bind_connections() && must_hold_hellos(node) {
+            // A connection of the previous incarnation may have had the name.
+            return Ok(None);
+        }
         if let Some(&previous_key) = self.sessions.get(hello.name) {
             let previous = &mut self.connections[previous_key];
             // A client that closes and reconnects can be ahead of the epoll event for its close.
@@ -342,7 +346,8 @@ impl Clients {
 }
 
 fn must_hold_hellos(node: &Node) -> bool {
-    !node.can_bind_connections() && !matches!(node.get_state(), State::Stopping | State::Stopped)
+    (!node.can_bind_connections() || node.has_departing_predecessor())
+        && !matches!(node.get_state(), State::Stopping | State::Stopped)
 }
 
 /// Writes a frame that is smaller than the smallest socket buffer to an empty socket, which takes all of it.

@@ -210,7 +210,7 @@ fn daemon_that_restarts_with_another_list_restores_the_quorum() {
 
 /// The sequencer then has the daemon's previous incarnation, or none.
 #[test]
-fn direct_message_before_the_admission_ends_only_its_recipient() {
+fn restarted_daemon_binds_connections_only_once_their_addresses_work() {
     for (service, downtime) in [(Service::Agreed, SECOND), (Service::Safe, SECOND), (Service::Agreed, 12 * SECOND)] {
         let mut loaded = LoadedCluster::start_workload(build_ring_parameters(5, 3), WorkloadParameters::new(1));
         let (host, sender_host) = (loaded.leaves[0], loaded.leaves[1]);
@@ -219,15 +219,17 @@ fn direct_message_before_the_admission_ends_only_its_recipient() {
         loaded.run_fault(Fault::Crash(vec![host]), downtime);
         let cluster = &mut loaded.simulation.cluster;
         let partition = cluster.inject_fault(Fault::Partition(vec![host]));
-        let [recipient, bystander] = ["recipient", "bystander"].map(|name| cluster.connect_client(host, name).unwrap());
-        for connection in [previous_recipient, recipient] {
-            assert!(cluster.send_message(sender, service, &[&cluster.get_direct_address(connection)], 10));
-        }
+        assert!(cluster.send_message(sender, service, &[&cluster.get_direct_address(previous_recipient)], 10));
         let simulation = &mut loaded.simulation;
-        simulation.wait_until("the messages are ordered", SECOND, |cluster| cluster.get_unconfirmed_count(sender) == 0);
+        simulation.run_for(SECOND);
+        assert!(!simulation.cluster.can_bind_connections(host));
         simulation.cluster.heal_fault(partition);
+        let recipient = connect_earliest_client(simulation, host);
+        let cluster = &mut simulation.cluster;
+        assert!(cluster.send_message(sender, service, &[&cluster.get_direct_address(recipient)], 10));
         simulation.wait_until_formed();
-        assert_eq!([recipient, bystander].map(|connection| simulation.cluster.is_open(connection)), [false, true]);
+        assert!(simulation.cluster.is_open(recipient));
+        // The history check requires the delivery.
         loaded.finish_run();
     }
 }

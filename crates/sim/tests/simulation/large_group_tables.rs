@@ -1,5 +1,6 @@
 //! One client is in more groups than one step of the sequencer changes. The history check verifies all views.
 
+use ordercast_core::Node;
 use ordercast_core::status::{Role, State};
 use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
@@ -73,9 +74,13 @@ impl LargeTable {
         }
     }
 
+    /// Exceeds the table without `member`, because the workload's memberships cost less than the addition.
+    fn get_final_bytes(&self) -> u64 {
+        self.initial_bytes + 100_000
+    }
+
     fn wait_for_last_step(&mut self) {
-        // The workload's memberships cost less than the addition.
-        let max_bytes = self.initial_bytes + 100_000;
+        let max_bytes = self.get_final_bytes();
         self.cluster
             .simulation
             .wait_until("all steps have run", 2 * SECOND, |cluster| get_table_bytes(cluster) < max_bytes);
@@ -97,18 +102,43 @@ fn exit_takes_many_steps_and_delays_no_other_client() {
 }
 
 #[test]
-fn client_rejoins_under_its_name_while_its_old_memberships_are_removed() {
+fn client_joins_while_the_memberships_of_an_ended_connection_are_removed() {
     let mut table = LargeTable::start_cluster(RING_SIZE);
     table.cluster.simulation.cluster.close_connection(table.member);
     table.wait_for_first_step();
     let simulation = &mut table.cluster.simulation;
     simulation.run_for(5 * MILLISECOND);
-    let member = simulation.cluster.connect_client(table.host, "member").unwrap();
+    let member = simulation.cluster.connect_client(table.host, "successor").unwrap();
     join_groups(simulation, member, 1);
     simulation.run_for(SECOND);
     let node = simulation.cluster.get_node(table.host).unwrap();
     assert!((0..GROUP_COUNT).all(|number| node.count_local_members(&format!("large/{number}")) == 1));
     table.cluster.finish_run().assert_only_affected(&[]);
+}
+
+#[test]
+fn name_is_released_with_the_last_step_after_a_close_and_after_a_crash() {
+    for is_crash in [false, true] {
+        let mut table = LargeTable::start_cluster(RING_SIZE);
+        let host = table.host;
+        if is_crash {
+            table.cluster.run_fault(Fault::Crash(vec![host]), 300 * MILLISECOND);
+        } else {
+            table.cluster.simulation.cluster.close_connection(table.member);
+        }
+        let simulation = &mut table.cluster.simulation;
+        let deadline = simulation.cluster.get_time() + 2 * SECOND;
+        let is_ready = |node: &Node| node.can_bind_connections() && !node.has_departing_predecessor();
+        while !simulation.cluster.get_node(host).is_some_and(is_ready)
+            || simulation.cluster.connect_client(host, "member").is_err()
+        {
+            assert!(simulation.cluster.get_time() < deadline, "the name is not released");
+            simulation.run_for(MILLISECOND);
+        }
+        let is_complete = get_table_bytes(&table.cluster.simulation.cluster) < table.get_final_bytes();
+        assert!(is_complete, "the name is released before the last step, is_crash = {is_crash}");
+        table.cluster.finish_run().assert_only_affected(&[host]);
+    }
 }
 
 /// Each iteration of the daemon delivers under 2,000 views, so those of one state change take it over 200 ms.

@@ -4,8 +4,10 @@ use ordercast_wire::frame::split_frame;
 use super::*;
 use crate::datagram::Identity;
 use crate::host_list::HostList;
+use crate::item::CLUSTER_ITEM;
 use crate::record::{ControlRecord, StateChange, encode_disconnects};
 use crate::status::{RemovalReason, SuspensionReason};
+use crate::version::{SUPPORTED_VERSIONS, decode_versioned};
 
 const GROUP_COUNT: usize = 20_000;
 const LARGE_ID: u64 = 1 << 40;
@@ -127,15 +129,58 @@ fn safe_message_follows_the_removal_of_ended_connections_from_its_group() {
     assert_eq!(take_views(&mut sequencer), [("g19999".into(), ViewCause::DaemonStopped)]);
 }
 
-/// Bug 881.
+/// Runs the remaining steps. Returns each update since the last call, with its slot and the number of views that follow it.
+fn take_updates(sequencer: &mut Sequencer) -> Vec<(Slot, DepartureUpdate, usize)> {
+    while sequencer.has_departures() {
+        sequencer.apply_control(ControlRecord::ContinueDepartures);
+    }
+    let mut updates = Vec::new();
+    for item in sequencer.effects.items.drain(..) {
+        let mut frame = Vec::new();
+        item.write(&mut frame, &[]);
+        match split_frame(&frame).unwrap() {
+            (VIEW_FRAME, _) => updates.iter_mut().for_each(|(_, _, view_count)| *view_count += 1),
+            (CLUSTER_ITEM, body) => {
+                if let Ok(ClusterItem::Departure(update)) = decode_versioned(&body[8..], SUPPORTED_VERSIONS) {
+                    updates.push((item.destinations.iterate_slots().next().unwrap(), update, 0));
+                }
+            }
+            _ => {}
+        }
+    }
+    updates
+}
+
 #[test]
-#[should_panic(expected = "the new connection's join precedes")]
-fn join_under_a_reused_name_follows_every_departure_of_the_old_connection() {
+fn only_a_connection_with_remaining_groups_keeps_its_name_until_the_last_view() {
     let mut sequencer = build_sequencer();
-    sequencer.change_state(StateChange::Remove(RemovalReason::RemovalTimeout), &DaemonSet::from_slot(1));
-    let slot = admit_daemon(&mut sequencer, 3);
-    join_group(&mut sequencer, slot, LARGE_ID + 1, "roster");
-    assert!(take_views(&mut sequencer).contains(&("roster".to_owned(), ViewCause::Join)));
-    let later_count = take_later_views(&mut sequencer).len();
-    assert_eq!(later_count, 0, "the new connection's join precedes {later_count} departures");
+    let ids = [LARGE_ID - 1, LARGE_ID, LARGE_ID + 1];
+    sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &ids)).unwrap();
+    let expected_updates = [
+        (1, DepartureUpdate::Incomplete(vec![LARGE_ID]), GROUP_COUNT - FIRST_STEP_COST),
+        (1, DepartureUpdate::Complete(vec![LARGE_ID]), 0),
+    ];
+    assert_eq!(take_updates(&mut sequencer), expected_updates);
+}
+
+#[test]
+fn only_the_successor_of_a_removed_daemon_waits_for_its_last_view() {
+    for has_disconnected in [false, true] {
+        let mut sequencer = build_sequencer();
+        if has_disconnected {
+            sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &[LARGE_ID])).unwrap();
+            sequencer.effects.items.clear();
+        }
+        let name = sequencer.get_daemon(1).identity.name.clone();
+        sequencer.change_state(StateChange::Remove(RemovalReason::RemovalTimeout), &DaemonSet::from_slot(1));
+        admit_daemon(&mut sequencer, 3);
+        sequencer.admit_daemon(Identity { name, offer_position: sequencer.position, ..Identity::build_for_test(4) });
+        let slot = sequencer.find_slot(4).unwrap();
+        // The successor's own join is one more view.
+        let expected_updates = [
+            (slot, DepartureUpdate::Predecessor { is_departing: true }, GROUP_COUNT - FIRST_STEP_COST + 1),
+            (slot, DepartureUpdate::Predecessor { is_departing: false }, 0),
+        ];
+        assert_eq!(take_updates(&mut sequencer), expected_updates);
+    }
 }
