@@ -92,8 +92,11 @@ impl Resolver {
         let (lookup_sender, lookups) = mpsc::sync_channel(1);
         thread::Builder::new().name("resolver".to_owned()).spawn(move || {
             for requests in request_receiver {
-                let results =
-                    resolve_endpoints(&Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint)), LOOKUP_TIMEOUT);
+                let results = resolve_endpoints(
+                    &Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint)),
+                    LOOKUP_TIMEOUT,
+                    LOOKUP_TIMEOUT,
+                );
                 let lookups =
                     requests.into_iter().zip(results).map(|(request, candidates)| Lookup { request, candidates });
                 _ = lookup_sender.send(lookups.collect());

@@ -189,3 +189,16 @@ fn daemon_that_started_with_the_other_ip_version_during_a_partition_exits() {
     cluster.start_daemon(1);
     cluster.wait_for_daemons(&[1, 2, 3]);
 }
+
+#[test]
+fn reload_succeeds_although_no_lookup_ends() {
+    let Some(cluster) = RoutedCluster::start("previous_hosts = ['h1', 'h2', 'h3']") else { return };
+    // Opening a pipe without a writer blocks.
+    let process_id = cluster.daemons[0].as_ref().unwrap().child.id();
+    cluster.run_script(&format!(
+        "nsenter --mount --target {process_id} sh -ec 'mkfifo /run/records; mount --bind /run/records /etc/hosts'"
+    ));
+    cluster.run_command(1, &["reload", "--timeout", "50s"]).expect_success();
+    cluster.daemons[0].as_ref().unwrap().wait_for_stderr("the lookup has not ended");
+    cluster.assert_delivery(1, 2);
+}

@@ -13,7 +13,7 @@ pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
 /// While names wait for a thread, the number of threads doubles at this interval, because each lookup can take seconds.
 const THREAD_GROWTH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RESOLVER_THREAD_COUNT: usize = 256;
-/// For one list of names. With a silent name server, a successful lookup can take 5 s for each search domain.
+/// For all lookups of a start or a round. With a silent name server, a successful lookup can take 5 s for each search domain.
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 type LookupResult = anyhow::Result<Vec<SocketAddr>>;
@@ -63,10 +63,14 @@ impl Endpoint {
     }
 }
 
-/// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`, or an error after `LOOKUP_TIMEOUT`.
+/// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`, or an error after `timeout`.
 /// The lookups start in the order of `endpoints`. Once the first one has ended, the others have `grace_period` left.
-pub(crate) fn resolve_endpoints(endpoints: &[&Endpoint], grace_period: Duration) -> Vec<LookupResult> {
-    run_lookups(endpoints, LOOKUP_TIMEOUT, grace_period, Endpoint::resolve_candidates)
+pub(crate) fn resolve_endpoints(
+    endpoints: &[&Endpoint],
+    timeout: Duration,
+    grace_period: Duration,
+) -> Vec<LookupResult> {
+    run_lookups(endpoints, timeout, grace_period, Endpoint::resolve_candidates)
 }
 
 fn run_lookups(

@@ -7,14 +7,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use ordercast_core::Host;
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
-use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
+use super::addresses::{Endpoint, LOOKUP_TIMEOUT, resolve_endpoints, select_address, select_reachable_address};
 use super::{ConfigFile, HostEntry};
 
-/// How long a start or reload waits for the other hosts' addresses once it has this daemon's. systemd allows it 90 s.
+/// How long a reload waits for addresses, and a start once it has this daemon's. systemd allows a start 90 s.
 const LOOKUP_GRACE_PERIOD: Duration = Duration::from_secs(15);
 
 /// What distinguishes this daemon from the others that read the same file.
@@ -51,7 +51,7 @@ pub(super) struct ResolvedHosts {
     pub dual_stack_addresses: Option<[VersionAddresses; 2]>,
 }
 
-/// An entry of `hosts` or `previous_hosts`.
+/// An entry of `hosts` or `previous_hosts`, or a non-voter's `address`.
 struct Entry<'a> {
     /// Its key, index and value, for messages.
     description: String,
@@ -71,7 +71,10 @@ impl Entry<'_> {
 }
 
 /// `running_address` is set for a reload, which keeps the daemon's name and does not need its entry.
-pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAddr>) -> anyhow::Result<ResolvedHosts> {
+pub(super) fn resolve_hosts<'a>(
+    file: &'a ConfigFile,
+    running_address: Option<SocketAddr>,
+) -> anyhow::Result<ResolvedHosts> {
     let own_name = file.name.as_deref().map(str::trim);
     if file.hosts.is_empty() {
         ensure!(file.address.is_none(), "address is set, but hosts is empty; list the cluster's daemons in hosts");
@@ -82,38 +85,35 @@ pub(super) fn resolve_hosts(file: &ConfigFile, running_address: Option<SocketAdd
         let (previous_hosts, endpoints, warnings, dual_stack_addresses) = Default::default();
         return Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses });
     }
-    let entries = resolve_entries("hosts", &file.hosts, file.port, own_name)?;
-    let previous_entries = resolve_entries("previous_hosts", &file.previous_hosts, file.port, own_name)?;
-    let parse_non_voter_address =
-        |text| Endpoint::parse(text, file.port).with_context(|| format!("address = {text:?}"));
-    let non_voter_endpoint = file.address.as_deref().map(parse_non_voter_address).transpose()?;
+    let mut entries = parse_entries("hosts", &file.hosts, file.port)?;
+    let mut previous_entries = parse_entries("previous_hosts", &file.previous_hosts, file.port)?;
+    let parse_non_voter_entry = |text: &'a String| {
+        let (description, name) = (format!("address = {text:?}"), own_name.unwrap_or(text.trim()));
+        let endpoint = Endpoint::parse(text, file.port).context(description.clone())?;
+        anyhow::Ok(Entry { description, name, endpoint, candidates: Ok(Vec::new()) })
+    };
+    let mut non_voter_entry = file.address.as_ref().map(parse_non_voter_entry).transpose()?;
+    // The lookups have a timeout, and a start needs this daemon's own address.
+    let own_label = get_first_label(&own_name.map_or_else(read_host_name, |name| Ok(name.to_owned()))?);
+    let mut listed_entries = Vec::from_iter(entries.iter_mut().chain(&mut previous_entries));
+    listed_entries.sort_by_key(|entry| get_first_label(entry.name) != own_label);
+    let is_start = running_address.is_none();
+    let timeout = if is_start { LOOKUP_TIMEOUT } else { LOOKUP_GRACE_PERIOD };
+    resolve_entries(non_voter_entry.iter_mut().filter(|_| is_start).chain(listed_entries).collect(), timeout);
     let identity = match running_address.zip(own_name) {
         Some((address, name)) => build_identity(file, name, address, find_failure_domain(file, name))?,
-        None => find_identity(file, &entries, &previous_entries, non_voter_endpoint.as_ref())?,
+        None => find_identity(file, &entries, &previous_entries, non_voter_entry.as_ref())?,
     };
     let mut warnings = Vec::new();
     let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
-    let list_own_candidates = || match &non_voter_endpoint {
-        Some(endpoint) => resolve_endpoints(&[endpoint], LOOKUP_GRACE_PERIOD).pop()?.ok(),
-        None => {
-            let entry = entries.iter().chain(&previous_entries).find(|entry| entry.name == identity.name)?;
-            entry.candidates.as_ref().ok().cloned()
-        }
-    };
-    let dual_stack_addresses = match running_address.or(find_written_address(file, &entries)) {
-        None => {
-            list_own_candidates().and_then(|candidates| list_dual_stack_addresses(&entries, &identity, &candidates))
-        }
-        Some(_) => None,
-    };
+    let own_entry =
+        non_voter_entry.iter().chain(&entries).chain(&previous_entries).find(|entry| entry.name == identity.name);
+    let dual_stack_addresses = (own_entry.filter(|_| is_start && find_written_address(file, &entries).is_none()))
+        .and_then(|entry| list_dual_stack_addresses(&entries, &identity, entry.candidates.as_ref().ok()?));
     // Of several endpoints with one name, the first applies.
-    let listed_endpoints = entries.into_iter().chain(previous_entries).map(|entry| (entry.name.into(), entry.endpoint));
-    let mut endpoints: Vec<_> = non_voter_endpoint
-        .map(|endpoint| (identity.name.clone(), endpoint))
-        .into_iter()
-        .chain(listed_endpoints)
-        .collect();
+    let all_entries = non_voter_entry.into_iter().chain(entries).chain(previous_entries);
+    let mut endpoints = Vec::from_iter(all_entries.map(|entry| (entry.name.to_owned(), entry.endpoint)));
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
     Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses })
@@ -145,12 +145,7 @@ fn list_dual_stack_addresses(
     (!other.peers.is_empty()).then(|| [list_addresses(identity.address), other])
 }
 
-fn resolve_entries<'a>(
-    key: &str,
-    list: &'a [HostEntry],
-    default_port: u16,
-    own_name: Option<&str>,
-) -> anyhow::Result<Vec<Entry<'a>>> {
+fn parse_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> anyhow::Result<Vec<Entry<'a>>> {
     ensure!(list.len() <= MAX_DAEMON_COUNT, "{key} has {} entries, and the limit is {MAX_DAEMON_COUNT}", list.len());
     let (mut index_by_name, mut index_by_address) = (HashMap::new(), HashMap::new());
     let mut entries = Vec::new();
@@ -170,14 +165,20 @@ fn resolve_entries<'a>(
         let endpoint = parse_entry().context(description.clone())?;
         entries.push(Entry { description, name, endpoint, candidates: Ok(Vec::new()) });
     }
-    // The lookups have a timeout, and a start needs this daemon's own address.
-    let own_label = get_first_label(&own_name.map_or_else(read_host_name, |name| Ok(name.to_owned()))?);
-    let mut lookup_order = Vec::from_iter(&mut entries);
-    lookup_order.sort_by_key(|entry| get_first_label(entry.name) != own_label);
-    let results =
-        resolve_endpoints(&Vec::from_iter(lookup_order.iter().map(|entry| &entry.endpoint)), LOOKUP_GRACE_PERIOD);
-    lookup_order.into_iter().zip(results).for_each(|(entry, candidates)| entry.candidates = candidates);
     Ok(entries)
+}
+
+/// Sets the `candidates` of `entries`, with one lookup for each endpoint. The lookups start in the order of `entries`.
+fn resolve_entries(entries: Vec<&mut Entry>, timeout: Duration) {
+    let mut seen_endpoints = HashSet::new();
+    let endpoints =
+        Vec::from_iter(entries.iter().map(|entry| &entry.endpoint).filter(|each| seen_endpoints.insert(*each)));
+    let results = resolve_endpoints(&endpoints, timeout, LOOKUP_GRACE_PERIOD);
+    let results: HashMap<_, _> = endpoints.into_iter().cloned().zip(results).collect();
+    drop(seen_endpoints);
+    for entry in entries {
+        entry.candidates = results[&entry.endpoint].as_ref().cloned().map_err(|error| anyhow!("{error}"));
+    }
 }
 
 fn select_hosts(entries: &[Entry], own_address: SocketAddr, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Host>> {
@@ -225,7 +226,7 @@ fn find_identity(
     file: &ConfigFile,
     entries: &[Entry],
     previous_entries: &[Entry],
-    non_voter_endpoint: Option<&Endpoint>,
+    non_voter_entry: Option<&Entry>,
 ) -> anyhow::Result<Identity> {
     // Every daemon must select the same IP version. At a start, that of a running cluster overrides this one.
     let count_hosts = |has_version: fn(&SocketAddr) -> bool| {
@@ -245,21 +246,19 @@ fn find_identity(
         }
     }
     let own_name = file.name.as_deref().map(str::trim);
-    let identity = if let Some((endpoint, text)) = non_voter_endpoint.zip(file.address.as_ref()) {
-        let resolve_non_voter = || {
-            let (name, address) = (own_name.unwrap_or(text.trim()), select_own(&endpoint.resolve_candidates()?)?);
-            let has_conflict = |&&(entry, other_address): &&(&Entry, SocketAddr)| match entry.name == name {
-                true => other_address != address,
-                false => other_address == address && entry.endpoint.is_literal(),
-            };
-            match resolved_hosts.iter().find(has_conflict) {
-                Some((entry, address)) => {
-                    bail!("the name {name:?} conflicts with the host {:?} at {address}", entry.name)
-                }
-                None => build_identity(file, name, address, find_failure_domain(file, name)),
-            }
+    let identity = if let Some(own_entry) = non_voter_entry {
+        let (name, address) = (own_entry.name, own_entry.select_address(select_own)?);
+        let has_conflict = |&&(entry, other_address): &&(&Entry, SocketAddr)| match entry.name == name {
+            true => other_address != address,
+            false => other_address == address && entry.endpoint.is_literal(),
         };
-        resolve_non_voter().with_context(|| format!("address = {text:?}"))?
+        let identity = match resolved_hosts.iter().find(has_conflict) {
+            Some((entry, address)) => {
+                Err(anyhow!("the name {name:?} conflicts with the host {:?} at {address}", entry.name))
+            }
+            None => build_identity(file, name, address, find_failure_domain(file, name)),
+        };
+        identity.with_context(|| own_entry.description.clone())?
     } else {
         // A host that is being retired starts as a non-voter.
         let retired = previous_entries.iter().zip(&file.previous_hosts);
