@@ -7,5 +7,5 @@ mod promotion_checks;
 mod retirements;
 
 pub(crate) use follower_selection::compute_replica_count;
-pub(crate) use planner::Planner;
+pub(crate) use planner::{Planner, select_spare_host};
 pub(crate) use promotion_checks::CheckMessage;

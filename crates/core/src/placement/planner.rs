@@ -99,9 +99,11 @@ fn needs_reordering(context: &Context, sequencer: &Sequencer, members: &[Peer]) 
 
 /// Returns an active host to vote beside `members`, if those need one. The present witness is the first choice.
 fn select_witness(context: &Context, sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
-    if !needs_witness(&context.config.settings, members.len()) {
-        return None;
-    }
+    needs_witness(&context.config.settings, members.len()).then(|| select_spare_host(sequencer, current, members))?
+}
+
+/// Returns the best witness beside `members`, or beside some of them.
+pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
     let hosts =
         sequencer.iterate_daemons().filter(|&(slot, _)| sequencer.is_voter(slot) && !sequencer.stops.is_stopping(slot));
     let peers = hosts.map(|(slot, daemon)| (slot, get_peer(daemon))).filter(|(_, peer)| !members.contains(peer));

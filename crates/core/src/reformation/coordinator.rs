@@ -138,7 +138,7 @@ impl Coordinator {
         let (cut, holder_index) = choose_cut(cut_promises, witness_promise.first().and_then(Option::as_ref));
         let proposal = match cut {
             Cut::Accepted(proposal) => proposal.clone(),
-            Cut::New(seq) => choose_members(settings, &ring.config, self.plan.take(), promises, (cut_promises, seq)),
+            Cut::New(seq) => choose_members(settings, ring, self.plan.take(), promises, (cut_promises, seq)),
         };
         self.begin_phase(context, ring, Phase::Accept { proposal, holder_index }, 2 * get_phase_timeout(context, ring));
         // The witness holds no entry, so it accepts only instead of a silent member.

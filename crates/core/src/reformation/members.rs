@@ -4,7 +4,7 @@ use super::cut::is_majority;
 use super::{Plan, Promise, get_min_member_count, needs_witness, restore_members};
 use crate::Settings;
 use crate::failure_detector::RecentRounds;
-use crate::ring::{Peer, RingConfig};
+use crate::ring::{Peer, Ring, RingConfig};
 use crate::status::ReformationReason;
 
 /// A member explains a stall if its recent pings are late, and this many times as often as the median.
@@ -40,15 +40,16 @@ fn find_broken_link(promises: &[&Promise]) -> Option<usize> {
         .find(|&index| promises[index].is_successor_silent && get_successor_hop(index) <= promises[index].known_hop)
 }
 
-/// Returns the ring that follows `current` at `cut_seq`. `cut_promises` are those of `promises` that chose the cut.
+/// Returns the ring that follows `ring` at `cut_seq`. `cut_promises` are those of `promises` that chose the cut.
 /// Without a `plan`, the token has timed out.
 pub(super) fn choose_members(
     settings: &Settings,
-    current: &RingConfig,
+    ring: &Ring,
     plan: Option<Plan>,
     promises: &[Option<Promise>],
     (cut_promises, cut_seq): (&[Option<Promise>], u64),
 ) -> RingConfig {
+    let current = &ring.config;
     let Plan { mut members, mut reason, min_member_count, witness } = plan.unwrap_or_else(|| Plan {
         members: current.members.clone(),
         reason: ReformationReason::TokenTimeout,
@@ -89,10 +90,9 @@ pub(super) fn choose_members(
     members.retain(|peer| !is_silent(peer));
     let answering = current.members.iter().copied().enumerate().filter(|(_, peer)| !is_silent(peer));
     restore_members(&mut members, answering.clone(), min_member_count);
-    // A former member is the witness until the leader finds a better one. One that answers is the first choice.
-    let former_members =
-        answering.clone().map(|(_, peer)| peer).chain(current.witness).chain(current.members.iter().copied());
-    let witness = (witness.into_iter().chain(former_members))
+    // A silent member is the last choice, because the leader would replace it in a further reformation.
+    let running_peers = answering.clone().map(|(_, peer)| peer).chain(current.witness).chain(ring.spare_host);
+    let witness = (witness.into_iter().chain(running_peers).chain(current.members.iter().copied()))
         .find(|peer| !members.contains(peer))
         .filter(|_| needs_witness(settings, members.len()));
     let retired = answering.filter(|(_, peer)| !members.contains(peer)).map(|(_, peer)| peer.incarnation).collect();

@@ -8,9 +8,9 @@ use crate::context::Context;
 use crate::datagram::{Control, RingMessage};
 use crate::failure_detector::{LatenessReport, StateChangeBatcher};
 use crate::item_recovery::ItemRequest;
-use crate::placement::Planner;
+use crate::placement::{Planner, select_spare_host};
 use crate::record::ControlRecord;
-use crate::reformation::{Broadcast, Reformation};
+use crate::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
 use crate::timeouts::Timeouts;
@@ -151,6 +151,10 @@ impl Member {
             self.circulation.poll_acknowledgement(context, &mut self.ring);
         }
         self.ring.poll_repair(context, self.circulation.get_rotation_time());
+        let config = &self.ring.config;
+        self.ring.spare_host = (self.reformation.is_in_progress() && config.members.len() == MIN_FAULT_TOLERANT_COUNT)
+            .then(|| select_spare_host(&self.upstream.replicated.sequencer, config, &config.members))
+            .flatten();
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
             return Some(decision);
         }

@@ -74,6 +74,8 @@ pub(crate) struct Ring {
     pub recent_rounds: RecentRounds,
     /// The longest delay of a member's latest ping, at this member's last visit.
     pub max_member_delay: Duration,
+    /// During a reformation: the witness of the next ring, if that has two members and no former one answers.
+    pub spare_host: Option<Peer>,
     multicast_check: MulticastCheck,
     /// The members of the epoch before, which serve the entries up to the cut.
     previous_members: Vec<Peer>,
@@ -101,6 +103,7 @@ impl Ring {
             repair: Repair::default(),
             recent_rounds: RecentRounds::default(),
             max_member_delay: Duration::ZERO,
+            spare_host: None,
             multicast_check: MulticastCheck::default(),
             previous_members: Vec::new(),
             promoted_indexes: Vec::new(),

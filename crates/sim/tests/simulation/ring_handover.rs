@@ -385,9 +385,8 @@ fn restart_of_a_majority_leaves_the_ring_to_the_running_daemon() {
     }
 }
 
-/// Bug 860. The excluded member is the first witness, and the leader replaces it.
+/// Bug 860.
 #[test]
-#[should_panic(expected = "the pause caused 3 reformations")]
 fn pause_of_a_member_beside_leaf_only_hosts_causes_two_reformations() {
     let mut loaded = LoadedCluster::start_default(build_parameters(5));
     let ring = loaded.ring.clone();
@@ -397,6 +396,25 @@ fn pause_of_a_member_beside_leaf_only_hosts_causes_two_reformations() {
     loaded.simulation.wait_until_formed();
     let count = loaded.simulation.cluster.get_status(ring[0]).ring_epoch - initial_epoch;
     assert!(count <= 2, "the pause caused {count} reformations");
+}
+
+/// The second failure precedes any promotion, and any plan that could replace the witness.
+#[test]
+fn ring_of_three_beside_two_hosts_outlasts_crashes_that_are_200_ms_apart() {
+    for seed in 0..6 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_ring_parameters(5, 3) });
+        let crashed_hosts = [0, 1].map(|offset| loaded.ring[(seed as usize + offset) % 3]);
+        for host in crashed_hosts {
+            loaded.simulation.cluster.inject_fault(Fault::Crash(vec![host]));
+            loaded.simulation.run_for(200 * MILLISECOND);
+        }
+        loaded.simulation.run_for(11 * SECOND);
+        let disconnected_hosts = loaded.finish_run().list_disconnected_hosts();
+        assert!(
+            disconnected_hosts.iter().all(|host| crashed_hosts.contains(host)),
+            "seed {seed}: {disconnected_hosts:?}"
+        );
+    }
 }
 
 /// Joins a client of `host` to 48,000 groups, so that a snapshot has about 10 MB.
