@@ -83,6 +83,11 @@ impl Context<'_> {
         timeout.scale_to(self.config.settings.suspicion_timeout)
     }
 
+    /// How long a daemon may be without contact or progress before it loses its clients.
+    pub fn get_absence_limit(&self) -> Duration {
+        self.config.settings.removal_timeout.max(self.get_duration(Timeouts::MIN_ABSENCE_LIMIT))
+    }
+
     pub fn get_max_retry_interval(&self) -> Duration {
         self.get_duration(Timeouts::MAX_RETRY_INTERVAL)
     }

@@ -190,7 +190,7 @@ impl Lifecycle {
         if self.stop.is_some() {
             return self.poll_stop(context);
         }
-        if context.check_deadline(self.available_at + context.config.settings.removal_timeout) {
+        if context.check_deadline(self.available_at + context.get_absence_limit()) {
             self.available_at = context.now;
             if self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum) {
                 self.abandon_generation(context, NoticeReason::NoQuorum);

@@ -178,6 +178,8 @@ impl Timeouts {
     pub const UPSTREAM_SILENCE: Timeout = Timeout::from_millis(200);
     pub const MAX_STREAM_GAP_AGE: Timeout = Timeout::from_millis(500);
     pub const REATTACHMENT_REQUEST_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// Replaces a shorter `removal_timeout`, within which a healthy leaf could not leave a faulty upstream.
+    pub const MIN_ABSENCE_LIMIT: Timeout = Timeout::from_millis(500);
     /// After this silence of its upstream, a daemon asks other replicas for its last committed items, at this interval.
     pub const ITEM_RECOVERY_DELAY: Timeout = Timeout::from_millis(1000);
     pub const ITEM_RECOVERY_INTERVAL: Timeout = Timeout::from_millis(100);
@@ -341,6 +343,7 @@ assert_shorter!(2 * MIN_SILENCE_LIMIT, 2 * LEASE_ROUND_INTERVAL => REDUCED_LEASE
 assert_shorter!(REDUCED_LEASE => BASE_LEASE);
 // A suspended daemon is not moved before its upstream has noticed that it only waits for a payload.
 assert_shorter!(SUSPENDED_PAYLOAD_WAIT => MIN_SILENCE_LIMIT);
+assert_shorter!(UPSTREAM_SILENCE, 2 * REATTACHMENT_REQUEST_INTERVAL => MIN_ABSENCE_LIMIT);
 assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
 assert_shorter!(FOUNDING_HOLD => REDUCED_LEASE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);

@@ -170,7 +170,7 @@ pub(super) fn assess_suspended_daemon(
         return if is_due { LeafVerdict::Due(StateChange::Resume) } else { LeafVerdict::Imminent(ChangeKind::Resume) };
     }
     stream.healthy_since = None;
-    let removal_timeout = context.config.settings.removal_timeout;
+    let removal_timeout = context.get_absence_limit();
     match () {
         _ if stream.is_local || sequencer.waiting_daemons.contains(stream.attachment.slot) => LeafVerdict::Unchanged,
         _ if stall_time > removal_timeout => LeafVerdict::Due(StateChange::Remove(RemovalReason::RemovalTimeout)),

@@ -2,7 +2,7 @@
 
 use ordercast_checker::End;
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Trigger, get_host_name};
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, Trigger, get_host_name};
 use ordercast_wire::event::NoticeReason;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
@@ -40,4 +40,18 @@ fn leaf_that_reaches_a_ring_with_a_quorum_waits_for_its_removal() {
     let first_connection =
         connections.filter(|each| each.daemon_name == get_host_name(leaf)).min_by_key(|each| each.open_ns);
     assert_eq!(first_connection.unwrap().end, End::Notice(NoticeReason::DaemonRemoved));
+}
+
+/// Bug 417. A leaf needs longer than these values of `removal_timeout` to leave its upstream.
+#[test]
+fn short_removal_timeout_disconnects_no_leaf_of_a_faulty_upstream() {
+    for (seed, removal_timeout_ms) in (0..8).flat_map(|seed| [(seed, 200), (seed, 300)]) {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(12, 3) };
+        parameters.settings.removal_timeout = removal_timeout_ms * MILLISECOND;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        let upstream = loaded.simulation.cluster.get_upstream(*loaded.leaves.last().unwrap()).unwrap();
+        let rule = LinkRule::impair_outbound(&[upstream], Filter::Kind("StreamDown"), BLOCKED);
+        loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
+        assert!(loaded.finish_run().list_disconnected_hosts().iter().all(|&host| host == upstream));
+    }
 }

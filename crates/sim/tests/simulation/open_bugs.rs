@@ -42,20 +42,6 @@ fn reload_of_a_longer_timeout_repairs_a_slow_ring() {
     }
 }
 
-/// Bug 417. A leaf needs longer than this `removal_timeout` to leave its upstream.
-#[test]
-#[should_panic(expected = "but no fault explains it")]
-fn short_removal_timeout_disconnects_no_leaf_of_a_faulty_upstream() {
-    let mut parameters = build_ring_parameters(12, 3);
-    parameters.settings.removal_timeout = 300 * MILLISECOND;
-    for mut loaded in start_clusters(parameters) {
-        let upstream = loaded.simulation.cluster.get_upstream(*loaded.leaves.last().unwrap()).unwrap();
-        let rule = LinkRule::impair_outbound(&[upstream], Filter::Kind("StreamDown"), BLOCKED);
-        loaded.run_fault(Fault::Links(vec![rule]), 3 * SECOND);
-        assert!(loaded.finish_run().list_disconnected_hosts().iter().all(|&host| host == upstream));
-    }
-}
-
 /// Bug 417. The daemon remains in its generation until `removal_timeout` has passed.
 #[test]
 #[should_panic(expected = "the new client was disconnected")]
