@@ -93,7 +93,8 @@ pub(crate) struct ChannelHeader {
     pub pacing_us: U16,
     /// From a leaf: whether it gets items faster than it can deliver them to its clients.
     pub delivery_state: DeliveryState,
-    /// From an upstream: whether the generation has no quorum. The item that says so can wait behind a missing payload.
+    /// From an upstream: whether the generation has no quorum, or cannot renew its lease on one. The item that states a loss
+    /// of the quorum can wait behind a missing payload.
     pub is_quorum_lost: bool,
     pub watermark: Watermark,
 }

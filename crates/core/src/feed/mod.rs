@@ -33,6 +33,8 @@ pub(crate) struct FeedStatus {
     /// It changes with each visit of the token to the member at the root of the feed.
     pub visit_count: u64,
     pub lease_round: u64,
+    /// See [`Streams::is_lease_lapsed`](crate::stream::Streams::is_lease_lapsed).
+    pub is_lease_lapsed: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -134,6 +134,7 @@ impl Follower {
                     (self.status, *taken_bytes, *has_status) = (status, total_bytes, true);
                     self.status.conditions.is_link_late = self.ring.recent_rounds.is_late();
                     self.upstream.set_lease_round(status.lease_round);
+                    self.upstream.streams.is_lease_lapsed = status.is_lease_lapsed;
                 }
             }
             channel.consume(context.now, frame.len());

@@ -226,8 +226,8 @@ pub(super) struct QuorumLease {
     real_visited_at: Option<Time>,
     /// [`Context::omitted`] at the previous token visit.
     omitted: Option<Duration>,
-    /// Since when the ring has been without a lease, until that is reported.
-    lapsed_at: Option<Time>,
+    /// How long this member has had no lease, although the ring has a quorum. See [`Self::measure_lapse`].
+    lapse_time: Duration,
     echo_history: EchoHistory,
     /// [`Context::get_real_time`] at the previous token visit, in any epoch.
     last_visit_time: Option<Time>,
@@ -278,10 +278,17 @@ impl QuorumLease {
         let reduction = if is_reduced { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
         let is_valid = real_expires_at > real_now + reduction + state.omitted_time.min(get_max_lease_duration(context))
             && state.lease_digest == sequencer.get_lease_digest();
-        if is_valid || state.is_waiting || !sequencer.has_quorum {
-            self.lapsed_at = None;
-        } else if is_leader {
-            self.report_lapse(context, get_lease_duration(context, sequencer) - reduction);
+        let lease_duration = get_lease_duration(context, sequencer) - reduction;
+        let rotation_time = real_visited_at.map_or(Duration::ZERO, |visited_at| real_now - visited_at);
+        // A rotation that counts as a stall of the ring renews the waits too.
+        let is_wait_finite = state.is_waiting && rotation_time < get_max_echo_gap(context);
+        if is_valid || is_wait_finite || !sequencer.has_quorum {
+            (self.lapse_time, upstream.streams.is_lease_lapsed) = (Duration::ZERO, false);
+        } else if self.measure_lapse(rotation_time, lease_duration)
+            && !std::mem::replace(&mut upstream.streams.is_lease_lapsed, true)
+            && is_leader
+        {
+            context.output.report_event(Event::SlowRing { lease_ms: lease_duration.as_millis() as u64 });
         }
         is_valid && !state.is_waiting
     }
@@ -358,11 +365,10 @@ impl QuorumLease {
         }
     }
 
-    fn report_lapse(&mut self, context: &mut Context, lease_duration: Duration) {
-        if context.now - *self.lapsed_at.get_or_insert(context.now) > 2 * lease_duration {
-            self.lapsed_at = Some(Time::NEVER);
-            context.output.report_event(Event::SlowRing { lease_ms: lease_duration.as_millis() as u64 });
-        }
+    /// Returns whether two leases have passed without a renewal. One stall of the ring counts as at most half of one.
+    fn measure_lapse(&mut self, rotation_time: Duration, lease_duration: Duration) -> bool {
+        self.lapse_time += rotation_time.min(lease_duration / 2);
+        self.lapse_time > 2 * lease_duration
     }
 }
 

@@ -217,7 +217,8 @@ impl Upstream {
         conditions: &RingConditions,
         visit_count: u64,
     ) {
-        let status = FeedStatus { conditions: *conditions, visit_count, lease_round: self.lease_rounds[0] };
+        let (lease_round, is_lease_lapsed) = (self.lease_rounds[0], self.streams.is_lease_lapsed);
+        let status = FeedStatus { conditions: *conditions, visit_count, lease_round, is_lease_lapsed };
         self.feeds.send_messages(context, ring, self.replicated.applied_seq, &status);
         self.streams.send_batches(context, self.get_apply_lag(context.now));
         self.leaf_detector.poll_timers(

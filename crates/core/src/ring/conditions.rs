@@ -19,7 +19,8 @@ pub(crate) struct RingConditions {
     /// See [`Load::get_silence_limit`].
     pub silence_limit: Duration,
     pub rotation_time: Duration,
-    /// Whether many of this daemon's latest pings were lost or late.
+    /// Whether many of this daemon's latest pings were lost or late. A follower measures that itself.
+    #[serde(skip)]
     pub is_link_late: bool,
     /// The delay of this upstream's own path to the ring: half a rotation, or the peak delay of its feed.
     pub own_path_delay: Duration,

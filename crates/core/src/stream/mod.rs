@@ -70,6 +70,8 @@ pub(crate) trait PayloadSource {
 pub(crate) struct Streams {
     /// See [`founder_load`](crate::founder_load).
     pub is_loaded_founder: bool,
+    /// Whether the ring is too slow to renew its quorum lease. The daemons treat that as a loss of the quorum.
+    pub is_lease_lapsed: bool,
     streams: Vec<DaemonStream>,
     /// For each slot in `served`, its index in `streams`.
     indexes: Vec<u16>,
@@ -161,7 +163,7 @@ impl Streams {
             if stream.catch_up(context.now, store, payloads) {
                 context.wake_now();
             }
-            stream.channel.is_quorum_lost = !sequencer.has_quorum;
+            stream.channel.is_quorum_lost = !sequencer.has_quorum || self.is_lease_lapsed;
             stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
             stream.update_acked_position(context.now, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);

@@ -144,7 +144,13 @@ fn ring_that_is_too_slow_for_the_lease_reports_it() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(9, 9));
     slow_down_token(&mut loaded.simulation, 9);
     loaded.simulation.run_for(3 * SECOND);
-    assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::SlowRing { .. })), 1);
+    // The lapse outlasts `removal_timeout`, so it ends one generation. Each of the two reports it once.
+    let outcome = loaded.finish_run();
+    let is_abandonment = |event: &Event| matches!(event, Event::GenerationAbandoned { .. });
+    assert_eq!(outcome.count_events(is_abandonment), 1);
+    let abandoned_at = outcome.list_events().find(|reported| is_abandonment(&reported.event)).unwrap().time;
+    let reports = outcome.list_events().filter(|reported| matches!(reported.event, Event::SlowRing { .. }));
+    assert_eq!(Vec::from_iter(reports.map(|reported| reported.time < abandoned_at)), [true, false]);
 }
 
 /// The decision and the first token wait in the learner's socket, so the lease in that token is older than it seems.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use ordercast_core::status::{RefusalReason, State};
 use ordercast_core::{Config, Settings, SettingsChangeError};
-use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
+use ordercast_sim::{
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, WorkloadParameters,
+};
 use ordercast_wire::request::Service;
 
 use crate::quorum_lease::send_periodically;
@@ -401,4 +403,34 @@ fn resumed_daemon_keeps_its_clients_while_restarted_ones_wait_for_the_previous_l
     simulation.run_for(14 * SECOND);
     assert!(simulation.cluster.is_open(sender), "the client was disconnected");
     assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0);
+}
+
+/// Adds 40 ms to every link in steps, so that a rotation of 9 members nearly equals the lease of `commit_copies = 1`.
+fn start_slow_ring(seed: u64, host_count: usize) -> LoadedCluster {
+    let mut parameters = Parameters { seed, ..build_parameters(host_count) };
+    (parameters.settings.commit_copies, parameters.tuning.replica_count) = (1, Some(12));
+    let mut loaded = LoadedCluster::start_default(parameters);
+    loaded.simulation.get_workload_mut().mean_interval = SECOND;
+    let delay = Impairment::Delay { probability: 1.0, min: MILLISECOND, max: MILLISECOND };
+    for _ in 0..40 {
+        loaded.simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::All, delay)]));
+        loaded.simulation.run_for(100 * MILLISECOND);
+    }
+    loaded
+}
+
+/// Bug 417.
+#[test]
+fn clients_of_a_ring_that_stays_too_slow_get_a_notice() {
+    for seed in 0..4 {
+        let (mut loaded, hosts) = (start_slow_ring(seed, 16), Vec::from_iter(0..16));
+        let senders = send_periodically(&mut loaded.simulation, &hosts, 100 * MILLISECOND);
+        loaded.simulation.run_for(3 * SECOND);
+        let cluster = &loaded.simulation.cluster;
+        assert!(hosts.iter().all(|&host| cluster.get_status(host).state == State::NoQuorum), "seed {seed}");
+        assert!(senders.iter().all(|&sender| cluster.is_open(sender)), "seed {seed}");
+        loaded.simulation.wait_until("every client has a notice", 10 * SECOND, |cluster| {
+            senders.iter().all(|&sender| !cluster.is_open(sender))
+        });
+    }
 }
