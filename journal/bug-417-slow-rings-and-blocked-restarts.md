@@ -1,6 +1,6 @@
 # 417: slow rings, blocked restarts and short removal timeouts
 
-**Open.** No fix was tried after 1f108d6.
+**Partly open.** The table has the open cases.
 
 **Found by** a review of the journal's known limits and of the simulator's failed seeds.
 
@@ -11,7 +11,17 @@ The tests are expected failures of the simulator suite, in `open_bugs.rs` unless
 | A ring whose rotation is too slow for its lease orders nothing, also after a reload of a longer `suspicion_timeout`. With 9 members, `commit_copies = 1` and 40 ms of delay on every link, a client's sends were not confirmed in the 20 s after a reload of 500 ms. A cluster that started with 500 ms ordered, with 8 of 8 seeds. | The new timeout must itself be ordered under the old lease. A lease that grows by itself was found unsafe earlier (`quorum-lease.md`). | `reload_of_a_longer_timeout_repairs_a_slow_ring` |
 | A daemon that restarts with another host list cannot restore a quorum. | It counts only once its list is ordered, which needs that quorum. Since the fix of [842](bug-842-undone-change-revives-generation.md), the proof of continuity may make that rule unnecessary after a generation's first quorum. That is left to try. | `generation_continuity::daemon_that_restarts_with_another_list_restores_the_quorum` |
 | A daemon whose generation was replaced during its pause disconnects even the clients that connect after the pause. | Generations have no order, so it stays in its own for `removal_timeout`. | `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` |
-| A healthy leaf of an upstream whose stream datagrams are lost is removed. That happens with a `removal_timeout` of 300 ms, and with none of 8 seeds at 500 ms. | The removal precedes the leaf's move to another upstream. | `short_removal_timeout_disconnects_no_leaf_of_a_faulty_upstream` |
+
+**A short `removal_timeout` disconnected healthy leaves** of an upstream whose stream datagrams were lost. At 200 ms they gave `no_quorum` with 24 of 24 seeds, at 300 ms they were removed with 5 of 24, and from 400 ms with none.
+Both decisions now wait at least 5 × `suspicion_timeout`, which delays `daemon_failed` for such files. Raising the setting itself was rejected, because clients derive their silence timeout from it.
+`leaf_contact::short_removal_timeout_disconnects_no_leaf_of_a_faulty_upstream` was the expected failure, and now also has 200 ms.
+
+**A ring that was too slow for its lease hung without a notice.** Its sequencer had a quorum, so every daemon stayed `active`. A member that has had no lease for two leases now states a loss of the quorum to its daemons and followers.
+One stall of the ring counts as at most half a lease. The cost is that sends which a slow period of over 12 s used to delay now end with `no_quorum`, and that a ring which stays slow keeps founding generations.
+`timeout_changes::clients_of_a_ring_that_stays_too_slow_get_a_notice` shows it. `quorum_lease::ring_that_is_too_slow_for_the_lease_reports_it` has such a period, and now requires one report in each of two generations instead of one in all.
+
+The first version made a feed's status one byte longer, and `follower_faults::replica_with_a_full_link_loses_its_role` then failed: the member was replaced after over 1 s, in a course without any lapse.
+The status now omits a field that followers never read, so its size is unchanged. That test's limit thus does not hold in every course.
 
 **Parts without a test.**
 
