@@ -125,7 +125,8 @@ impl Sender {
     fn flush_messages(&mut self) -> anyhow::Result<()> {
         self.wait_for_request(|sender, timeout| {
             // The end of the connection is no failure if every message is ordered.
-            sender.receive_error.take_if(|error| matches!(error, Error::SendDenied { .. })).map_or(Ok(()), Err)?;
+            let is_denial = |error: &mut Error| matches!(error, Error::SendDenied { .. } | Error::SendsDenied { .. });
+            sender.receive_error.take_if(is_denial).map_or(Ok(()), Err)?;
             sender.connection.flush(Some(timeout))
         })
     }
@@ -169,5 +170,37 @@ impl Sender {
             (count, _) => format!("a prefix of the first {count} lines is ordered, and no later line was sent"),
         };
         anyhow::Error::new(error).context(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixListener;
+
+    use ordercast::Transport;
+
+    use super::*;
+
+    #[test]
+    fn denial_that_the_end_of_the_connection_has_discarded_is_a_failure() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_path = directory.path().join("daemon.sock");
+        let listener = UnixListener::bind(&socket_path).unwrap();
+        let daemon = std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            // WELCOME, a CREDIT that counts one denial, and the NOTICE `slow_reader`.
+            let frames =
+                [[&[0x20][..], &[1; 20], b"\x03c@d"], [&[0x23], &[0; 9], &1u64.to_le_bytes()], [&[0x13], &[0], &[]]];
+            for frame in frames.map(|parts| parts.concat()) {
+                stream.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &frame].concat()).unwrap();
+            }
+            stream
+        });
+        let connection = ConnectOptions::new().transport(Transport::Socket).connect(socket_path).unwrap();
+        let _daemon_stream = daemon.join().unwrap();
+        let (service, groups) = (Service::Agreed, Vec::new());
+        let mut sender = Sender { connection, service, groups, timeout: None, accepted_count: 1, receive_error: None };
+        assert!(sender.flush_messages().is_err());
     }
 }
