@@ -13,4 +13,4 @@
 
 **Cause.** Since e3a877e, the failure detector measures loss and delay on pings only.
 
-**Tests.** Two expected failures in `open_bugs.rs` represent loss and delay: `member_that_loses_half_of_its_entries_leaves_the_ring` and `member_that_delays_only_its_token_and_streams_is_replaced_within_1_s`. The eight tests keep their faults on pings, because they also cover the replacement that follows the detection.
+**Tests.** Two expected failures in `open_bugs.rs` represent loss and delay: `member_that_loses_half_of_its_entries_leaves_the_ring` and `member_that_delays_only_its_token_and_streams_is_replaced_within_1_s`. Each of the eight tests is [an expected failure](restored-tests.md) with its original fault. It also runs with the fault on pings, which covers the replacement that follows the detection.

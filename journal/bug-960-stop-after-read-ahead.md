@@ -1,6 +1,6 @@
 # 960: a stop discarded the backlog of a socket client that had called `flush`
 
-**Found by** an independent test of client connections (a model), from reading the code. A script with a real daemon then showed it.
+**Found by** an independent test of client connections (a model), from reading the code. A script with a real daemon then showed it, and a later independent test reported it as bug 925.
 
 **Symptom.** A Python client called `flush` once during a burst, and then received 20 KB/s. It got 104 of 500 flushed messages, and then `daemon_stopped`. Without the `flush` it got all.
 

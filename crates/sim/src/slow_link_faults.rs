@@ -9,7 +9,9 @@ use ordercast_core::status::Event;
 use crate::quorum_faults::{draw_sides, split_generations};
 use crate::random::{draw_duration, draw_element, draw_log_duration, draw_subset};
 use crate::random_faults::FaultSchedule;
-use crate::{Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger};
+use crate::{
+    Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Simulation, Trigger, get_host_name,
+};
 
 const SLOW_REPLICA: Trigger = Trigger::Event(|event| matches!(event, Event::SlowReplica { .. }));
 /// A slower link could not carry a full window within the token timeout.
@@ -37,14 +39,27 @@ pub(crate) fn run_slow_link_faults(rng: &mut Rng, simulation: &mut Simulation) {
     }
 }
 
+/// Makes the slow member delay its streams and the token too, and injects a further fault during its replacement.
 fn disturb_replacement(rng: &mut Rng, simulation: &mut Simulation) {
     let suspicion_timeout = simulation.cluster.parameters.settings.suspicion_timeout;
     let Some([leader, _]) = simulation.run_until_trigger(SLOW_REPLICA, 12 * suspicion_timeout) else { return };
+    let slow_name = simulation.cluster.events.iter().rev().find_map(|reported| match &reported.event {
+        Event::SlowReplica { daemon, .. } => Some(daemon),
+        _ => None,
+    });
+    let member = (0..simulation.cluster.hosts.len()).find(|&host| Some(&get_host_name(host)) == slow_name);
+    let member = member.expect("the event names a host");
+    let delay = suspicion_timeout / 3;
+    let impairment = Impairment::Delay { probability: 1.0, min: delay, max: delay };
+    let rules =
+        ["Token", "StreamDown"].map(|kind| LinkRule::impair_outbound(&[member], Filter::Kind(kind), impairment));
+    let slowdown = simulation.cluster.inject_fault(Fault::Noise(rules.into()));
     let trigger = Trigger::Datagram(draw_element(rng, &["TransferDown", "Prepare", "Accept", "Decided"]));
-    if let Some(hosts) = simulation.run_until_trigger(trigger, 20 * suspicion_timeout) {
-        let host = draw_element(rng, &[leader, hosts[0], hosts[1]]);
+    if let Some(hosts) = simulation.run_until_trigger(trigger, 50 * suspicion_timeout) {
+        let host = draw_element(rng, &[member, leader, hosts[0], hosts[1]]);
         run_brief_fault(rng, simulation, host);
     }
+    simulation.cluster.heal_fault(slowdown);
 }
 
 fn run_brief_fault(rng: &mut Rng, simulation: &mut Simulation, member: HostIndex) {

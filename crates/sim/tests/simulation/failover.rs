@@ -109,7 +109,7 @@ fn daemons_that_return_from_a_short_partition_count_for_quorum_at_once() {
 #[test]
 #[should_panic(expected = "a message waited")]
 fn waits_through_120_partitions_are_under_1_s() {
-    for seed in 1..=8 {
+    for seed in 0..=8 {
         let max_wait = measure_wait_through_120_partitions(seed);
         assert!(max_wait < SECOND, "seed {seed}: a message waited {max_wait:?}");
     }

@@ -66,16 +66,27 @@ fn degraded_host_cannot_blame_healthy_ones() {
     }
 }
 
-/// The token reaches the lossy member after the pre-vote, and before its predecessor promises.
 #[test]
 fn lossy_member_leaves_although_it_has_just_received_the_token() {
+    assert_member_with_the_token_leaves("Ping");
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "the member is still on the ring")]
+fn member_that_loses_only_prepares_leaves_although_it_has_just_received_the_token() {
+    assert_member_with_the_token_leaves("Prepare");
+}
+
+/// The token reaches the lossy member after the pre-vote, and before its predecessor promises.
+fn assert_member_with_the_token_leaves(lost_kind: &'static str) {
     for seed in 0..4 {
         let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(9) });
         let (member, simulation) = (loaded.ring[4], &mut loaded.simulation);
         let [token_loss, prepare_loss, _] = [
             LinkRule::impair_inbound(&[member], Filter::Kind("Token"), BLOCKED),
             LinkRule::impair_all(Filter::Kind("Prepare"), BLOCKED),
-            LinkRule::impair_inbound(&[member], Filter::Kind("Ping"), Impairment::Loss(0.8)),
+            LinkRule::impair_inbound(&[member], Filter::Kind(lost_kind), Impairment::Loss(0.8)),
         ]
         .map(|rule| simulation.cluster.inject_fault(Fault::Noise(vec![rule])));
         let epoch = simulation.cluster.get_status(member).ring_epoch;
@@ -85,7 +96,10 @@ fn lossy_member_leaves_although_it_has_just_received_the_token() {
         simulation.run_for(22 * MILLISECOND);
         simulation.cluster.heal_fault(prepare_loss);
         simulation.wait_until("the ring has reformed", SECOND, |cluster| cluster.get_status(member).ring_epoch > epoch);
-        assert!(!simulation.cluster.list_ring_members().contains(&member), "seed {seed}");
+        assert!(
+            !simulation.cluster.list_ring_members().contains(&member),
+            "seed {seed}: the member is still on the ring"
+        );
         simulation.cluster.heal_all_faults();
         loaded.finish_run().assert_only_affected(&[member]);
     }

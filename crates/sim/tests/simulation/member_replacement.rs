@@ -12,8 +12,8 @@ use ordercast_sim::{
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_member_loss, build_parameters, build_ring_parameters,
-    build_uniform_loss, disable_followers,
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_entry_loss, build_member_loss, build_parameters,
+    build_ring_parameters, build_uniform_loss, disable_followers,
 };
 
 const HOST_COUNT: usize = 40;
@@ -313,11 +313,22 @@ fn members_that_start_late_after_their_promotion_stay() {
 /// The reformation that swaps them has the reason `PacketLoss`.
 #[test]
 fn replacement_of_a_lossy_member_is_not_suspended_while_it_fetches_its_gaps() {
+    assert_replacement_is_not_suspended(build_member_loss);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "a transfer starts")]
+fn replacement_of_a_member_that_loses_only_entries_is_not_suspended() {
+    assert_replacement_is_not_suspended(build_entry_loss);
+}
+
+fn assert_replacement_is_not_suspended(build_loss: fn(HostIndex) -> Vec<LinkRule>) {
     let mut parameters = build_ring_parameters(12, 3);
     parameters.settings.commit_copies = 2;
     let workload = WorkloadParameters { mean_interval: MILLISECOND / 2, ..WorkloadParameters::new(24) };
     let mut loaded = LoadedCluster::start_workload(parameters, workload);
-    loaded.simulation.cluster.inject_fault(Fault::Links(build_member_loss(loaded.ring[2])));
+    loaded.simulation.cluster.inject_fault(Fault::Links(build_loss(loaded.ring[2])));
     loaded.simulation.run_until_trigger(Trigger::Datagram("TransferUp"), 3 * SECOND).expect("a transfer starts");
     loaded.simulation.run_for(5 * MILLISECOND);
     let gap_rule = LinkRule::impair_inbound(&loaded.leaves, Filter::Kind("Entry"), BLOCKED);
@@ -333,11 +344,25 @@ fn start_flat_ring(member_count: usize) -> LoadedCluster {
 
 #[test]
 fn excluded_member_votes_until_it_has_the_decision() {
-    assert_lost_decision_is_repeated(start_flat_ring(4));
+    assert_lost_decision_is_repeated(start_flat_ring(4), true);
+}
+
+#[test]
+fn excluded_member_votes_until_it_has_the_decision_of_any_coordinator() {
+    assert_lost_decision_is_repeated(start_flat_ring(4), false);
 }
 
 #[test]
 fn excluded_member_votes_in_an_epoch_that_it_has_missed() {
+    assert_lost_decision_is_repeated(start_ring_with_a_missed_epoch(), true);
+}
+
+#[test]
+fn excluded_member_votes_in_an_epoch_that_it_has_missed_with_any_coordinator() {
+    assert_lost_decision_is_repeated(start_ring_with_a_missed_epoch(), false);
+}
+
+fn start_ring_with_a_missed_epoch() -> LoadedCluster {
     let mut loaded = start_flat_ring(5);
     let (ring, cluster) = (loaded.ring.clone(), &mut loaded.simulation.cluster);
     let lost_decisions = LinkRule::impair_inbound(&ring[3..4], Filter::Kind("Decided"), BLOCKED);
@@ -346,26 +371,37 @@ fn excluded_member_votes_in_an_epoch_that_it_has_missed() {
     let has_shrunk = |cluster: &Cluster| ring[..3].iter().all(|&host| cluster.get_status(host).ring.len() == 4);
     loaded.simulation.wait_until("three members have the decision", SECOND, has_shrunk);
     loaded.simulation.cluster.heal_fault(links);
-    assert_lost_decision_is_repeated(loaded);
+    loaded
 }
 
 /// Excludes the fourth member. It learns of the new ring from its stream, but the decision is lost with its coordinator,
 /// and the two others need its vote to repeat that.
-fn assert_lost_decision_is_repeated(mut loaded: LoadedCluster) {
+fn assert_lost_decision_is_repeated(mut loaded: LoadedCluster, is_first_the_coordinator: bool) {
     let (ring, excluded) = (loaded.ring[..4].to_vec(), loaded.ring[3]);
     let cluster = &mut loaded.simulation.cluster;
     let epoch = cluster.get_status(ring[0]).ring_epoch;
     let has_reformed = |host| move |cluster: &Cluster| cluster.get_status(host).ring_epoch > epoch;
     let lost_decision = cluster.inject_fault(build_uniform_loss(Filter::Kind("Decided"), 1.0));
-    // The first member becomes the upstream of the excluded one, so it must be the one that has the decision.
-    let (coordinator, observer) = (ring[0], ring[1]);
+    // The first member becomes the upstream of the excluded one.
     let other_requests = LinkRule::impair_pair(ring[1], ring[2], Filter::Kind("PreVote"), BLOCKED);
-    let faults = [Fault::Partition(vec![excluded]), Fault::Noise(vec![other_requests])];
+    let faults = [
+        Fault::Partition(vec![excluded]),
+        Fault::Noise(Vec::from_iter(is_first_the_coordinator.then_some(other_requests))),
+    ];
     let faults = faults.map(|fault| cluster.inject_fault(fault));
-    loaded.simulation.wait_until("a member has decided", SECOND, has_reformed(coordinator));
+    let find_coordinator = |cluster: &Cluster| ring.iter().copied().find(|&host| has_reformed(host)(cluster));
+    loaded.simulation.wait_until("a member has decided", SECOND, |cluster| find_coordinator(cluster).is_some());
+    let coordinator = find_coordinator(&loaded.simulation.cluster).expect("a member has decided");
+    assert!(coordinator == ring[0] || !is_first_the_coordinator, "d{coordinator} is the coordinator");
+    let observer = if coordinator == ring[0] { ring[1] } else { ring[0] };
     let lost_requests = loaded.simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("PreVote"), 1.0));
     faults.into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
-    loaded.simulation.wait_until("the stream shows the new ring", SECOND, has_reformed(excluded));
+    if coordinator == ring[0] {
+        loaded.simulation.wait_until("the stream shows the new ring", SECOND, has_reformed(excluded));
+    } else {
+        // The upstream lacks the decision too, so the excluded member still has the old ring at the crash.
+        loaded.simulation.run_for(100 * MILLISECOND);
+    }
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![coordinator]));
     [lost_decision, lost_requests].into_iter().for_each(|fault| loaded.simulation.cluster.heal_fault(fault));
     loaded.simulation.wait_until("the others have decided", SECOND, has_reformed(observer));

@@ -6,7 +6,8 @@ use ordercast_core::status::Event;
 use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, WorkloadParameters};
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_member_loss, build_parameters, build_ring_parameters,
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_entry_loss, build_member_loss, build_parameters,
+    build_ring_parameters,
 };
 
 /// Starts enough traffic for the members to measure loss.
@@ -16,9 +17,7 @@ fn start_busy_cluster(parameters: Parameters) -> LoadedCluster {
     LoadedCluster::start_workload(parameters, workload)
 }
 
-fn inject_entry_loss(loaded: &mut LoadedCluster, member: HostIndex) {
-    loaded.simulation.cluster.inject_fault(Fault::Links(build_member_loss(member)));
-}
+type BuildLoss = fn(HostIndex) -> Vec<LinkRule>;
 
 fn block_transfers(loaded: &mut LoadedCluster) {
     let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
@@ -81,25 +80,41 @@ fn members_that_become_non_voters_leave_the_ring() {
 
 #[test]
 fn lossy_members_without_replacements_leave_commit_copies_members() {
+    assert_commit_copies_members_remain(build_member_loss);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "the size of the smallest ring")]
+fn members_that_lose_only_entries_leave_commit_copies_members() {
+    assert_commit_copies_members_remain(build_entry_loss);
+}
+
+fn assert_commit_copies_members_remain(build_loss: BuildLoss) {
     let mut loaded = start_busy_cluster(build_parameters(7));
     block_transfers(&mut loaded);
     for _ in 0..4 {
         let member = loaded.simulation.cluster.list_ring_members()[1];
-        inject_entry_loss(&mut loaded, member);
+        loaded.simulation.cluster.inject_fault(Fault::Links(build_loss(member)));
         loaded.simulation.run_for(2 * SECOND);
     }
     let outcome = loaded.finish_run();
-    assert_eq!(get_min_ring_size(&outcome, 7), 5);
+    assert_eq!(get_min_ring_size(&outcome, 7), 5, "the size of the smallest ring");
     outcome.assert_no_disconnect();
 }
 
 #[test]
 fn three_hosts_with_a_lossy_member_still_tolerate_a_crash() {
+    assert_three_hosts_tolerate_a_crash(build_member_loss);
+    assert_three_hosts_tolerate_a_crash(build_entry_loss);
+}
+
+fn assert_three_hosts_tolerate_a_crash(build_loss: BuildLoss) {
     for crashed_index in 0..3 {
         let mut loaded = start_busy_cluster(build_parameters(3));
         let (lossy_member, crashed_member) = (loaded.ring[2], loaded.ring[crashed_index]);
         block_transfers(&mut loaded);
-        inject_entry_loss(&mut loaded, lossy_member);
+        loaded.simulation.cluster.inject_fault(Fault::Links(build_loss(lossy_member)));
         loaded.simulation.run_for(3 * SECOND);
         assert_eq!(list_sorted_members(&loaded), [0, 1, 2]);
         loaded.run_fault(Fault::Crash(vec![crashed_member]), 12 * SECOND);
@@ -109,9 +124,20 @@ fn three_hosts_with_a_lossy_member_still_tolerate_a_crash() {
 
 #[test]
 fn lossy_member_waits_for_a_late_replacement() {
+    assert_late_replacement_is_awaited(build_member_loss);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "until the lossy member has left")]
+fn member_that_loses_only_entries_waits_for_a_late_replacement() {
+    assert_late_replacement_is_awaited(build_entry_loss);
+}
+
+fn assert_late_replacement_is_awaited(build_loss: BuildLoss) {
     let mut loaded = start_busy_cluster(build_ring_parameters(9, 5));
     let lossy_member = loaded.ring[2];
-    inject_entry_loss(&mut loaded, lossy_member);
+    loaded.simulation.cluster.inject_fault(Fault::Links(build_loss(lossy_member)));
     let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
     loaded.run_fault(Fault::Noise(vec![rule]), 3 * SECOND);
     loaded.simulation.wait_until("the lossy member has left", 2 * SECOND, |cluster| {

@@ -8,6 +8,7 @@ use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, 
 
 const HOST_COUNT: usize = 25;
 const TOPOLOGIES: [fn(Parameters) -> Parameters; 2] = [disable_followers, std::convert::identity];
+const TOKEN_AND_STREAMS: [Filter; 2] = [Filter::Kind("Token"), Filter::Kind("StreamDown")];
 
 /// Starts a ring of 5, under 24 MB/s that reach few leaves.
 fn start_cluster(set_topology: fn(Parameters) -> Parameters) -> LoadedCluster {
@@ -25,10 +26,10 @@ fn start_cluster(set_topology: fn(Parameters) -> Parameters) -> LoadedCluster {
     loaded
 }
 
-/// Delays the datagrams of `member` by 35 ms.
-fn build_slowdown(member: HostIndex) -> Fault {
+/// Delays the datagrams of `member` that match one of `filters` by 35 ms.
+fn build_slowdown(member: HostIndex, filters: &[Filter]) -> Fault {
     let impairment = Impairment::Delay { probability: 1.0, min: 35 * MILLISECOND, max: 35 * MILLISECOND };
-    Fault::Noise(vec![LinkRule::impair_outbound(&[member], Filter::All, impairment)])
+    Fault::Noise(filters.iter().map(|&filter| LinkRule::impair_outbound(&[member], filter, impairment)).collect())
 }
 
 fn wait_until_replaced(loaded: &mut LoadedCluster, member: HostIndex, timeout: Duration) -> Duration {
@@ -42,11 +43,22 @@ fn wait_until_replaced(loaded: &mut LoadedCluster, member: HostIndex, timeout: D
 
 #[test]
 fn slow_member_or_leader_is_replaced_within_1_s() {
+    assert_member_is_replaced(&[Filter::All], SECOND);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "until the member is replaced")]
+fn member_or_leader_that_delays_only_its_token_and_streams_is_replaced_within_6_s() {
+    assert_member_is_replaced(&TOKEN_AND_STREAMS, 6 * SECOND);
+}
+
+fn assert_member_is_replaced(filters: &[Filter], timeout: Duration) {
     for (set_topology, index) in TOPOLOGIES.into_iter().flat_map(|each| [(each, 0), (each, 2)]) {
         let mut loaded = start_cluster(set_topology);
         let member = loaded.ring[index];
-        loaded.simulation.cluster.inject_fault(build_slowdown(member));
-        wait_until_replaced(&mut loaded, member, SECOND);
+        loaded.simulation.cluster.inject_fault(build_slowdown(member, filters));
+        wait_until_replaced(&mut loaded, member, timeout);
         loaded.simulation.run_for(2 * SECOND);
         let outcome = loaded.finish_run();
         outcome.assert_max_reformations(1);
@@ -58,14 +70,21 @@ fn slow_member_or_leader_is_replaced_within_1_s() {
 
 #[test]
 fn replacements_back_off_if_every_candidate_is_slow() {
-    TOPOLOGIES.into_iter().map(start_cluster).for_each(assert_replacements_back_off);
+    TOPOLOGIES.into_iter().for_each(|each| assert_replacements_back_off(start_cluster(each), &[Filter::All]));
 }
 
-fn assert_replacements_back_off(mut loaded: LoadedCluster) {
+/// Bug 670.
+#[test]
+#[should_panic(expected = "until the member is replaced")]
+fn replacements_back_off_if_every_candidate_delays_only_its_token_and_streams() {
+    TOPOLOGIES.into_iter().for_each(|each| assert_replacements_back_off(start_cluster(each), &TOKEN_AND_STREAMS));
+}
+
+fn assert_replacements_back_off(mut loaded: LoadedCluster, filters: &[Filter]) {
     let (mut member, mut durations, mut slow_members) = (loaded.ring[2], Vec::new(), Vec::new());
     for _ in 0..7 {
         let ring = loaded.simulation.cluster.list_ring_members();
-        let slowdown = loaded.simulation.cluster.inject_fault(build_slowdown(member));
+        let slowdown = loaded.simulation.cluster.inject_fault(build_slowdown(member, filters));
         slow_members.push(member);
         durations.push(wait_until_replaced(&mut loaded, member, 20 * SECOND));
         loaded.simulation.cluster.heal_fault(slowdown);

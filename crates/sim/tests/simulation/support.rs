@@ -48,6 +48,11 @@ pub fn build_member_loss(member: HostIndex) -> Vec<LinkRule> {
     ["Entry", "Ping"].map(|kind| LinkRule::impair_inbound(&[member], Filter::Kind(kind), Impairment::Loss(0.15))).into()
 }
 
+/// Like [`build_member_loss`], but the failure detector's pings are unaffected.
+pub fn build_entry_loss(member: HostIndex) -> Vec<LinkRule> {
+    vec![LinkRule::impair_inbound(&[member], Filter::Kind("Entry"), Impairment::Loss(0.15))]
+}
+
 /// Returns a fault that blocks both directions between `host` and `peers`.
 pub fn block_links(host: HostIndex, peers: &[HostIndex]) -> Fault {
     let rule = LinkRule::impair_outbound(&[host], Filter::All, BLOCKED);

@@ -4,7 +4,7 @@ use ordercast_core::status::{DemotionReason, Event, Role};
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Simulation, Trigger, WorkloadParameters, get_host_name};
 use ordercast_wire::request::Service;
 
-use super::setup::{REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
+use super::setup::{LINK, REPLICA_COUNT, ReplicaCluster, assert_stable_roles, build_delay, build_replica_parameters};
 use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_ring_parameters};
 
 fn start_loaded_cluster(simulation: Simulation) -> ReplicaCluster {
@@ -111,11 +111,22 @@ fn follower_that_loses_most_large_datagrams_is_demoted() {
 
 #[test]
 fn at_most_a_sixth_of_the_replicas_leave_as_slow_hosts_at_once() {
+    assert_a_sixth_of_the_replicas_leave(Filter::All);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "followers = ")]
+fn a_sixth_of_the_replicas_leave_if_only_their_links_are_late() {
+    assert_a_sixth_of_the_replicas_leave(LINK);
+}
+
+fn assert_a_sixth_of_the_replicas_leave(filter: Filter) {
     let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
     let leaves = cluster.leaves.clone();
     cluster.impair_links(LinkRule::impair_inbound(&leaves, Filter::Kind("TransferDown"), BLOCKED));
     let late_hosts = Vec::from_iter(cluster.followers.iter().copied().take(3));
-    cluster.impair_links(LinkRule::impair_inbound(&late_hosts, Filter::All, build_delay(20 * MILLISECOND)));
+    cluster.impair_links(LinkRule::impair_inbound(&late_hosts, filter, build_delay(20 * MILLISECOND)));
     cluster.impair_links(LinkRule::impair_all(Filter::Kind("Token"), build_delay(10 * MILLISECOND)));
     cluster.run_for(2 * SECOND);
     let followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
@@ -123,21 +134,32 @@ fn at_most_a_sixth_of_the_replicas_leave_as_slow_hosts_at_once() {
     cluster.finish_run().assert_only_affected(&late_hosts);
 }
 
-/// A delay on every host makes none of them slow.
 #[test]
 fn follower_is_demoted_only_if_its_host_is_far_later_than_the_others() {
+    assert_only_a_later_follower_is_demoted(Filter::All);
+}
+
+/// Bug 670.
+#[test]
+#[should_panic(expected = "the follower was not demoted")]
+fn follower_is_demoted_only_if_its_links_are_far_later_than_the_others() {
+    assert_only_a_later_follower_is_demoted(LINK);
+}
+
+/// A delay on every host makes none of them slow.
+fn assert_only_a_later_follower_is_demoted(filter: Filter) {
     for is_every_host_late in [false, true] {
         let mut cluster = start_loaded_cluster(Simulation::new(build_replica_parameters()));
         let follower = cluster.sender.upstream;
         let late_hosts = if is_every_host_late { cluster.followers.clone() } else { vec![follower] };
-        cluster.impair_links(LinkRule::impair_inbound(&late_hosts, Filter::All, build_delay(10 * MILLISECOND)));
+        cluster.impair_links(LinkRule::impair_inbound(&late_hosts, filter, build_delay(10 * MILLISECOND)));
         cluster.run_for(2 * SECOND);
         let outcome = cluster.finish_run();
         let demotion = Event::Demotion { daemon: get_host_name(follower), reason: DemotionReason::Slow };
         if is_every_host_late {
             assert_stable_roles(&outcome);
         } else {
-            assert!(outcome.count_events(|event| *event == demotion) > 0);
+            assert!(outcome.count_events(|event| *event == demotion) > 0, "the follower was not demoted");
             outcome.assert_only_affected(&[follower]);
         }
     }
