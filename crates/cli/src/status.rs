@@ -42,7 +42,7 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     let name = escape_text(&status.name);
     let uptime = format_age(report.uptime_ms);
     let upstream = status.upstream.as_ref().map_or(String::new(), |name| format!(" of {}", escape_text(name)));
-    let suffix = match status.active_daemon_count.saturating_sub(status.active_host_count) {
+    let suffix = match status.active_non_voter_count {
         0 => String::new(),
         count => format!("; active non-voters: {count}"),
     };
@@ -55,7 +55,7 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         ("clients", report.client_count.to_string()),
         (
             "daemons",
-            format!("{} active, {} configured{suffix}", status.active_host_count, status.configured_daemon_count),
+            format!("{} active, {} configured{suffix}", status.count_active_hosts(), status.configured_daemon_count),
         ),
     ];
     if !status.failure_domain.is_empty() {

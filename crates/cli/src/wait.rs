@@ -57,7 +57,8 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     ensure!(status.state == State::Active, "the daemon's state is {}, expected active", VariantName(status.state));
     ensure!(report.faults.is_empty(), "the daemon cannot serve clients: {}", report.faults.join("; "));
     ensure!(active_count >= expected_count, "{active_count} daemons are active, expected {expected_count}");
-    let (host_count, expected_count) = (status.active_host_count, expected_count.min(status.configured_daemon_count));
+    let (host_count, expected_count) =
+        (status.count_active_hosts(), expected_count.min(status.configured_daemon_count));
     ensure!(host_count >= expected_count, "{host_count} listed hosts are active, expected {expected_count}");
     let retired_names = join_names(&status.retired_replicas);
     ensure!(retired_names.is_empty(), "these retired hosts are still replicas: {retired_names}");

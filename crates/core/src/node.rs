@@ -448,7 +448,7 @@ impl Node {
             replica_count: roles.len(),
             target_replica_count: compute_replica_count(&self.config).min(eligible_count),
             active_daemon_count,
-            active_host_count,
+            active_non_voter_count: active_daemon_count - active_host_count,
             configured_daemon_count: host_count,
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),

@@ -71,9 +71,9 @@ pub struct Status {
     /// What that is once the cluster has recovered from every failure, by this daemon's configuration.
     pub target_replica_count: usize,
     pub active_daemon_count: usize,
-    /// Those of the active daemons that the cluster's host list names.
+    /// Those of the active daemons that the cluster's host list lacks.
     #[serde(default)]
-    pub active_host_count: usize,
+    pub active_non_voter_count: usize,
     /// Length of the host list that the cluster uses for quorum.
     pub configured_daemon_count: usize,
     /// Whether that list equals this daemon's `hosts`.
@@ -92,6 +92,13 @@ pub struct Status {
     pub daemons: Vec<DaemonStatus>,
     /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.
     pub refusals: Vec<Refusal>,
+}
+
+impl Status {
+    /// Counts the active daemons that the cluster's host list names.
+    pub fn count_active_hosts(&self) -> usize {
+        self.active_daemon_count.saturating_sub(self.active_non_voter_count)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 
+use crate::admin::StatusReport;
 use crate::config::ClusterKey;
 use crate::envelope::Opener;
 use crate::survey::{Request, Response};
@@ -22,4 +23,10 @@ fn stored_survey_messages_decode() {
     let (requests, responses): (Vec<Request>, Vec<Response>) =
         serde_json::from_str(include_str!("../fixtures/surveys.json")).unwrap();
     assert_eq!((requests.len(), responses.len()), (5, 5), "one message of each topic");
+}
+
+#[test]
+fn stored_status_counts_its_active_host() {
+    let report: StatusReport = serde_json::from_str(include_str!("../fixtures/status.json")).unwrap();
+    assert_eq!(report.status.count_active_hosts(), 1);
 }

@@ -109,7 +109,7 @@ impl EventLoop {
             fault_count: self.maintenance.faults.len(),
             uptime_ms: self.get_uptime_ms(),
             active_daemon_count: status.active_daemon_count,
-            active_host_count: status.active_host_count,
+            active_host_count: status.count_active_hosts(),
             configured_daemon_count: status.configured_daemon_count,
             position: status.position,
             protocol_version: status.settings.protocol_version,

@@ -369,7 +369,7 @@ fn ring_is_complete_without_a_leaf_only_host() {
     simulation.wait_until("every daemon reports a complete ring of four", 10 * SECOND, |cluster| {
         (0..5)
             .map(|host| cluster.get_status(host))
-            .all(|status| (status.active_host_count, status.ring.len(), status.is_ring_complete) == (5, 4, true))
+            .all(|status| (status.count_active_hosts(), status.ring.len(), status.is_ring_complete) == (5, 4, true))
     });
 }
 
@@ -382,7 +382,7 @@ fn ring_is_uneven_until_a_returned_failure_domain_has_a_member() {
     simulation.cluster.heal_fault(fault);
     simulation.wait_until("the status allows the next step", 20 * SECOND, |cluster| {
         let status = cluster.get_status(0);
-        status.active_host_count == 15 && status.is_ring_complete && !status.is_ring_uneven
+        status.count_active_hosts() == 15 && status.is_ring_complete && !status.is_ring_uneven
     });
     let ring = simulation.cluster.list_ring_members();
     assert!((0..3).all(|domain| 2 * ring.iter().filter(|&host| host % 3 == domain).count() < ring.len()), "{ring:?}");

@@ -171,6 +171,24 @@ fn deliver_catch_up(fixture: &mut Fixture, readers: &mut [Reader], payload_bytes
 }
 
 #[test]
+#[should_panic(expected = "new events are exempt from receive_limit_bytes")]
+fn reader_that_connects_after_a_catch_up_is_evicted_at_its_limit() {
+    let mut fixture = create_fixture(MIB, 512 * MIB);
+    let mut earlier_readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    let daemon = fixture.clients.options.daemon_name.clone();
+    fixture.deliver_messages(&mut earlier_readers, 1000, 40_000);
+    fixture.run_iterations(Duration::ZERO);
+    report_suspension(&mut fixture, &daemon);
+    fixture.run_iterations(5 * SECOND);
+    fixture.deliver_messages(&mut earlier_readers, 1000, 40_000);
+    fixture.clients.handle_cluster_event(&Event::Resumption { daemon });
+    fixture.run_iterations(SECOND);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    fixture.deliver_messages(&mut readers, 1000, 4 * MIB);
+    assert!(!fixture.is_connected(&readers[0]), "new events are exempt from receive_limit_bytes");
+}
+
+#[test]
 fn catch_up_is_stored_once_and_evicts_only_the_readers_that_do_not_shrink_it() {
     for_each_variant(|transport, payload_bytes| {
         let mut fixture = create_fixture(MIB, 512 * MIB);
