@@ -148,6 +148,7 @@ impl Lifecycle {
         if participant.replica.get_member().is_some() && state.is_some_and(|state| !state.is_minority) && !can_depart {
             stop.requested_at = None;
         }
+        let is_last = state.is_some_and(|state| state.running_count == 0);
         if let Some(requested_at) = stop.requested_at {
             if let Some(progress_at) = replacement_progress_at {
                 return context.check_deadline(requested_at.max(progress_at) + context.config.settings.removal_timeout);
@@ -157,14 +158,12 @@ impl Lifecycle {
                 return context.check_deadline(requested_at + context.config.settings.removal_timeout);
             }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
-            let is_last = state.is_some_and(|state| state.running_count == 0);
             let timeout =
                 if is_last { context.get_duration(Timeouts::LAST_ITEM_WAIT) } else { get_short_timeout(context) };
             return !(self.is_available || is_handing_over) || context.check_deadline(requested_at + timeout);
         }
         stop.send_report(context, participant, is_drained);
-        let is_minority = state.is_some_and(|state| state.is_minority);
-        if is_drained && can_depart && (!is_minority || stop.check_payload_handover(context, participant)) {
+        if is_drained && can_depart && (is_last || stop.check_payload_handover(context, participant)) {
             if !std::mem::replace(&mut stop.has_requested_removal, true) {
                 self.clients.submit_stop();
             }

@@ -18,7 +18,7 @@ pub(crate) struct Handover {
     /// The position of the last change of the holders.
     changed_position: u64,
     round: u64,
-    /// The former holders that wait for the round.
+    /// The former holders that wait for the round, and the stopping daemons that keep the quorum for it.
     former_holders: DaemonSet,
     /// The replicas that have not confirmed it.
     unconfirmed: DaemonSet,
@@ -101,14 +101,40 @@ impl Sequencer {
         if handover.former_holders.is_empty() {
             handover.unconfirmed = DaemonSet::default();
         } else if handover.unconfirmed.is_empty() && self.has_enough_holders() {
-            let former_holders = std::mem::take(&mut self.replicas.handover.former_holders);
-            self.emit_handover_item(None, former_holders);
-            self.update_readiness();
+            self.release_former_holders();
         }
     }
 
+    /// Applies while the daemons in `stopping` are needed for the quorum. The copying needs that, so they all wait like
+    /// former holders. If they are a majority and no daemon could take a copy, none waits.
+    pub(super) fn share_handover(&mut self, stopping: &DaemonSet, is_minority: bool) {
+        if self.replicas.handover.former_holders.is_empty() {
+            return;
+        }
+        if !is_minority && self.count_eligible_daemons() == 0 {
+            self.replicas.handover.unconfirmed = DaemonSet::default();
+            return self.release_former_holders();
+        }
+        let handover = &mut self.replicas.handover;
+        let added: DaemonSet =
+            stopping.iterate_slots().filter(|&slot| !handover.former_holders.contains(slot)).collect();
+        added.iterate_slots().for_each(|slot| handover.former_holders.insert(slot));
+        let progress_count = handover.progress_count;
+        self.emit_handover_item(Some(progress_count), added);
+    }
+
+    fn release_former_holders(&mut self) {
+        let former_holders = std::mem::take(&mut self.replicas.handover.former_holders);
+        self.emit_handover_item(None, former_holders);
+        self.update_readiness();
+    }
+
+    fn count_eligible_daemons(&self) -> usize {
+        self.iterate_active_daemons().filter(|&(slot, _)| self.is_eligible(slot)).count()
+    }
+
     fn has_enough_holders(&self) -> bool {
-        let eligible_count = self.iterate_active_daemons().filter(|&(slot, _)| self.is_eligible(slot)).count();
+        let eligible_count = self.count_eligible_daemons();
         self.replicas.holders.iterate_slots().count() >= self.replicas.handover.copy_count.min(eligible_count).max(1)
     }
 

@@ -73,6 +73,9 @@ impl Sequencer {
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
         let state = StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority };
+        if ends_quorum {
+            self.share_handover(&self.stops.stopping.clone(), is_minority);
+        }
         if self.stops.state.is_none_or(|(previous, _)| previous != state) {
             self.emit_cluster_item_to(ClusterItem::Stop(state), self.stops.stopping.clone());
             self.stops.state = Some((state, self.position));

@@ -99,6 +99,42 @@ fn stop_of_all_followers_hands_the_payloads_over() {
     backlog.assert_delivery();
 }
 
+/// Stops a majority, and starts it once all have exited. The copying takes longer than such a stop otherwise does.
+fn restart_majority(includes_ring: bool) {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 1250);
+    let ReplicaCluster { ring, followers, leaves, .. } = &backlog.cluster;
+    let hosts = [&followers[..], &leaves[1..3], if includes_ring { &ring[..] } else { &leaves[3..6] }].concat();
+    let capacity = LinkCapacity { bytes_per_microsecond: 5, transmit_queue_bytes: 256 << 10 };
+    backlog.cluster.inject_fault(Fault::SlowLink(backlog.payload_hosts.clone(), capacity));
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.cluster.run_for(3 * SECOND);
+    backlog.cluster.heal_fault(backlog.pause);
+    backlog.wait_until_exited(&hosts);
+    backlog.cluster.heal_fault(stop);
+    backlog.assert_delivery();
+}
+
+#[test]
+fn restart_of_a_majority_hands_the_payloads_over() {
+    restart_majority(false);
+}
+
+#[test]
+fn restart_of_a_majority_with_every_replica_hands_the_payloads_over() {
+    restart_majority(true);
+}
+
+/// Only the paused recipient and the crashed sender get no signal.
+#[test]
+fn stop_of_a_cluster_waits_for_no_new_holder() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let absent_hosts = [backlog.recipient.host, backlog.cluster.sender.host];
+    let hosts = Vec::from_iter((0..24).filter(|host| !absent_hosts.contains(host)));
+    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    let wait = backlog.wait_until_exited(&hosts);
+    assert!(wait < 5 * SECOND, "wait = {wait:?}");
+}
+
 #[test]
 fn retired_holders_hand_their_payloads_over() {
     let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
