@@ -1,12 +1,31 @@
-# 802: a leaf with a slow uplink removes itself (open)
+# 802: a leaf with a slow uplink removed itself
 
 **Found by** an independent test of the core (a model), with `slow_uplink_removes_leaf`.
 
 **Symptom.** A `leaf_only` host with an uplink of 4 Mbit/s or less sends 1 MiB. The link carries over 5 MB in 10 s, nothing is delivered, and the daemon's clients get `daemon_removed`. Links of 7 Mbit/s and more held in 18 of 18 runs without loss.
 1f108d6 did not deliver the message within 40 s either, but its clients stayed connected. The notice came with the fix of 409.
 
-**Cause,** from reading the code. The sender repeats data that is still in the link's queue. The leaf is suspended and moved, and each new upstream starts the message again. `RecordStallDetector` counts only accepted records as progress.
+**Cause,** from traces in the simulator.
 
-**Fix.** None was tried for it, and the retransmission window of [415](bug-415-large-message-on-slow-links.md) is not enough. On b316056 the script held in 2 of 3 runs, in 0 of 3 with a queue of 64 kB, and in 0 of 3 at 2 Mbit/s. Eight of these runs had one or two cores.
+1. Such a link spaces datagrams further apart than the upstream's reorder delay. The upstream therefore requested all data in flight after each datagram, and the leaf repeated it into the same queue. Its own timer added several full segments for each acknowledgement.
+2. The leaf's acknowledgements waited in that queue, so it was suspended and moved. Each new upstream got the message from its start, in a new burst of 64 KiB, which caused the next move.
+3. `RecordStallDetector` counted only accepted records, and with followers none is accepted before the whole message has arrived.
 
-**Test.** `open_bugs::leaf_with_a_slow_uplink_sends_a_large_message`, an expected failure, which 8 of 8 seeds show. With the default timeouts, the simulator's slowest link does not show it, even with 10% loss.
+**Fix.** It applies only to a leaf's uplink.
+
+| Rule | Cause |
+| --- | --- |
+| A request marks a range that no later byte has overtaken. For over two segments, the leaf answers that, and its own timeout, with only the last byte. A gap before that byte is a loss | 1 |
+| An acknowledgement of less than the probed data keeps the timer's backoff. On a queueing path, a gap is not repeated while acknowledgements advance | 1 |
+| A round trip of 50 ms above the shortest halves the congestion window. A new uplink starts with the least one if the last had 8 KiB in flight | 2 |
+| A suspended leaf asks for no other upstream while the present one receives a large request | 2 |
+| Bytes of the oldest request that no upstream had acknowledged before count as progress | 3 |
+
+The retransmission window of [415](bug-415-large-message-on-slow-links.md) was not enough: on b316056 the script held in 2 of 9 runs. The first rule alone left most simulated runs at 2 Mbit/s with a notice.
+
+**Cost.** The loss of the last three or more segments that a leaf has sent takes one more round trip to repair. A leaf whose upstream answers 50 ms late sends with a smaller window.
+
+**Test.** `slow_links::leaf_with_a_slow_uplink_sends_a_large_message`, which was an expected failure, and `slow_upload_outlasts_removal_timeout_and_repeats_little`.
+With the timeouts scaled so that the link acts as one of 2, 1 or 0.67 Mbit/s, and queues of 16, 64 and 256 KiB, all 108 runs held. With the larger queues, the upload takes at most 1.2 times the link's minimum.
+
+**Limit.** At 0.5 Mbit/s, 2 of 12 runs with a queue of 16 KiB still ended with a notice, and none of 24 with a larger one. A move to another upstream still restarts the upload.

@@ -183,7 +183,11 @@ impl Participant {
         if !self.is_admitted() {
             context.output.report_event(Event::Admission { generation: self.generation });
         }
-        self.uplink = Some(Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number));
+        let mut uplink = Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number);
+        if let Some(previous) = &self.uplink {
+            uplink.sender.inherit_congestion_window(&previous.sender);
+        }
+        self.uplink = Some(uplink);
         (self.is_uplink_local, self.is_reported_suspended) = (is_local, false);
         if !is_local {
             self.replica.handle_attachment(context, number);
@@ -403,6 +407,7 @@ impl Participant {
             }
             uplink.send_data(context);
             uplink.poll_timers(context);
+            self.record_stall.record_upload(context.now, clients.origin.measure_upload(uplink));
         }
         let is_served = self.has_quorum()
             && !self.is_uplink_local
@@ -494,8 +499,8 @@ impl Participant {
         let is_stalled = self.uplink.as_ref().is_some_and(|uplink| {
             uplink.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::MAX_STREAM_GAP_AGE)
         });
-        if !self.delivery.is_suspended
-            && !self.is_reported_suspended
+        let is_suspended = self.delivery.is_suspended || self.is_reported_suspended;
+        if (!is_suspended || self.record_stall.is_upload_advancing(context))
             && !is_stalled
             && !context.check_deadline(self.heard_at + context.get_duration(Timeouts::UPSTREAM_SILENCE))
         {

@@ -226,7 +226,8 @@ impl Channel {
     }
 
     fn handle_timeout(&mut self, context: &mut Context) {
-        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip);
+        let is_from_leaf = self.kind == Kind::StreamDown;
+        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip, is_from_leaf);
         if !missing_ranges.is_empty() {
             let has_reordering = std::mem::take(&mut self.receiver.has_reordering);
             let body_kind = if has_reordering { ChannelBody::ReorderedRanges } else { ChannelBody::MissingRanges };

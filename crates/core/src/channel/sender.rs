@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
 
-use super::receiver::Receiver;
+use super::receiver::{OPEN_END, Receiver};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, MissingRange};
@@ -21,12 +21,19 @@ const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 /// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
 const MAX_QUEUEING_PROBE_BYTES: u64 = 2 << 10;
+/// A leaf repeats a longer tail of its data only once the last byte has overtaken it, which shows a loss. See
+/// `journal/bug-802-slow-uplink-removes-leaf.md`.
+const MAX_REPEATED_TAIL_SEGMENT_COUNT: u64 = 2;
 
 const _: () = {
     assert!(super::MAX_UNACKED_BYTES < MIN_CONGESTION_WINDOW_BYTES, "a full window must cause an acknowledgement");
     assert!(MIN_WINDOW_OPENING_BYTES <= MIN_CONGESTION_WINDOW_BYTES, "an empty window must admit data");
     assert!(MAX_CONGESTION_WINDOW_BYTES <= super::receiver::MAX_AHEAD_BYTES, "the receiver must accept a full window");
 };
+
+fn is_long_tail(range: &Range<u64>, segment_bytes: usize) -> bool {
+    range.end - range.start > MAX_REPEATED_TAIL_SEGMENT_COUNT * segment_bytes as u64
+}
 
 /// Offsets satisfy `consumed_offset <= acked_offset <= sent_offset <= get_end_offset()`.
 pub(crate) struct Sender {
@@ -39,6 +46,8 @@ pub(crate) struct Sender {
     is_inelastic: bool,
     /// Whether the data is a snapshot, whose first transmission alone can fill the link's queue.
     is_transfer: bool,
+    /// Whether the data is a leaf's records.
+    is_uplink: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -63,6 +72,9 @@ pub(crate) struct Sender {
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
     timeout_count: u32,
+    /// On an uplink, `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
+    /// slow, and keeps the backoff.
+    probed_offset: Option<u64>,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
     /// When such a request last reported no reordering.
@@ -83,6 +95,7 @@ impl Sender {
             is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
             is_inelastic: kind == Kind::FeedDown,
             is_transfer: kind == Kind::TransferDown,
+            is_uplink: kind == Kind::StreamUp,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -98,11 +111,19 @@ impl Sender {
             peer_ack_delay: Duration::ZERO,
             timeout_at: Time::NEVER,
             timeout_count: 0,
+            probed_offset: None,
             loss_reported_at: None,
             lost_at: None,
             retransmitted_offsets: 0..0,
             retransmitted_at: Time(0),
             advanced_at: Time(0),
+        }
+    }
+
+    /// Starts with the least congestion window if a large part of that of `previous` can still be in the link's queue.
+    pub fn inherit_congestion_window(&mut self, previous: &Self) {
+        if previous.sent_offset - previous.acked_offset >= MIN_CONGESTION_WINDOW_BYTES / 2 {
+            self.congestion_window_bytes = MIN_CONGESTION_WINDOW_BYTES;
         }
     }
 
@@ -176,9 +197,10 @@ impl Sender {
         if received_offset <= self.acked_offset && consumed_offset <= self.consumed_offset {
             return Ok(());
         }
+        let was_window_full = self.queue.get_size() as u64 > self.congestion_window_bytes;
         if received_offset > self.acked_offset {
             let acked_bytes = received_offset - self.acked_offset;
-            if self.queue.get_size() as u64 > self.congestion_window_bytes {
+            if was_window_full {
                 let max_bytes = if self.is_queueing && !self.is_inelastic {
                     QUEUEING_CONGESTION_WINDOW_BYTES
                 } else {
@@ -194,11 +216,20 @@ impl Sender {
             if self.is_transfer {
                 context.record_queue_delay(context.now - sent_at);
             }
+            // The leaf's acknowledgements wait in the same queue, and a long one would get it moved.
+            let max_delay =
+                self.round_trip.get_min() + self.peer_ack_delay + context.get_duration(Timeouts::NORMAL_LAG);
+            if self.is_uplink && context.now - sent_at > max_delay && was_window_full {
+                self.halve_congestion_window();
+            }
             self.is_queueing =
                 context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
-        self.timeout_count = 0;
+        self.probed_offset.take_if(|offset| *offset <= self.acked_offset);
+        if self.probed_offset.is_none() {
+            self.timeout_count = 0;
+        }
         self.restart_timer(context);
         Ok(())
     }
@@ -244,9 +275,13 @@ impl Sender {
         }
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
+        self.probed_offset = self.is_uplink.then_some(self.sent_offset);
         self.restart_timer(context);
-        let probe_bytes =
-            (segment_bytes as u64).min(if self.is_queueing { MAX_QUEUEING_PROBE_BYTES } else { u64::MAX });
+        let probe_bytes = match () {
+            _ if self.is_uplink && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) => 1,
+            _ if self.is_queueing => MAX_QUEUEING_PROBE_BYTES.min(segment_bytes as u64),
+            _ => segment_bytes as u64,
+        };
         Some(self.sent_offset.saturating_sub(probe_bytes).max(self.acked_offset)..self.sent_offset)
     }
 
@@ -260,7 +295,8 @@ impl Sender {
     ) -> Vec<Range<u64>> {
         // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
         // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
-        if let Some((batch, sent_at)) = self.timed_batch.take().filter(|_| self.round_trip.has_sample()) {
+        let timed_batch = self.timed_batch.take();
+        if let Some((batch, sent_at)) = timed_batch.clone().filter(|_| self.round_trip.has_sample() || self.is_uplink) {
             let (delay, min_round_trip) = (context.now - sent_at, self.round_trip.get_min());
             if delay > 2 * min_round_trip + context.get_duration(Timeouts::QUEUED_REQUEST_DELAY) {
                 self.is_queueing = true;
@@ -284,6 +320,12 @@ impl Sender {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
             self.halve_congestion_window();
         }
+        let has_open_end = ranges.last().is_some_and(|range| range.end == OPEN_END);
+        let tail = selected
+            .pop_if(|range| has_open_end && range.end == self.sent_offset && is_long_tail(range, segment_bytes));
+        if tail.is_some() && selected.is_empty() {
+            self.timed_batch = timed_batch;
+        }
         match selected.first() {
             Some(first) if first.start < self.retransmitted_offsets.end => {
                 self.limit_repetitions(context, &mut selected, segment_bytes)
@@ -303,6 +345,8 @@ impl Sender {
         if let Some(end_offset) = selected.iter().map(|range| range.end).max() {
             self.retransmitted_offsets = self.acked_offset..end_offset.max(self.retransmitted_offsets.end);
         }
+        // The last byte follows the tail through any queue, so a gap before it is a loss.
+        selected.extend(tail.map(|tail| tail.end - 1..tail.end));
         selected
     }
 
@@ -316,7 +360,8 @@ impl Sender {
         let stall_time = context.now - self.advanced_at;
         let interval =
             self.round_trip.get_mean().max(stall_time / 2).min(context.get_duration(Timeouts::MAX_REPETITION_INTERVAL));
-        let is_due = context.now - self.retransmitted_at >= interval;
+        // On a slow uplink, the earlier retransmission is still arriving while the acknowledgements advance.
+        let is_due = context.now - self.retransmitted_at >= interval && (!self.is_uplink || stall_time >= interval);
         let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
         if is_due {
             self.retransmitted_at = context.now;

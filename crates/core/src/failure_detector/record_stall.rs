@@ -1,17 +1,24 @@
 //! An origin's rule for records that never reach the sequencer, as on a path that drops full datagrams.
 //!
 //! Such a daemon is suspended, but still acknowledges its stream, so the cluster sees progress and never removes it.
+//! An upstream passes a large message on only once it has all of it, so a slow upload counts as progress too.
 
 use crate::Time;
 use crate::context::Context;
 use crate::dynamic_settings::SettingsProposal;
 use crate::replica::compute_lease_limit;
+use crate::submission::UploadProgress;
+use crate::timeouts::Timeouts;
 
 #[derive(Default)]
 pub(crate) struct RecordStallDetector {
     /// The `origin_seq` of the first record that the sequencer is not known to have accepted.
     next_origin_seq: u64,
     stalled_since: Option<Time>,
+    /// The last progress with the present upstream, and when it was made.
+    upload: Option<(UploadProgress, Time)>,
+    /// The most with any upstream. Each starts at the first byte, so less could repeat indefinitely.
+    max_upload: Option<UploadProgress>,
 }
 
 impl RecordStallDetector {
@@ -20,6 +27,20 @@ impl RecordStallDetector {
         if next_origin_seq > self.next_origin_seq {
             (self.next_origin_seq, self.stalled_since) = (next_origin_seq, None);
         }
+    }
+
+    pub fn record_upload(&mut self, now: Time, progress: Option<UploadProgress>) {
+        if progress != self.upload.map(|(progress, _)| progress) {
+            self.upload = progress.map(|progress| (progress, now));
+        }
+        if progress > self.max_upload {
+            (self.max_upload, self.stalled_since) = (progress, None);
+        }
+    }
+
+    /// Whether the upstream is receiving a request, which another upstream would need again from its start.
+    pub fn is_upload_advancing(&self, context: &Context) -> bool {
+        self.upload.is_some_and(|(_, time)| context.now - time < context.get_duration(Timeouts::MAX_SILENCE_LIMIT))
     }
 
     /// Returns whether a working cluster has accepted none of the records before `end_seq` for `removal_timeout`, since

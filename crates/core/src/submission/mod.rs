@@ -10,3 +10,4 @@ mod work_window;
 
 pub(crate) use clients::Clients;
 pub use clients::{ConnectError, JoinError};
+pub(crate) use origin::UploadProgress;

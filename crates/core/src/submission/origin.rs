@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::frame::{peek_frame, split_frame};
+use ordercast_wire::frame::{HEADER_BYTES, peek_frame, split_frame};
 
 use crate::Time;
 use crate::channel::Channel;
@@ -14,10 +14,17 @@ use crate::descriptor::PayloadId;
 use crate::record::{INCARNATION_OFFSET, MAX_BODY_BYTES, RecordType, split_origin_record, write_origin_record};
 use crate::retained_messages::RetainedMessages;
 use crate::rollback::Watermark;
-use crate::routing::Route;
+use crate::routing::{Route, iterate_frames};
 
 /// The capacity that `Origin::checksums` keeps after a burst.
 const MAX_IDLE_CHECKSUM_COUNT: usize = 1024;
+
+/// How much of the oldest unconfirmed request an upstream has received. A later request compares as greater.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) struct UploadProgress {
+    first_seq: u64,
+    received_bytes: usize,
+}
 
 pub(crate) struct Origin {
     records: ByteQueue,
@@ -37,6 +44,10 @@ pub(crate) struct Origin {
     pub retained: RetainedMessages,
     /// The position of the item that is being handled.
     pub position: u64,
+}
+
+fn is_request_end(record_type: RecordType) -> bool {
+    !record_type.is_fragment() && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal)
 }
 
 /// Appends the body of `record` to the `body` of its fragments, and returns the result if that is an agreed message.
@@ -87,7 +98,7 @@ impl Origin {
             write_origin_record(self.records.get_tail(), record_type, self.next_seq, previous_checksum, parts);
         self.checksums.push_back(checksum);
         self.next_seq += 1;
-        if !record_type.is_fragment() && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal) {
+        if is_request_end(record_type) {
             self.requests_end_seq = self.next_seq;
         }
         self.next_seq - 1
@@ -158,6 +169,21 @@ impl Origin {
             self.creation_times.pop_front();
         }
         self.creation_times.front().map_or(Duration::ZERO, |&(_, created_at)| context.now - created_at)
+    }
+
+    /// Returns `None` unless the peer of `uplink` has acknowledged a part of the oldest request, and that is large.
+    pub fn measure_upload(&self, uplink: &Channel) -> Option<UploadProgress> {
+        let unacked_bytes = (uplink.sender.get_end_offset() - uplink.sender.acked_offset) as usize;
+        let received_bytes = self.submitted_bytes.checked_sub(unacked_bytes).filter(|&bytes| bytes > 0)?;
+        let mut end_offset = 0;
+        for (record_type, fields) in iterate_frames(self.records.get_bytes()) {
+            end_offset += HEADER_BYTES + fields.len();
+            if RecordType::decode(record_type).is_ok_and(is_request_end) {
+                break;
+            }
+        }
+        let is_incomplete = end_offset > MAX_BODY_BYTES && received_bytes < end_offset;
+        is_incomplete.then_some(UploadProgress { first_seq: self.first_seq, received_bytes })
     }
 
     /// Starts again from the first record, for a new upstream or after a loss of the quorum.

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::status::Role;
-use ordercast_sim::{Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern, WorkloadParameters};
-use ordercast_wire::request::Service;
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, WorkloadParameters};
 
 use crate::quorum_lease::send_periodically;
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
@@ -147,26 +146,5 @@ fn lossy_leaf_is_suspended_within_1_s_with_any_seed() {
         loaded.simulation.wait_until("the leaf is suspended", SECOND, |cluster| {
             cluster.get_status(loaded.ring[0]).active_daemon_count < 18
         });
-    }
-}
-
-/// Bug 802. The simulator's slowest link has 8 Mbit/s. With a quarter of the default timeouts, that equals 2 Mbit/s.
-#[test]
-#[should_panic(expected = "the leaf's message is not ordered")]
-fn leaf_with_a_slow_uplink_sends_a_large_message() {
-    let mut parameters = build_ring_parameters(5, 3);
-    parameters.settings.suspicion_timeout /= 4;
-    parameters.settings.removal_timeout /= 4;
-    for mut loaded in start_clusters(parameters) {
-        loaded.simulation.get_workload_mut().mean_interval = 20 * MILLISECOND;
-        let (leaf, cluster) = (loaded.leaves[0], &mut loaded.simulation.cluster);
-        let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64 << 10 };
-        cluster.inject_fault(Fault::SlowLink(vec![leaf], capacity));
-        let sender = cluster.connect_client(leaf, "sender").unwrap();
-        assert!(cluster.send_message(sender, Service::Agreed, &["empty"], 1 << 20));
-        loaded.simulation.run_for(12 * SECOND);
-        let cluster = &loaded.simulation.cluster;
-        let is_ordered = cluster.is_open(sender) && cluster.get_unconfirmed_count(sender) == 0;
-        assert!(is_ordered, "the leaf's message is not ordered");
     }
 }

@@ -1,6 +1,6 @@
 //! Links that lose nothing, but are long or busy.
 
-use ordercast_core::status::{Event, ReformationReason, SuspensionReason};
+use ordercast_core::status::{Event, ReformationReason, Role, SuspensionReason};
 use ordercast_sim::{
     Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
     parse_host_name,
@@ -267,4 +267,42 @@ fn large_message_is_ordered_on_slow_links() {
         println!("seed = {seed}: ordered after {duration:.1?}");
         simulation.finish_run();
     }
+}
+
+/// Returns the bytes that a leaf has put on its link for a message of 1 MiB, with and without followers. The simulator's
+/// slowest link has 8 Mbit/s. With the default timeouts divided by `time_divisor`, it acts as one that is so many times slower.
+fn send_over_slow_uplink(time_divisor: u32, transmit_queue_bytes: u64) -> Vec<u64> {
+    let send_message = |seed| {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(7, 3) };
+        parameters.tuning.replica_count = Some(if seed % 2 == 0 { 3 } else { 6 });
+        parameters.settings.suspicion_timeout /= time_divisor;
+        parameters.settings.removal_timeout /= time_divisor;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        loaded.simulation.get_workload_mut().mean_interval = 20 * MILLISECOND;
+        let cluster = &mut loaded.simulation.cluster;
+        let leaf = cluster.list_hosts_with_role(Role::Leaf)[0];
+        let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes };
+        cluster.inject_fault(Fault::SlowLink(vec![leaf], capacity));
+        let (sender, initial_usage) = (cluster.connect_client(leaf, "sender").unwrap(), cluster.get_link_usage(leaf));
+        assert!(cluster.send_message(sender, Service::Agreed, &["empty"], 1 << 20));
+        let has_ended = |cluster: &Cluster| !cluster.is_open(sender) || cluster.get_unconfirmed_count(sender) == 0;
+        loaded.simulation.wait_until("the leaf's message is ordered", 12 * SECOND, has_ended);
+        assert!(loaded.simulation.cluster.is_open(sender), "the sender has a notice with seed {seed}");
+        loaded.simulation.cluster.get_link_usage(leaf).sent_bytes - initial_usage.sent_bytes
+    };
+    (0..8).map(send_message).collect()
+}
+
+#[test]
+fn leaf_with_a_slow_uplink_sends_a_large_message() {
+    for transmit_queue_bytes in [16 << 10, 64 << 10] {
+        send_over_slow_uplink(4, transmit_queue_bytes);
+    }
+}
+
+/// At 0.5 Mbit/s, the upload takes almost twice `removal_timeout`.
+#[test]
+fn slow_upload_outlasts_removal_timeout_and_repeats_little() {
+    let sent_bytes = send_over_slow_uplink(16, 256 << 10);
+    assert!(sent_bytes.iter().all(|&byte_count| byte_count < 5 << 18), "sent_bytes = {sent_bytes:?}");
 }
