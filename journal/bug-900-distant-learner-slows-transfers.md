@@ -1,6 +1,6 @@
-# 900: one distant learner slows the transfers to the others
+# 900: one distant learner slowed the transfers to the others
 
-**Open.** It is a cost of the fix of [415](bug-415-large-message-on-slow-links.md). No fix was built.
+It was partly a cost of the fix of [415](bug-415-large-message-on-slow-links.md).
 
 **Found by** an independent test of that fix (a model), with the script `slow_learner_delays_ring_refill`.
 
@@ -8,6 +8,10 @@
 
 **Cause,** from reading. A transfer's whole round trip counts as a queue on the leader's link, so all transfers share 16 KiB in flight, which the distant learner holds.
 
-**Why the fix stays.** 415 stalled the whole cluster, and this delay exceeds `suspicion_timeout`. Subtracting the least round trip would miss a queue that the transfer's first batch meets.
+**Fix.** The token shares the leader's queue. So a transfer's round trip counts as that queue only if the token timeout has grown beyond 200 ms, or in a ring of one. Subtracting the least round trip would miss a queue that the transfer's first batch meets.
 
-**Test.** The expected failure `ring_handover::distant_learner_does_not_delay_the_transfer_to_another`, which passes with a delay of 1 ms. It delays only the snapshot: with every datagram delayed, the simulated host got no transfer.
+That alone did not pass the test, because no further learner starts while the groups are exported to the distant one. The fix of [901](bug-901-distant-learner-blocks-followers.md) ends that transfer after 1 s.
+
+**Limit.** A ring of one still takes a distant learner's delay for its own queue.
+
+**Test.** `ring_handover::distant_learner_does_not_delay_the_transfer_to_another`, which was an expected failure. It delays only the snapshot: with every datagram delayed, the simulated host got no transfer.

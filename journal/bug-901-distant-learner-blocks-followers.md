@@ -1,6 +1,4 @@
-# 901: one distant learner blocks all promotions to follower for 30 s
-
-**Open.** No fix was built. 1f108d6 has it too.
+# 901: one distant learner blocked all promotions to follower for 30 s
 
 **Found by** an independent test of the core (a model), with the script `distant_host_blocks_followers`.
 
@@ -8,4 +6,9 @@
 
 **Cause,** from reading. That learner is never ready, because its delay exceeds half a token timeout. Its transfer expires after 3 × `removal_timeout`, and no other follower's starts meanwhile.
 
-**Test.** The expected failure `ring_handover::distant_learner_does_not_block_the_promotion_of_other_followers`, which passes with a delay of 1 ms.
+**Fix.** The leader abandons a transfer that is 1 s old if its shortest round trip exceeds that limit and another leaf could be promoted. That applies to learners for the ring too.
+It does not while the leader's own queue can explain the delay, as in [900](bug-900-distant-learner-slows-transfers.md).
+
+**Cost.** The distant host still never becomes a replica, and gets a further snapshot after each such interruption.
+
+**Test.** `ring_handover::distant_learner_does_not_block_the_promotion_of_other_followers`, which was an expected failure.

@@ -44,8 +44,8 @@ pub(crate) struct Sender {
     is_one_of_many: bool,
     /// Whether the rate of the data is given, so that a small window would only turn a delay into a growing lag.
     is_inelastic: bool,
-    /// Whether the data is a snapshot, whose first transmission alone can fill the link's queue.
-    is_transfer: bool,
+    /// Whether a long round trip counts as a queue on this daemon's link. A snapshot's first transmission alone can fill that.
+    pub reports_queue_delay: bool,
     /// Whether the data is a leaf's records.
     is_uplink: bool,
     /// The peer has processed everything before this offset.
@@ -94,7 +94,7 @@ impl Sender {
             window_bytes,
             is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
             is_inelastic: kind == Kind::FeedDown,
-            is_transfer: kind == Kind::TransferDown,
+            reports_queue_delay: false,
             is_uplink: kind == Kind::StreamUp,
             consumed_offset: 0,
             acked_offset: 0,
@@ -213,7 +213,7 @@ impl Sender {
         }
         if let Some((_, sent_at)) = self.timed_batch.take_if(|(batch, _)| batch.end <= received_offset) {
             self.record_round_trip(context, context.now - sent_at);
-            if self.is_transfer {
+            if self.reports_queue_delay {
                 context.record_queue_delay(context.now - sent_at);
             }
             // The leaf's acknowledgements wait in the same queue, and a long one would get it moved.

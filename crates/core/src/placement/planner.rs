@@ -151,7 +151,7 @@ impl Planner {
         upstream: &mut Upstream,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
-        self.poll_transfers(context, ring, upstream);
+        self.poll_transfers(context, ring, upstream, circulation);
         let sequencer = &upstream.replicated.sequencer;
         let interval = context.get_duration(Timeouts::PLAN_INTERVAL);
         // The summary shows that every member of this epoch has caught up and passed the token.
@@ -197,7 +197,8 @@ impl Planner {
         members.retain(|&peer| Some(peer) != faulty);
         let is_committing = self.check_commit_progress(context, ring, circulation);
         let min_member_count = get_min_member_count(&context.config.settings, ring.get_member_count(), is_committing);
-        self.drop_failed_transfers(context, ring, sequencer);
+        let max_lag = circulation.get_token_timeout(context) / 2;
+        self.drop_failed_transfers(context, ring, sequencer, max_lag);
         if self.is_adding_followers {
             if members.len() == ring.get_member_count() && !self.transfers.is_empty() {
                 self.request_followers(context, upstream, circulation);
@@ -244,7 +245,6 @@ impl Planner {
         }
         let sequencer = &upstream.replicated.sequencer;
         let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
-        let max_lag = circulation.get_token_timeout(context) / 2;
         // One reformation then replaces the slow member, unless the transfer takes long.
         let is_waiting = |since| context.now - since < context.get_duration(Timeouts::REPLACEMENT_WAIT);
         let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
@@ -371,13 +371,22 @@ impl Planner {
         }
     }
 
-    fn poll_transfers(&mut self, context: &mut Context, ring: &Ring, upstream: &mut Upstream) {
+    fn poll_transfers(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        upstream: &mut Upstream,
+        circulation: &Circulation,
+    ) {
         if upstream.replicated.sequencer.is_exporting() {
             self.snapshot_bytes += poll_export(context, ring, upstream, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
         let max_bytes = if context.is_retransmission_limited() { LIMITED_IN_FLIGHT_BYTES } else { MAX_IN_FLIGHT_BYTES };
         for transfer in &mut self.transfers {
+            // The token shares the queue, so a longer delay than its timeout is that of the learner's path.
+            transfer.channel.sender.reports_queue_delay = ring.get_member_count() == 1
+                || circulation.get_token_timeout(context) > context.get_duration(Timeouts::LONG_QUEUE_DELAY);
             let previous_bytes = transfer.get_in_flight_bytes();
             transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < max_bytes);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
@@ -415,8 +424,15 @@ impl Planner {
                 .is_some_and(|since| context.now - since > context.config.settings.removal_timeout / 2)
     }
 
-    fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer) {
+    fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer, max_lag: Duration) {
         let (now, accepts_leaf_only) = (context.now, self.accepts_leaf_only(context, ring, sequencer));
+        let is_waiting = |(slot, daemon): (Slot, &Daemon)| {
+            sequencer.is_promotable_leaf(slot)
+                && self.demotions.can_promote(context, slot, daemon)
+                && self.transfers.iter().all(|transfer| transfer.slot != slot)
+        };
+        let is_blocking = self.transfers.iter().any(|transfer| transfer.is_too_distant(context, max_lag))
+            && sequencer.iterate_daemons().any(is_waiting);
         self.transfers.retain(|transfer| {
             let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
             if !sequencer.can_have_role(slot, accepts_leaf_only)
@@ -426,7 +442,8 @@ impl Planner {
             }
             let has_expired = now - transfer.progress_at.unwrap_or(transfer.started_at)
                 > 3 * context.config.settings.removal_timeout
-                || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG);
+                || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG)
+                || (is_blocking && transfer.is_too_distant(context, max_lag));
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
             let is_unreachable = transfer.get_silence(now) > context.get_duration(Timeouts::MAX_LEARNER_SILENCE);

@@ -175,6 +175,13 @@ impl Transfer {
         self.checkpoint_delay.is_some_and(|delay| delay.max(self.get_lag(now)) <= max_lag)
     }
 
+    /// Whether the learner's path alone has long been too slow for it to be ready within `max_lag`.
+    pub fn is_too_distant(&self, context: &Context, max_lag: Duration) -> bool {
+        !self.channel.sender.reports_queue_delay
+            && self.channel.sender.round_trip.get_min() > max_lag
+            && context.now - self.started_at > context.get_duration(Timeouts::MAX_LEARNER_SILENCE)
+    }
+
     pub fn get_in_flight_bytes(&self) -> u64 {
         self.channel.sender.sent_offset - self.channel.sender.acked_offset
     }

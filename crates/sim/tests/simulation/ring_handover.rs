@@ -467,9 +467,7 @@ fn restart_beside_distant_host(
     simulation.wait_until("the healthy host regains its role", 2 * SECOND, has_role);
 }
 
-/// Bug 900.
 #[test]
-#[should_panic(expected = "the healthy host regains its role")]
 fn distant_learner_does_not_delay_the_transfer_to_another() {
     let mut parameters = build_parameters(5);
     parameters.tuning.max_membership_count = 50_000;
@@ -480,9 +478,7 @@ fn distant_learner_does_not_delay_the_transfer_to_another() {
     restart_beside_distant_host(&mut simulation, [ring[3], ring[4]], 230 * MILLISECOND, Role::RingMember);
 }
 
-/// Bug 901.
 #[test]
-#[should_panic(expected = "the healthy host regains its role")]
 fn distant_learner_does_not_block_the_promotion_of_other_followers() {
     let mut parameters = build_ring_parameters(9, 3);
     parameters.tuning.replica_count = Some(9);
