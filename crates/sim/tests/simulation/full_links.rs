@@ -58,7 +58,11 @@ impl LoadedCluster {
     /// Starts 3,000 sends per second, on a ring of 5 with 8 followers and 14 leaves. Returns it with each host's
     /// transmit rate in bytes per microsecond.
     fn start_with_followers() -> (Self, Vec<u64>) {
-        let mut parameters = build_fast_parameters(27);
+        Self::start_in_failure_domains(0)
+    }
+
+    fn start_in_failure_domains(failure_domain_count: usize) -> (Self, Vec<u64>) {
+        let mut parameters = Parameters { failure_domain_count, ..build_fast_parameters(27) };
         (parameters.settings.ring_size, parameters.settings.commit_copies) = (5, 3);
         parameters.tuning.replica_count = Some(13);
         let mut loaded = Self::start_with_groups(parameters, 2);
@@ -311,21 +315,48 @@ fn link_that_stays_slow_causes_no_further_move_or_refusal() {
 #[test]
 fn quorum_that_depends_on_moved_leaves_does_not_wait() {
     let mut loaded = LoadedCluster::start_on_fast_links();
+    let (slow_member, leaves) = (loaded.ring[4], loaded.leaves.clone());
+    assert_moved_leaves_count_at_once(&mut loaded, (slow_member, SLOW_LINK), leaves);
+    loaded.finish_run();
+}
+
+#[test]
+fn quorum_that_depends_on_the_moved_leaves_of_a_follower_does_not_wait() {
+    let (mut loaded, rates) = LoadedCluster::start_with_followers();
+    let [followers, leaves] =
+        [Role::Replica, Role::Leaf].map(|role| loaded.simulation.cluster.list_hosts_with_role(role));
     let upstreams = loaded.list_upstreams();
-    loaded.slow_down_members(&[4], SLOW_LINK);
+    let serving_followers = followers.iter().copied().filter(|&host| upstreams.contains(&Some(host)));
+    let slow_follower = serving_followers.max_by_key(|&host| rates[host]).unwrap();
+    let other_hosts = leaves.into_iter().chain(followers).filter(|&host| host != slow_follower).collect();
+    assert_moved_leaves_count_at_once(
+        &mut loaded,
+        (slow_follower, build_halved_link(rates[slow_follower], 70)),
+        other_hosts,
+    );
+    loaded.finish_run();
+}
+
+/// Once a leaf has left `slow_host`, it crashes the largest minority among the `candidates` that had other upstreams.
+fn assert_moved_leaves_count_at_once(
+    loaded: &mut LoadedCluster,
+    (slow_host, capacity): (HostIndex, LinkCapacity),
+    mut candidates: Vec<HostIndex>,
+) {
+    let (upstreams, host_count) = (loaded.list_upstreams(), loaded.simulation.cluster.parameters.host_count);
+    candidates.retain(|&host| loaded.simulation.cluster.get_upstream(host) != Some(slow_host));
+    loaded.simulation.cluster.inject_fault(Fault::SlowLink(vec![slow_host], capacity));
     while loaded.list_upstreams() == upstreams {
         assert!(loaded.simulation.cluster.get_time() < Time(0) + 5 * SECOND, "no leaf has moved");
         loaded.simulation.run_for(MILLISECOND);
     }
     loaded.set_send_rate(100);
     loaded.simulation.cluster.heal_all_faults();
-    // The 41 hosts that remain are a majority only with the moved leaves.
-    let other_leaves = loaded.leaves.iter().zip(upstreams).filter(|(_, upstream)| *upstream != Some(loaded.ring[4]));
-    let crashed_leaves = other_leaves.map(|(&leaf, _)| leaf).take(HOST_COUNT / 2).collect();
-    loaded.simulation.cluster.inject_fault(Fault::Crash(crashed_leaves));
+    // The hosts that remain are a majority only with the moved leaves.
+    loaded.simulation.cluster.inject_fault(Fault::Crash(candidates[..host_count / 2].to_vec()));
     let member = loaded.ring[0];
     loaded.simulation.wait_until("the crashed leaves are suspended", SECOND, |cluster| {
-        cluster.get_status(member).active_daemon_count == HOST_COUNT / 2 + 1
+        cluster.get_status(member).active_daemon_count == host_count / 2 + 1
     });
     loaded.simulation.run_for(50 * MILLISECOND);
     let cluster = &mut loaded.simulation.cluster;
@@ -333,7 +364,6 @@ fn quorum_that_depends_on_moved_leaves_does_not_wait() {
     cluster.leave_group(sender, "empty");
     let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
     loaded.simulation.wait_until("the request is ordered", 100 * MILLISECOND, is_ordered);
-    loaded.finish_run();
 }
 
 #[test]
@@ -354,6 +384,22 @@ fn streams_rarely_overflow_the_transmit_queue_under_overload() {
     loaded.set_send_rate(30_000);
     let interval = loaded.run_interval(2 * SECOND);
     assert!(loaded.has_send_backlog() && interval.dropped_permille < 25, "{interval:?}");
+    loaded.finish_without_blame();
+}
+
+#[test]
+fn replicas_rarely_overflow_the_transmit_queue_under_overload() {
+    let (mut loaded, rates) = LoadedCluster::start_with_followers();
+    loaded.set_send_rate(30_000);
+    let sum_usages = |cluster: &Cluster| {
+        let usages = (0..rates.len()).map(|host| cluster.get_link_usage(host));
+        usages.fold((0, 0), |(sent, dropped), usage| (sent + usage.sent_bytes, dropped + usage.dropped_bytes))
+    };
+    let (start_sent_bytes, start_dropped_bytes) = sum_usages(&loaded.simulation.cluster);
+    loaded.run_interval(2 * SECOND);
+    let (sent_bytes, dropped_bytes) = sum_usages(&loaded.simulation.cluster);
+    let dropped_permille = 1000 * (dropped_bytes - start_dropped_bytes) / (sent_bytes - start_sent_bytes);
+    assert!(loaded.has_send_backlog() && dropped_permille < 25, "dropped_permille = {dropped_permille}");
     loaded.finish_without_blame();
 }
 
@@ -403,6 +449,23 @@ fn promotion_avoids_the_failure_domain_of_a_slow_member() {
         let ring = loaded.simulation.cluster.list_ring_members();
         let is_in_slow_domain = |host: &HostIndex| host % failure_domain_count == slow_member % failure_domain_count;
         assert!(ring.len() == 9 && !ring.iter().any(is_in_slow_domain), "d{slow_member} left {ring:?}");
+        loaded.finish_run().assert_only_affected(&[slow_member]);
+    }
+}
+
+#[test]
+fn promotion_of_a_follower_avoids_the_failure_domain_of_a_slow_member() {
+    // One domain has no member, so two can supply the next one.
+    let failure_domain_count = 6;
+    for index in [1, 4] {
+        let (mut loaded, rates) = LoadedCluster::start_in_failure_domains(failure_domain_count);
+        let slow_member = loaded.ring[index];
+        loaded.slow_down_members(&[index], build_halved_link(rates[slow_member], 70));
+        loaded.wait_until_relieved();
+        loaded.set_send_rate(100);
+        let ring = loaded.simulation.cluster.list_ring_members();
+        let is_in_slow_domain = |host: &HostIndex| host % failure_domain_count == slow_member % failure_domain_count;
+        assert!(ring.len() == 5 && !ring.iter().any(is_in_slow_domain), "d{slow_member} left {ring:?}");
         loaded.finish_run().assert_only_affected(&[slow_member]);
     }
 }
