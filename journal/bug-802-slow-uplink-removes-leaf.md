@@ -11,7 +11,7 @@
 2. The leaf's acknowledgements waited in that queue, so it was suspended and moved. Each new upstream got the message from its start, in a new burst of 64 KiB, which caused the next move.
 3. `RecordStallDetector` counted only accepted records, and with followers none is accepted before the whole message has arrived.
 
-**Fix.** It applies only to a leaf's uplink.
+**Fix.** It applies only to a leaf's uplink, while that has a request of over 16 KiB.
 
 | Rule | Cause |
 | --- | --- |
@@ -23,7 +23,10 @@
 
 The retransmission window of [415](bug-415-large-message-on-slow-links.md) was not enough: on b316056 the script held in 2 of 9 runs. The first rule alone left most simulated runs at 2 Mbit/s with a notice.
 
-**Cost.** The loss of the last three or more segments that a leaf has sent takes one more round trip to repair. A leaf whose upstream answers 50 ms late sends with a smaller window.
+A first version applied to all of a leaf's records. A leaf whose link was full of smaller messages and acknowledgements then became late more slowly. It was suspended after 0.9 s or more instead of 0.7 s, and `leaf_with_a_full_link_is_suspended_once` failed.
+That test's waits also exceed its limit in 4 of 6 seeds without this fix: with followers, the backlog takes up to 0.3 s to drain after the suspension, and the test allows 0.2 s.
+
+**Cost.** During such a request, the loss of the last three or more segments takes one more round trip to repair, and an upstream that answers 50 ms late lowers the window.
 
 **Test.** `slow_links::leaf_with_a_slow_uplink_sends_a_large_message`, which was an expected failure, and `slow_upload_outlasts_removal_timeout_and_repeats_little`.
 With the timeouts scaled so that the link acts as one of 2, 1 or 0.67 Mbit/s, and queues of 16, 64 and 256 KiB, all 108 runs held. With the larger queues, the upload takes at most 1.2 times the link's minimum.

@@ -13,8 +13,8 @@ use crate::delay_estimator::{DelayEstimator, RequestMargin};
 
 /// No sender has more bytes in flight.
 pub(super) const MAX_AHEAD_BYTES: u64 = 2 << 20;
-/// The end of a requested range that no later byte has overtaken, and that can therefore be in a slow link's queue.
-pub(super) const OPEN_END: u64 = u64::MAX;
+/// Set in the end of a requested range that no later byte has overtaken, and that can therefore be in a slow link's queue.
+pub(super) const TAIL_FLAG: u64 = 1 << 63;
 /// The sender's window plus the largest frame, a member list.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Data that would need more disjoint ranges is dropped and requested again.
@@ -175,8 +175,8 @@ impl Receiver {
         }
     }
 
-    /// Returns the gaps to request now, and restarts the timers. With `marks_tail`, a gap after the last received byte ends
-    /// at [`OPEN_END`].
+    /// Returns the gaps to request now, and restarts the timers. With `marks_tail`, a gap after the last received byte has
+    /// [`TAIL_FLAG`].
     pub(super) fn take_missing_ranges(
         &mut self,
         context: &Context,
@@ -195,8 +195,8 @@ impl Receiver {
             self.get_highest_offset().max(self.requested_offset)
         };
         let gap_starts = [self.received_offset].into_iter().chain(self.ranges.iter().map(|range| range.end));
-        let is_open = marks_tail && end > start.max(self.get_highest_offset());
-        let gap_ends = self.ranges.iter().map(|range| range.start).chain([if is_open { OPEN_END } else { end }]);
+        let is_tail = marks_tail && end > start.max(self.get_highest_offset());
+        let gap_ends = self.ranges.iter().map(|range| range.start).chain([if is_tail { end | TAIL_FLAG } else { end }]);
         let missing_ranges: Vec<_> = (gap_starts.zip(gap_ends))
             .map(|(gap_start, gap_end)| MissingRange { start: gap_start.max(start).into(), end: gap_end.into() })
             .filter(|range| range.start < range.end)

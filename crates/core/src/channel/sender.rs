@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::buffer::ByteQueue;
 
-use super::receiver::{OPEN_END, Receiver};
+use super::receiver::{Receiver, TAIL_FLAG};
 use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Kind, Malformed, MissingRange};
@@ -21,7 +21,7 @@ const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 /// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
 const MAX_QUEUEING_PROBE_BYTES: u64 = 2 << 10;
-/// A leaf repeats a longer tail of its data only once the last byte has overtaken it, which shows a loss. See
+/// A leaf repeats a longer tail of a large request only once the last byte has overtaken it, which shows a loss. See
 /// `journal/bug-802-slow-uplink-removes-leaf.md`.
 const MAX_REPEATED_TAIL_SEGMENT_COUNT: u64 = 2;
 
@@ -46,8 +46,9 @@ pub(crate) struct Sender {
     is_inelastic: bool,
     /// Whether a long round trip counts as a queue on this daemon's link. A snapshot's first transmission alone can fill that.
     pub reports_queue_delay: bool,
-    /// Whether the data is a leaf's records.
-    is_uplink: bool,
+    /// Whether the data is a leaf's records, and includes a request with fragments. On a slow link, repetitions and a long
+    /// queue could keep that from ever arriving.
+    pub has_large_request: bool,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -72,7 +73,7 @@ pub(crate) struct Sender {
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
     timeout_count: u32,
-    /// On an uplink, `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
+    /// With `has_large_request`, `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
     /// slow, and keeps the backoff.
     probed_offset: Option<u64>,
     /// When the peer last requested missing ranges.
@@ -95,7 +96,7 @@ impl Sender {
             is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
             is_inelastic: kind == Kind::FeedDown,
             reports_queue_delay: false,
-            is_uplink: kind == Kind::StreamUp,
+            has_large_request: false,
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -122,7 +123,8 @@ impl Sender {
 
     /// Starts with the least congestion window if a large part of that of `previous` can still be in the link's queue.
     pub fn inherit_congestion_window(&mut self, previous: &Self) {
-        if previous.sent_offset - previous.acked_offset >= MIN_CONGESTION_WINDOW_BYTES / 2 {
+        if previous.has_large_request && previous.sent_offset - previous.acked_offset >= MIN_CONGESTION_WINDOW_BYTES / 2
+        {
             self.congestion_window_bytes = MIN_CONGESTION_WINDOW_BYTES;
         }
     }
@@ -219,7 +221,7 @@ impl Sender {
             // The leaf's acknowledgements wait in the same queue, and a long one would get it moved.
             let max_delay =
                 self.round_trip.get_min() + self.peer_ack_delay + context.get_duration(Timeouts::NORMAL_LAG);
-            if self.is_uplink && context.now - sent_at > max_delay && was_window_full {
+            if self.has_large_request && context.now - sent_at > max_delay && was_window_full {
                 self.halve_congestion_window();
             }
             self.is_queueing =
@@ -275,10 +277,10 @@ impl Sender {
         }
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
-        self.probed_offset = self.is_uplink.then_some(self.sent_offset);
+        self.probed_offset = self.has_large_request.then_some(self.sent_offset);
         self.restart_timer(context);
         let probe_bytes = match () {
-            _ if self.is_uplink && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) => 1,
+            _ if self.has_large_request && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) => 1,
             _ if self.is_queueing => MAX_QUEUEING_PROBE_BYTES.min(segment_bytes as u64),
             _ => segment_bytes as u64,
         };
@@ -296,7 +298,9 @@ impl Sender {
         // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
         // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
         let timed_batch = self.timed_batch.take();
-        if let Some((batch, sent_at)) = timed_batch.clone().filter(|_| self.round_trip.has_sample() || self.is_uplink) {
+        if let Some((batch, sent_at)) =
+            timed_batch.clone().filter(|_| self.round_trip.has_sample() || self.has_large_request)
+        {
             let (delay, min_round_trip) = (context.now - sent_at, self.round_trip.get_min());
             if delay > 2 * min_round_trip + context.get_duration(Timeouts::QUEUED_REQUEST_DELAY) {
                 self.is_queueing = true;
@@ -306,9 +310,11 @@ impl Sender {
                 self.is_queueing = false;
             }
         }
+        // With `TAIL_FLAG`, a range includes the bytes that were sent after the request.
+        let end_mask = if self.has_large_request { u64::MAX } else { !TAIL_FLAG };
         let mut selected: Vec<_> = ranges
             .iter()
-            .map(|range| range.start.get().max(self.acked_offset)..range.end.get().min(self.sent_offset))
+            .map(|range| range.start.get().max(self.acked_offset)..(range.end.get() & end_mask).min(self.sent_offset))
             .filter(|range| !range.is_empty())
             .collect();
         if !is_reordered {
@@ -320,9 +326,9 @@ impl Sender {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
             self.halve_congestion_window();
         }
-        let has_open_end = ranges.last().is_some_and(|range| range.end == OPEN_END);
-        let tail = selected
-            .pop_if(|range| has_open_end && range.end == self.sent_offset && is_long_tail(range, segment_bytes));
+        let has_tail = ranges.last().is_some_and(|range| range.end.get() & end_mask >= TAIL_FLAG);
+        let tail =
+            selected.pop_if(|range| has_tail && range.end == self.sent_offset && is_long_tail(range, segment_bytes));
         if tail.is_some() && selected.is_empty() {
             self.timed_batch = timed_batch;
         }
@@ -361,7 +367,8 @@ impl Sender {
         let interval =
             self.round_trip.get_mean().max(stall_time / 2).min(context.get_duration(Timeouts::MAX_REPETITION_INTERVAL));
         // On a slow uplink, the earlier retransmission is still arriving while the acknowledgements advance.
-        let is_due = context.now - self.retransmitted_at >= interval && (!self.is_uplink || stall_time >= interval);
+        let is_due =
+            context.now - self.retransmitted_at >= interval && (!self.has_large_request || stall_time >= interval);
         let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
         if is_due {
             self.retransmitted_at = context.now;

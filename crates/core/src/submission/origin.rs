@@ -39,6 +39,8 @@ pub(crate) struct Origin {
     receipt_offset: Option<u64>,
     /// The `origin_seq` after the last client request. No item frees a proposal, so its age means nothing.
     requests_end_seq: u64,
+    /// The `origin_seq` after the last fragment.
+    fragments_end_seq: u64,
     /// `(origin_seq, time)`: the records before that number existed at that time. At most one for each record.
     creation_times: VecDeque<(u64, Time)>,
     pub retained: RetainedMessages,
@@ -76,6 +78,7 @@ impl Origin {
             submitted_bytes: 0,
             receipt_offset: None,
             requests_end_seq: first_seq,
+            fragments_end_seq: first_seq,
             creation_times: VecDeque::new(),
             retained: RetainedMessages::default(),
             position: 0,
@@ -91,6 +94,7 @@ impl Origin {
                     &[fragment],
                 );
             }
+            self.fragments_end_seq = self.next_seq;
             return self.push_record(record_type, &[]);
         }
         let previous_checksum = self.checksums[self.checksums.len() - 1];
@@ -173,6 +177,9 @@ impl Origin {
 
     /// Returns `None` unless the peer of `uplink` has acknowledged a part of the oldest request, and that is large.
     pub fn measure_upload(&self, uplink: &Channel) -> Option<UploadProgress> {
+        if !uplink.sender.has_large_request {
+            return None;
+        }
         let unacked_bytes = (uplink.sender.get_end_offset() - uplink.sender.acked_offset) as usize;
         let received_bytes = self.submitted_bytes.checked_sub(unacked_bytes).filter(|&bytes| bytes > 0)?;
         let mut end_offset = 0;
@@ -204,6 +211,7 @@ impl Origin {
 
     /// Copies records to `uplink` while its window has room.
     pub fn submit_records(&mut self, uplink: &mut Channel) {
+        uplink.sender.has_large_request = self.first_seq < self.fragments_end_seq;
         let incarnation = uplink.incarnation.to_le_bytes();
         while let Some(record) = peek_frame(&self.records.get_bytes()[self.submitted_bytes..])
             && let Some(output) = uplink.sender.reserve_frame()
