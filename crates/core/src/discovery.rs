@@ -265,7 +265,8 @@ impl Discovery {
             // Two majorities of one list overlap, so they cannot both have a quorum.
             RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion if reply.hosts_digest == hosts.digest => {}
             RefusalReason::OtherCluster | RefusalReason::OtherSettings | RefusalReason::UnsupportedVersion => {
-                self.vetoes.extend(find_host_at(context, &reply.name, source).map(|index| (index, context.now)));
+                // A host whose move is pending answers from its previous address.
+                self.vetoes.extend(find_host(context, &reply.name).map(|index| (index, context.now)));
             }
             // Only a ring member of a running generation gives the other reasons.
             _ => self.redirected_at = Some(context.now),
