@@ -2,39 +2,84 @@
 //!
 //! The DNS records can have changed since the other daemons started, so only those daemons know their version.
 
+use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use crate::admin::{Report, Topic};
+use crate::admin::{Report, State, Topic};
 use crate::clock::{draw_unique_value, read_clock};
-use crate::config::{Config, ConfigSource, VersionAddresses};
+use crate::config::{Config, ConfigSource, Endpoint, VersionAddresses};
+use crate::event_loop::Controller;
 use crate::network::{Network, Readable};
 use crate::survey::{CHUNK_MARKER, Round, Surveys};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// While the daemon searches, the interval of its checks doubles from the first value to the second.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(40);
+
+/// The best answer of the peers on one IP version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerState {
+    Silent,
+    Searching,
+    Admitted,
+}
 
 /// Loads the configuration for a start, with the IP version of the running cluster if one answers.
 pub fn load_start_config(source: &ConfigSource) -> anyhow::Result<Config> {
     let config = source.load_config()?;
-    match find_running_version(&config) {
-        Some(addresses) => source.load_config_at(&config, addresses.own_address),
+    match find_better_address(&config, config.node.address) {
+        Some(address) => source.load_config_at(&config, address),
         None => Ok(config),
     }
 }
 
-/// Returns the addresses of the IP version that `config` does not use, if only that version has a running cluster.
-/// Blocks for about 2 s if no peer answers.
-pub fn find_running_version(config: &Config) -> Option<&VersionAddresses> {
-    let [selected, other] = config.dual_stack_addresses.as_ref()?;
-    (!has_admitted_peer(config, selected) && has_admitted_peer(config, other)).then_some(other)
+/// Repeats the selection whenever the daemon searches, and stops the daemon if its peers use the other version.
+/// It cannot move there instead, because the size of a datagram depends on the version.
+pub fn monitor_ip_version(source: &ConfigSource, initial: &Config, controller: &Controller) -> anyhow::Result<()> {
+    let (used_address, own_name) = (initial.node.address, &initial.node.name);
+    let has_other_version = |(_, endpoint): &(String, Endpoint)| {
+        endpoint.resolve_candidates().is_ok_and(|all| all.iter().any(|each| each.is_ipv4() != used_address.is_ipv4()))
+    };
+    let mut interval = MIN_CHECK_INTERVAL;
+    loop {
+        thread::sleep(interval);
+        if controller.run_command(|event_loop| event_loop.get_state())? != State::Searching {
+            interval = MIN_CHECK_INTERVAL;
+            continue;
+        }
+        interval = MAX_CHECK_INTERVAL.min(2 * interval);
+        // A load looks up every name, which a host with one version does not need.
+        if initial.endpoints.iter().find(|(name, _)| name == own_name).is_some_and(has_other_version)
+            && let Ok(config) = source.load_config()
+            && let Some(address) = find_better_address(&config, used_address)
+        {
+            let cause = format!("its peers use the IP version of its address {address}");
+            controller.run_command(|event_loop| event_loop.request_restart(cause))?;
+        }
+    }
 }
 
-/// Surveys `addresses.peers` until one reports that it is admitted. A socket that cannot be bound gets no report.
-fn has_admitted_peer(config: &Config, addresses: &VersionAddresses) -> bool {
+/// Returns this daemon's address of the other version than `used_address`, if only that version has a running cluster.
+/// Without any, it suffices that a peer searches there, and that the records select it. Blocks for up to about 2 s.
+fn find_better_address(config: &Config, used_address: SocketAddr) -> Option<SocketAddr> {
+    let find_addresses = |is_ipv4| config.version_addresses.iter().find(|each| each.own_address.is_ipv4() == is_ipv4);
+    let other = find_addresses(!used_address.is_ipv4()).filter(|other| !other.peers.is_empty())?;
+    if find_addresses(used_address.is_ipv4()).is_some_and(|used| survey_peers(config, used) == PeerState::Admitted) {
+        return None;
+    }
+    let state = survey_peers(config, other);
+    let is_selected = other.own_address == config.node.address;
+    (state == PeerState::Admitted || (state == PeerState::Searching && is_selected)).then_some(other.own_address)
+}
+
+/// Ends at the first peer that is admitted. A socket that cannot be bound gets no answer.
+fn survey_peers(config: &Config, addresses: &VersionAddresses) -> PeerState {
     let Ok(mut network) = Network::bind_sockets(&config.build_auxiliary_config((addresses.own_address.ip(), 0).into()))
     else {
-        return false;
+        return PeerState::Silent;
     };
     let mut round = Round::new(read_clock(), draw_unique_value(), Topic::Summary, Vec::new(), RETRY_INTERVAL);
     addresses.peers.iter().for_each(|(name, address)| round.add_daemon(name.clone(), Some(*address)));
@@ -43,13 +88,16 @@ fn has_admitted_peer(config: &Config, addresses: &VersionAddresses) -> bool {
     let is_admitted = |report: &Report| matches!(report, Report::Summary(summary) if summary.generation.is_some());
     while let Some(round) = &mut surveys.round {
         if round.iterate_reports().any(is_admitted) {
-            return true;
+            return PeerState::Admitted;
         }
         for (address, request) in round.poll_requests(read_clock()) {
             Surveys::send_request(&mut network.sender, config.node.settings.max_datagram_bytes, address, request);
         }
         network.sender.flush_datagrams();
         if round.get_deadline(read_clock()).is_none() {
+            if round.iterate_reports().next().is_some() {
+                return PeerState::Searching;
+            }
             break;
         }
         thread::sleep(POLL_INTERVAL);
@@ -59,5 +107,5 @@ fn has_admitted_peer(config: &Config, addresses: &VersionAddresses) -> bool {
             }
         });
     }
-    false
+    PeerState::Silent
 }

@@ -15,7 +15,7 @@ use sd_notify::NotifyState;
 
 use crate::config::{Config, ConfigSource};
 use crate::event_loop::{Controller, EventLoop};
-use crate::ip_version::{find_running_version, load_start_config};
+use crate::ip_version::{load_start_config, monitor_ip_version};
 use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
 use crate::reload_signal::ReloadSignal;
@@ -23,7 +23,6 @@ use crate::reload_signal::ReloadSignal;
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-const IP_VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A daemon that has just resumed from a pause considers itself active until it hears from the cluster.
 const MIN_CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
@@ -56,9 +55,10 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
             }
         }
     })?;
-    if remote.initial_config.dual_stack_addresses.is_some() {
-        let (config, controller) = (remote.initial_config.clone(), event_loop.get_controller());
-        spawn_thread("ip-version", move || monitor_ip_version(&config, &controller))?;
+    if !remote.initial_config.version_addresses.is_empty() {
+        let (source, config) = (remote.source.clone(), remote.initial_config.clone());
+        let controller = event_loop.get_controller();
+        spawn_thread("ip-version", move || monitor_ip_version(&source, &config, &controller))?;
     }
     // A reload can block on DNS, so it has its own thread.
     let reload_signal = Arc::new(ReloadSignal::new()?);
@@ -90,21 +90,6 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     notify_systemd(&[NotifyState::Ready]);
     unshare_descriptor_table();
     event_loop.run_until_stopped()
-}
-
-/// Repeats the start's selection of the IP version until the daemon is admitted, because its peers can have been unreachable.
-/// The daemon cannot move to the other version instead, because the size of a datagram depends on the version.
-fn monitor_ip_version(config: &Config, controller: &Controller) -> anyhow::Result<()> {
-    loop {
-        thread::sleep(IP_VERSION_CHECK_INTERVAL);
-        if controller.run_command(|event_loop| event_loop.get_state())? != State::Searching {
-            return Ok(());
-        }
-        if let Some(addresses) = find_running_version(config) {
-            let cause = format!("the cluster uses the IP version of its address {}", addresses.own_address);
-            return controller.run_command(|event_loop| event_loop.request_restart(cause));
-        }
-    }
 }
 
 fn run_reload(remote: &RemoteDaemon) {

@@ -202,3 +202,17 @@ fn reload_succeeds_although_no_lookup_ends() {
     cluster.daemons[0].as_ref().unwrap().wait_for_stderr("the lookup has not ended");
     cluster.assert_delivery(1, 2);
 }
+
+#[test]
+fn survivor_exits_once_the_restarted_hosts_use_the_other_ip_version() {
+    for restarted_hosts in [&[2][..], &[2, 3]] {
+        let Some(mut cluster) = start_dual_stack_cluster("fd00:3::2 h3") else { return };
+        publish_dual_stack_records(&cluster, "10.0.3.2 h3\nfd00:3::2 h3");
+        cluster.daemons[1..].fill_with(|| None);
+        wait_until("the end of the generation", || {
+            cluster.run_command(1, &["status", "--json"]).expect_json()["state"] == "searching"
+        });
+        restarted_hosts.iter().for_each(|&host| cluster.start_daemon(host));
+        cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["10.0.1.2", "must start again"]);
+    }
+}

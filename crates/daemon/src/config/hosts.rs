@@ -48,7 +48,7 @@ pub(super) struct ResolvedHosts {
     pub previous_hosts: Vec<Host>,
     pub endpoints: Vec<(String, Endpoint)>,
     pub warnings: Vec<String>,
-    pub dual_stack_addresses: Option<[VersionAddresses; 2]>,
+    pub version_addresses: Vec<VersionAddresses>,
 }
 
 /// An entry of `hosts` or `previous_hosts`, or a non-voter's `address`.
@@ -61,6 +61,10 @@ struct Entry<'a> {
 }
 
 impl Entry<'_> {
+    fn has_version(&self, is_ipv4: bool) -> bool {
+        self.candidates.iter().flatten().any(|address| address.is_ipv4() == is_ipv4)
+    }
+
     fn select_address(
         &self,
         select: impl Fn(&[SocketAddr]) -> anyhow::Result<SocketAddr>,
@@ -82,8 +86,8 @@ pub(super) fn resolve_hosts<'a>(
         // Port 0: a cluster of one daemon has no peer that needs to know the port.
         let identity = build_identity(file, own_name.unwrap_or("localhost"), (Ipv4Addr::LOCALHOST, 0).into(), None)?;
         let hosts = vec![Host { name: identity.name.clone(), address: Some(identity.address) }];
-        let (previous_hosts, endpoints, warnings, dual_stack_addresses) = Default::default();
-        return Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses });
+        let (previous_hosts, endpoints, warnings, version_addresses) = Default::default();
+        return Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses });
     }
     let mut entries = parse_entries("hosts", &file.hosts, file.port)?;
     let mut previous_entries = parse_entries("previous_hosts", &file.previous_hosts, file.port)?;
@@ -109,14 +113,14 @@ pub(super) fn resolve_hosts<'a>(
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
     let own_entry =
         non_voter_entry.iter().chain(&entries).chain(&previous_entries).find(|entry| entry.name == identity.name);
-    let dual_stack_addresses = (own_entry.filter(|_| is_start && find_written_address(file, &entries).is_none()))
-        .and_then(|entry| list_dual_stack_addresses(&entries, &identity, entry.candidates.as_ref().ok()?));
+    let version_addresses = (own_entry.filter(|_| is_start && find_written_address(file, &entries).is_none()))
+        .map_or(Vec::new(), |own_entry| list_version_addresses(&entries, own_entry));
     // Of several endpoints with one name, the first applies.
     let all_entries = non_voter_entry.into_iter().chain(entries).chain(previous_entries);
     let mut endpoints = Vec::from_iter(all_entries.map(|entry| (entry.name.to_owned(), entry.endpoint)));
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
-    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses })
+    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses })
 }
 
 /// Returns an IP address in `file`, which determines the cluster's IP version.
@@ -128,21 +132,17 @@ fn find_written_address(file: &ConfigFile, entries: &[Entry]) -> Option<SocketAd
     entries.iter().find_map(get_literal).or(file.multicast_address)
 }
 
-/// Returns the addresses of the version of `identity`, and then those of the other, if this daemon and a peer have that too.
-fn list_dual_stack_addresses(
-    entries: &[Entry],
-    identity: &Identity,
-    own_candidates: &[SocketAddr],
-) -> Option<[VersionAddresses; 2]> {
-    let list_addresses = |own_address| {
-        let peers = entries.iter().filter(|entry| entry.name != identity.name).filter_map(|entry| {
+/// Returns the addresses of each IP version that `own_entry` has.
+fn list_version_addresses(entries: &[Entry], own_entry: &Entry) -> Vec<VersionAddresses> {
+    let list_addresses = |is_ipv4| {
+        let own_address = own_entry.select_address(|candidates| select_address(candidates, is_ipv4)).ok()?;
+        let peers = entries.iter().filter(|entry| entry.name != own_entry.name).filter_map(|entry| {
             let address = select_reachable_address(entry.candidates.as_ref().ok()?, own_address).ok()?;
             Some((entry.name.to_owned(), address))
         });
-        VersionAddresses { own_address, peers: peers.collect() }
+        Some(VersionAddresses { own_address, peers: peers.collect() })
     };
-    let other = list_addresses(select_address(own_candidates, !identity.address.is_ipv4()).ok()?);
-    (!other.peers.is_empty()).then(|| [list_addresses(identity.address), other])
+    [true, false].into_iter().filter_map(list_addresses).collect()
 }
 
 fn parse_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> anyhow::Result<Vec<Entry<'a>>> {
@@ -229,14 +229,30 @@ fn find_identity(
     non_voter_entry: Option<&Entry>,
 ) -> anyhow::Result<Identity> {
     // Every daemon must select the same IP version. At a start, that of a running cluster overrides this one.
-    let count_hosts = |has_version: fn(&SocketAddr) -> bool| {
-        let candidate_lists = entries.iter().filter_map(|entry| entry.candidates.as_ref().ok());
-        candidate_lists.filter(|candidates| candidates.iter().any(has_version)).count()
-    };
-    let is_ipv4 = match find_written_address(file, entries) {
-        Some(address) => address.is_ipv4(),
-        None => count_hosts(SocketAddr::is_ipv4) >= count_hosts(SocketAddr::is_ipv6),
-    };
+    let find_in_version = |is_ipv4| find_identity_in_version(file, entries, previous_entries, non_voter_entry, is_ipv4);
+    if let Some(address) = find_written_address(file, entries) {
+        return find_in_version(address.is_ipv4());
+    }
+    let count_hosts = |is_ipv4| entries.iter().filter(|entry| entry.has_version(is_ipv4)).count();
+    let is_ipv4 = count_hosts(true) >= count_hosts(false);
+    find_in_version(is_ipv4).or_else(|error| {
+        // A running cluster can use the other version, if most hosts have it.
+        let has_only_other_version = |identity: &Identity| {
+            let mut all_entries = non_voter_entry.into_iter().chain(entries).chain(previous_entries);
+            all_entries.find(|entry| entry.name == identity.name).is_some_and(|entry| !entry.has_version(is_ipv4))
+        };
+        let identity = find_in_version(!is_ipv4).ok().filter(has_only_other_version);
+        identity.filter(|_| 2 * count_hosts(!is_ipv4) > count_hosts(is_ipv4)).ok_or(error)
+    })
+}
+
+fn find_identity_in_version(
+    file: &ConfigFile,
+    entries: &[Entry],
+    previous_entries: &[Entry],
+    non_voter_entry: Option<&Entry>,
+    is_ipv4: bool,
+) -> anyhow::Result<Identity> {
     let select_own = |candidates: &[SocketAddr]| select_address(candidates, is_ipv4);
     let mut resolved_hosts = Vec::new();
     for entry in entries {
@@ -381,6 +397,13 @@ mod tests {
     fn peer_that_has_only_the_other_ip_version_prevents_no_start() {
         assert!(select_own_address([&["192.0.2.1"], &["192.0.2.2"], &["2001:db8::3"]]).unwrap().is_ipv4());
         assert!(select_own_address([&["2001:db8::1"], &["2001:db8::2"], &["192.0.2.3"]]).unwrap().is_ipv6());
+    }
+
+    #[test]
+    fn host_starts_with_its_only_ip_version_if_most_hosts_have_that() {
+        let both_records = &["192.0.2.2", "2001:db8::2"][..];
+        assert!(select_own_address([&["2001:db8::1"], both_records, &["192.0.2.3"]]).unwrap().is_ipv6());
+        assert!(select_own_address([&["2001:db8::1"], &["192.0.2.2"], &["192.0.2.3"]]).is_err());
     }
 
     #[test]

@@ -67,8 +67,8 @@ pub struct Config {
     pub(crate) endpoints: Vec<(String, Endpoint)>,
     /// The host names that do not resolve, or resolve to an unusable or duplicate address.
     pub warnings: Vec<String>,
-    /// Present at a start if the hosts could also use the other IP version. The first is that of `node.address`.
-    pub(crate) dual_stack_addresses: Option<[VersionAddresses; 2]>,
+    /// One for each IP version that this daemon's name has. Empty after a reload, and if the file determines the version.
+    pub(crate) version_addresses: Vec<VersionAddresses>,
     /// The first key encrypts.
     pub keys: Vec<ClusterKey>,
     pub socket_path: PathBuf,
@@ -139,6 +139,7 @@ impl ConfigSource {
         let mut config = source.load_adjusted_config(Some(address), |_| Ok(()))?;
         // A reload compares the values as written.
         config.file.name = initial.file.name.clone();
+        config.version_addresses = initial.version_addresses.clone();
         Ok(config)
     }
 
@@ -210,7 +211,7 @@ impl ConfigSource {
     ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
         check_ranges(&file)?;
-        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, dual_stack_addresses } =
+        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses } =
             hosts::resolve_hosts(&file, running_address)?;
         let address = identity.address;
         let keys = match &file.key_file {
@@ -259,7 +260,7 @@ impl ConfigSource {
             node,
             endpoints,
             warnings,
-            dual_stack_addresses,
+            version_addresses,
             keys,
             socket_path,
             socket_mode,
