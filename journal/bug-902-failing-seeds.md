@@ -21,5 +21,6 @@ A client sent a message at 3.20 s, and closed at 3.33 s without a flush. Four ri
 No agreed message that any client sent after 3.3 s was delivered. The last fault paused the whole ring for twice `removal_timeout`, which ended the generation, so the guarantees allow the loss.
 
 The checker accepted such a loss only if the outage began within one recovery timeout of the close, 0.5 s here. It began after 0.66 s.
-That period now restarts with each fault that begins in it. The other excuses keep their periods.
-The history `rejects_message_lost_at_client_exit_before_late_outage` has both sides of the new limit.
+That period now restarts with each fault that begins in it, but only until a message that was sent after the close is delivered. The other excuses keep their periods.
+The first version lacked that limit, so a series of unrelated faults could excuse any loss. A review of the change (a model) found that.
+The histories `rejects_message_lost_at_client_exit_before_late_outage` and `rejects_message_lost_at_client_exit_while_others_are_delivered` have both sides of each limit.

@@ -15,6 +15,8 @@ A review (a model) of 1f108d6 listed the excuses in the history checker and the 
 
 The simulator also excused `daemon_removed` for an early connection, until the fix of [681](bug-681-direct-message-across-generations.md) removed that notice.
 
+**Widened.** A long outage also explains a closed connection's lost send if it follows a chain of faults in which no later message was delivered: see [902](bug-902-failing-seeds.md#seed-91019798).
+
 **Wrong guess:** that a notice follows its outage within one `removal_timeout`. In seed 43, two members of a replaced generation resumed together, and waited for 1.7.
 
 **Not narrowed.** A mild link fault that lasts `removal_timeout` still counts as an outage. The simulator still derives the ring's tolerance from its size at the time of the fault.

@@ -1,7 +1,9 @@
 //! Follows each connection's requests in submission order: FIFO order (P3), causality (P2.5), and requests that had
 //! no visible effect (P4, P5.1, P5.3, P8.4).
 
+use std::cell::LazyCell;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::{HashMap, HashSet};
 use ordercast_wire::event::{NoticeReason, ViewCause};
@@ -42,6 +44,12 @@ pub(crate) fn check_submissions(
     });
     results.into_iter().for_each(|other| findings.merge_findings(other));
     check_reconnects(history, findings);
+}
+
+/// Returns the time of the first delivery of any message that was sent after `time_ns`.
+fn find_next_delivery(history: &History, time_ns: u64) -> u64 {
+    let sends = history.sends.iter().flatten().filter(|send| send.send_ns > time_ns && send.get_position().is_some());
+    sends.map(|send| send.first_delivery_ns.load(Relaxed)).min().unwrap_or(NEVER)
 }
 
 /// A request with a known position.
@@ -162,11 +170,15 @@ impl<'a> Submissions<'a> {
             || removal.is_some_and(|view| view.cause == ViewCause::Disconnect);
         // An outage that starts while the sends are in flight ends them one `removal_timeout` later.
         let deadline_ns = self.info.end_ns.saturating_add(scenario.recovery_timeout_ns + scenario.removal_timeout_ns);
-        let outage_deadline_ns = faults.find_recovery_end(self.info.end_ns).saturating_add(scenario.removal_timeout_ns);
+        let outage_deadline_ns = LazyCell::new(|| {
+            let end_ns = self.info.end_ns;
+            let stall_end_ns = faults.find_recovery_end(end_ns).min(find_next_delivery(self.history, end_ns));
+            deadline_ns.max(stall_end_ns.saturating_add(scenario.removal_timeout_ns))
+        });
         let may_be_lost = |period: Range<u64>| {
             let mut own_faults = faults.list_faults(daemon_key, period.clone());
             own_faults.any(|fault| fault.loses_state() && fault.kind != FaultKind::Stop)
-                || faults.has_long_outage(daemon_key, period.start..outage_deadline_ns)
+                || faults.has_long_outage(daemon_key, period.start..*outage_deadline_ns)
                 || faults.may_lose_ring(period)
         };
         self.undelivered
