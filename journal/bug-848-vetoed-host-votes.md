@@ -6,7 +6,7 @@
 
 **Cause.** Only the founder consulted its vetoes, and the candidacy selected the host that had none. Only the founder probed every silent host, too. A voter probed one at random in each round, so in 1 start of 50 it had not asked the running host yet.
 
-**Fix.** A founding vote states whether its sender has a veto. The founder then removes that host's vote, unless its list is confirmed.
+**Fix.** A founding vote states whether its sender has a veto. The founder then counts that vote only in a majority of [confirmed lists](bug-984-confirmed-voter-ignores-veto.md).
 A founder's reply to a vote lists the hosts that do not answer it, including those whose names it cannot resolve. The voter probes them for 200 ms, and only then does its vote count.
 
 | Option | Result |

@@ -54,7 +54,8 @@ struct FoundingVote {
     received_at: Time,
     /// See [`Applicant::is_list_confirmed`].
     is_list_confirmed: bool,
-    /// See [`ProbeOptions::has_surveyed`].
+    /// See [`ProbeOptions`] for both.
+    has_veto: bool,
     has_surveyed: bool,
 }
 
@@ -159,24 +160,18 @@ impl Discovery {
         source: SocketAddr,
         applicant: &Applicant,
         is_founding_vote: bool,
-        has_surveyed: bool,
+        ProbeOptions { has_veto, has_surveyed, .. }: ProbeOptions,
     ) {
         let is_valid_vote = is_founding_vote && applicant.hosts_digest == hosts.digest;
         if let Some(index) = find_host(context, &applicant.name).filter(|_| is_valid_vote) {
             let (received_at, is_list_confirmed) = (context.now, applicant.is_list_confirmed);
-            self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_surveyed });
+            self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_veto, has_surveyed });
         }
         let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
         context.send_control(source, &Control::Searching { name, hosts_digest: hosts.digest, state, silent_hosts });
-    }
-
-    pub fn remove_vote(&mut self, context: &Context, name: &str) {
-        if let Some(index) = find_host(context, name) {
-            self.founding_votes[index] = None;
-        }
     }
 
     pub fn get_state(&self) -> SearchState {
@@ -286,14 +281,24 @@ impl Discovery {
         (0..hosts.len()).any(|other_index| self.is_searching(context, other_index)).then(|| &hosts[index])
     }
 
-    /// Whether this daemon and its founding votes are a majority. After a veto only the daemons with a confirmed list count:
-    /// a change of that list needs a majority of it, so one of them would have loaded another.
+    fn count_votes(&self, context: &Context, is_counted: impl Fn(&FoundingVote) -> bool) -> usize {
+        let votes = self.founding_votes.iter().flatten();
+        votes.filter(|vote| is_recent(context, Some(vote.received_at)) && is_counted(vote)).count()
+    }
+
+    /// Whether the daemons with a confirmed list are a majority. No veto affects those: a change of that list needs a
+    /// majority of it, so one of them would have loaded another.
+    fn has_confirmed_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant) -> bool {
+        hosts.is_majority(
+            self.count_votes(context, |vote| vote.is_list_confirmed) + usize::from(applicant.is_list_confirmed),
+        )
+    }
+
+    /// Whether those, or else this daemon and its founding votes without a veto, are a majority.
     fn has_majority(&self, context: &Context, hosts: &HostList, applicant: &Applicant, needs_survey: bool) -> bool {
-        let is_counted =
-            |vote: &&FoundingVote| is_recent(context, Some(vote.received_at)) && (vote.has_surveyed || !needs_survey);
-        let founding_votes = self.founding_votes.iter().flatten().filter(is_counted);
-        let confirmations = founding_votes.map(|vote| vote.is_list_confirmed).chain([applicant.is_list_confirmed]);
-        hosts.is_majority(confirmations.filter(|&is_confirmed| is_confirmed || self.vetoes.is_empty()).count())
+        let vote_count = self.count_votes(context, |vote| !vote.has_veto && (vote.has_surveyed || !needs_survey));
+        self.has_confirmed_majority(context, hosts, applicant)
+            || (self.vetoes.is_empty() && hosts.is_majority(vote_count + 1))
     }
 
     /// Without it, the generation would get no quorum, and would keep its daemons from finding the running one.
@@ -354,7 +359,7 @@ impl Discovery {
         }
         send_probe(context, applicant, &list_addresses(context, silent_hosts.iterate_slots()), false);
         // Until the first round is answered, up to half of the hosts are silent only because no probe has reached them.
-        if self.survey_round_count > 0 {
+        if self.survey_round_count > 0 && !self.has_confirmed_majority(context, hosts, applicant) {
             *self.silent_hosts = silent_hosts;
         }
         self.survey_round_count = self.survey_round_count.saturating_add(1);

@@ -219,17 +219,7 @@ impl Lifecycle {
                         let own_digest = admission.applicant.previous_hosts_digest;
                         let is_founding_vote =
                             is_founding_vote && [None, own_digest].contains(&options.previous_hosts_digest);
-                        discovery.handle_probe(
-                            context,
-                            &self.hosts,
-                            source,
-                            &applicant,
-                            is_founding_vote,
-                            options.has_surveyed,
-                        );
-                        if options.has_veto && !applicant.is_list_confirmed {
-                            discovery.remove_vote(context, &applicant.name);
-                        }
+                        discovery.handle_probe(context, &self.hosts, source, &applicant, is_founding_vote, options);
                     }
                     (_, Phase::Participating(participant)) => {
                         participant.send_referral(context, source, options.accepts_follower)
@@ -340,7 +330,14 @@ mod tests {
         (0..1000).any(|_| {
             environment.now = environment.now + environment.create_context().get_duration(Timeouts::DISCOVERY_INTERVAL);
             let context = &mut environment.create_context();
-            discovery.handle_probe(context, &hosts, get_address(1), &voter, true, true);
+            discovery.handle_probe(
+                context,
+                &hosts,
+                get_address(1),
+                &voter,
+                true,
+                ProbeOptions { has_surveyed: true, ..ProbeOptions::default() },
+            );
             discovery.handle_refusal(context, &hosts, get_address(2), &reply);
             discovery.poll_founding(context, &hosts, &applicant)
         })

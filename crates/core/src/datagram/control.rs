@@ -74,7 +74,7 @@ pub(crate) struct ProbeOptions {
     pub previous_hosts_digest: Option<u64>,
     /// Whether the sender of a founding vote has a veto, from a host that the receiver may not reach.
     pub has_veto: bool,
-    /// Whether the sender of a founding vote has probed the receiver's `silent_hosts`, or has a confirmed list.
+    /// Whether the sender of a founding vote has probed the receiver's `silent_hosts`.
     pub has_surveyed: bool,
 }
 

@@ -47,9 +47,8 @@ impl Discovery {
         if self.voter_survey.founder_index.replace(founder_index) != Some(founder_index) {
             self.voter_survey.silent_hosts = DaemonSet::default();
         }
-        // No veto would affect the vote of a daemon with a confirmed list.
-        if applicant.is_list_confirmed || self.voter_survey.silent_hosts.is_empty() {
-            return applicant.is_list_confirmed;
+        if self.voter_survey.silent_hosts.is_empty() {
+            return false;
         }
         let silent_hosts = self.list_silent_hosts(context);
         let addresses = list_addresses(context, silent_hosts.iterate_intersection(&self.voter_survey.silent_hosts));

@@ -161,6 +161,26 @@ fn retired_host_asks_the_running_one_before_its_vote_takes_effect() {
     (0..1000).for_each(start_retired_hosts_with_a_broken_link);
 }
 
+/// Host 1 has missed its retirement, so its list is confirmed. Only it reaches the running host in that list.
+#[test]
+fn retired_host_with_a_confirmed_list_gives_no_majority_to_one_that_has_restarted() {
+    let mut simulation = Simulation::new(Parameters { configured_host_count: 3, ..build_parameters(5) });
+    let (old_list, current_hosts) = ([0, 1, 2], [2, 3, 4]);
+    simulation.start_cluster(3);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![1]));
+    let crash = simulation.cluster.inject_fault(Fault::Crash(vec![0]));
+    simulation.run_for(12 * SECOND);
+    configure_cluster(&mut simulation.cluster, &current_hosts, &current_hosts, &current_hosts);
+    simulation.cluster.restart_daemons(&[2]);
+    start_daemons(&mut simulation, &[3, 4]);
+    wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
+    simulation.cluster.inject_fault(block_links(0, &[2]));
+    configure_cluster(&mut simulation.cluster, &[0], &old_list, &old_list);
+    [partition, crash].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+    simulation.run_for(15 * SECOND);
+    assert_eq!([0, 1].map(|host| simulation.cluster.get_status(host).state), [State::Searching; 2]);
+}
+
 /// Its process has seen a quorum use the old list, and then one use the new list.
 #[test]
 fn running_host_that_has_missed_a_change_does_not_block_a_cold_start() {
