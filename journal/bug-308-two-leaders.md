@@ -8,15 +8,22 @@
 
 **Fix** (e5aaabc). A leader renews at once when a candidate joins. Two messages with one token from a rival end its term.
 
-**Open.** With unequal leases, a leader that does not receive for the shorter lease keeps its token beside the new one until it receives again.
-After a pause that its clock omits, a leader's state is the same as without the pause, so no local check can tell. In both cases the later term has the higher token.
+**Second fix.** That left a leader that does not receive for the shorter lease. The sequencer now keeps the lease of each member's first claim (`sequencer/leases.rs`). Before that claim, it gives the member a lease message from each member with a longer lease.
+The claim then fails by the existing rules, so the libraries are unchanged, and equal leases cause no item.
+
+**Cost.** One entry for each candidate that has claimed, and one item type. With unequal leases, a standby's first election can take the longer lease twice.
+
+**Open.** A candidate with a shorter lease joins after the leader has left the views without knowing it, or the leader has a library of 1f108d6, whose claims are plain messages. The leader keeps its token until it receives again.
+After a pause that its clock omits, a leader's state is the same as without the pause, so no local check can tell. In these cases the later term has the higher token.
 
 **Failed attempt.** In Python, a new candidate waited up to the longest lease for each member of its first view, until that member had sent a lease message or left. Standbys answered each join with a release.
 The paused leader then had no rival. But one silent member blocked the election for an hour, which is bug 312: `test_stray_messages_do_not_delay_a_claim` failed. A standby of 1f108d6 is such a member, and so is a hung candidate.
 
-**No library can fix it.** A new candidate receives the same events from a silent leader with a lease of 1 h as from a hung one with 0.3 s. It must wait in the first case, and lead after one lease in the second.
+**No library can fix it alone.** A new candidate receives the same events from a silent leader with a lease of 1 h as from a hung one with 0.3 s. It must wait in the first case, and lead after one lease in the second.
 
-**Not built.** The daemons could remember each election's lease beside its token. That covers only leaders with the new library, and no more elections than their table holds.
-It also fails if a majority restarts while the leader's daemon is cut off, since the new cluster then equals one that has never had a leader. A complete fix makes every first election wait 54 minutes, or lowers the longest lease.
+**No complete fix.** If a majority restarts while the leader's daemon is cut off, the new cluster equals one that has never had a leader. So every first election would have to wait 54 minutes, or the longest lease would have to be lower.
+The daemons could keep a removed leader's lease for longer in the other cases. That was not built.
 
-**Test.** `test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader` fails in all six library variants without the fix. The script holds in 3 of 3 runs. `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.
+**Test.** `test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader` fails in all six library variants without the fix. The script holds in 3 of 3 runs.
+`test_shorter_lease_waits_for_a_leader_that_does_not_receive` and `test_longer_lease_of_an_earlier_claim_ends_with_its_membership` fail without the second fix.
+`test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.

@@ -184,6 +184,41 @@ def test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader(
         assert leader.receive(10) == {"type": "deposed", "election": "dispatch", "token": token}
 
 
+def test_shorter_lease_waits_for_a_leader_that_does_not_receive(start_cluster, connect_client, open_rival):
+    paths = start_cluster(3).socket_paths
+    rival = open_rival(paths[1])
+    leader, token = open_leader(connect_client, paths[0], lease=3)
+    rival.run_command("join_election", name="dispatch", lease=0.3)
+    assert rival.receive_type("elected")["token"] > token
+    assert leader.run_command("get_fencing_token", name="dispatch") is None
+
+
+def test_longer_lease_of_an_earlier_claim_ends_with_its_membership(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    join_frame, leave_frame = (_codec.encode_group_request(kind, GROUP) for kind in (_codec.JOIN, _codec.LEAVE))
+    claim = struct.pack("<QI", FUTURE_TOKEN, 3_600_000)
+    with ordercast.connect(socket_path) as observer, socket.socket(socket.AF_UNIX) as holder:
+        observer.join(GROUP)
+        observer.flush(TIMEOUT)
+        events = iter(lambda: observer.receive(TIMEOUT), None)
+        messages = (event for event in events if type(event) is ordercast.Message)
+        holder.connect(str(socket_path))
+        holder.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
+        holder.recv(1)
+        holder.sendall(join_frame + _codec.encode_send(ordercast.Service.SAFE, GROUP, claim))
+        holder_member = next(messages).sender
+        client = connect_client(socket_path, command="open")
+        client.run_command("join_election", name="dispatch", lease=LEASE)
+        client.receive_type("connected")
+        with pytest.raises(ClientError, match="timeout"):
+            client.receive(4 * LEASE)
+        holder.sendall(leave_frame + join_frame)
+        client.receive_type("elected")
+        assert next(messages).sender != holder_member, "only the candidate gets the repeated lease"
+        client.kill_process()
+        open_leader(connect_client, socket_path)
+
+
 def test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead(start_cluster, connect_client):
     cluster = start_cluster(3, "removal_timeout_ms = 2500")
     paths, tokens = cluster.socket_paths, [FUTURE_TOKEN]

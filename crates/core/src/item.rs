@@ -127,6 +127,11 @@ pub(crate) enum ClusterItem {
     /// After the loss of a replica that has served the daemon: the wrapping sum of the positions of the daemon's items, including this one.
     PositionSum(u64),
     Departure(crate::sequencer::DepartureUpdate),
+    /// A rival's lease message for one candidate alone. `body` is that of its message frame, after the position.
+    LongerLease {
+        connection_id: u64,
+        body: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ use crate::version::decode_versioned;
 use crate::{CopyBacklog, Time};
 use bulk_share::BulkShare;
 use groups::Groups;
-use safe_payloads::SafePayloads;
+use safe_payloads::{SafePayloads, write_message};
 pub(crate) use traffic::Traffic;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
@@ -325,6 +325,12 @@ impl Delivery {
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
             ClusterItem::FencingTokens(tokens) => _ = clients.fencing_tokens.merge_table(&tokens),
+            ClusterItem::LongerLease { connection_id, body } => {
+                if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {
+                    write_message(self.position, &body, &mut self.frame_buffer);
+                    context.output.deliver_frame(client, &self.frame_buffer);
+                }
+            }
             ClusterItem::Followers(followers) => {
                 clients.origin.retained.is_enabled |= !followers.is_empty();
                 self.followers = followers;

@@ -12,6 +12,16 @@ use crate::datagram::Malformed;
 /// The capacity that the frame buffer keeps when a small message follows a large one.
 const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
 
+/// Replaces `frame` with the message frame that has `body` after `position`.
+pub(super) fn write_message(position: u64, body: &[u8], frame: &mut Vec<u8>) {
+    frame.clear();
+    frame.shrink_to(MAX_RETAINED_FRAME_BYTES.max(4 * body.len()));
+    write_frame(frame, MESSAGE_FRAME, |frame| {
+        frame.extend_from_slice(&position.to_le_bytes());
+        frame.extend_from_slice(body);
+    });
+}
+
 #[derive(Default)]
 pub(super) struct SafePayloads {
     bodies: ByteQueue,
@@ -42,12 +52,7 @@ impl SafePayloads {
     pub fn build_message(&mut self, id: u64, position: u64, frame: &mut Vec<u8>) -> Result<(), Malformed> {
         self.discard_before(id);
         let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
-        frame.clear();
-        frame.shrink_to(MAX_RETAINED_FRAME_BYTES.max(4 * body.len()));
-        write_frame(frame, MESSAGE_FRAME, |frame| {
-            frame.extend_from_slice(&position.to_le_bytes());
-            frame.extend_from_slice(body);
-        });
+        write_message(position, body, frame);
         Ok(())
     }
 

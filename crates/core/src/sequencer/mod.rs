@@ -19,6 +19,7 @@ mod handover;
 mod holders;
 mod invariants;
 mod large_groups;
+mod leases;
 mod payload_waits;
 mod prefetch;
 mod quorum;
@@ -296,6 +297,9 @@ impl Sequencer {
     /// Orders a connection's record now, unless it is safe or must wait behind a safe message of that connection.
     fn apply_client_record(&mut self, origin: Slot, record_type: RecordType, body: Bytes) -> Result<(), Malformed> {
         let (connection_id, _) = split_member(&body)?;
+        if record_type == RecordType::Claim {
+            self.record_lease(origin, &body);
+        }
         let record_type = match record_type {
             RecordType::Claim if self.safe.has_waiting_records(origin, connection_id) => RecordType::Message,
             RecordType::Claim => {
@@ -340,6 +344,7 @@ impl Sequencer {
             RecordType::Leave => {
                 let name = reader.read_name("group name")?;
                 self.safe.discard_claims(origin, connection_id, name);
+                self.safe.leases.remove_members(name, |key| key == (origin, connection_id));
                 self.leave_group(origin, connection_id, name);
             }
             _ => return Err(Malformed),

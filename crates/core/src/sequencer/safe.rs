@@ -11,6 +11,7 @@ use hashbrown::{HashMap, HashSet};
 use ordercast_wire::lease::GROUP_SUFFIX;
 use serde::{Deserialize, Serialize};
 
+use super::leases::ClaimedLeases;
 use super::{Sequencer, TokenTable};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{PayloadId, PayloadRef};
@@ -52,6 +53,7 @@ pub(crate) struct SafeMessages {
     unacknowledged: VecDeque<(u64, Slot)>,
     /// The fencing tokens of the claims among the safe messages.
     pub(super) tokens: TokenTable,
+    pub(super) leases: ClaimedLeases,
 }
 
 impl SafeMessages {
