@@ -13,9 +13,14 @@ The candidate's daemon raises the token in a claim above those that it knows, bu
 
 **Cost.** A claim waits for every active daemon (see bug 714), and adds one item for each. A request for admission grows by up to about 110 bytes.
 
-**Remaining.** Daemons store nothing on disk. After a stop of the whole cluster or a restart of its majority, a candidate that has received no token has only its clock.
+**Second fix.** The argument for the rest assumed that no state can outlast a daemon's process. Only a disk is excluded, so a daemon whose socket is on a tmpfs keeps its tokens in `SOCKET_PATH.tokens` (`event_loop/token_file.rs`).
+It writes the file in each iteration that raises a token. On another file system it writes none, because that would persist state on a disk, and could stall the event loop at each claim.
+
+**Remaining.** Every founder has missed the claim or lost its file, as in a reboot. Those daemons are in the same state as if the term had never existed, and a candidate that has received no token has only its clock. So no fix is possible without a disk.
+A daemon can also crash between its acknowledgement and the write, which are in one iteration.
 
 **Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.
+`test_token_rises_although_every_founder_has_restarted` covers the second fix, and is an expected failure without the files.
 
 **Runs.** With the fix of bug 822, `rejoined_election_lowers_token` held in 3 of 3 runs with each example. `falling_fencing_token` held in 4 runs. In a fifth, its first candidate exited with status 1 under `faketime`, before any token was compared. The script discards that error's text, so the cause is unknown.
 

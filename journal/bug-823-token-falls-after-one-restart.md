@@ -1,4 +1,4 @@
-# 823: the changelog overstated when fencing tokens rise
+# 823: a fencing token fell after the restart of one daemon of three
 
 **Found by** an independent test of the clients (a model), on cce5d4e, with the script `token_falls_after_one_restart`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Neither founder had the token. The changelog named only the restart of a majority.
 
-**Fix.** Only the documents have changed. Daemons store no token on disk, so these two are in the same state as if the term had never existed. To prevent it, a claim or a founding would have to wait for every host.
+**Fix.** At first only the documents changed. The [second fix of bug 306](bug-306-falling-fencing-token.md) lets the restarted daemon keep the token if its socket is on a tmpfs. After a reboot, the case remains.
 
-**Test.** `test_token_rises_although_no_founder_has_the_earlier_one` is expected to fail. It restarts a sole daemon. The script was not rerun, since no code has changed for it. The case needs clocks that differ by over one lease, and is the one that remains of bug 306.
+**Test.** `test_token_rises_although_every_founder_has_restarted`, in which only one of two founders has the token. The script held once with its directory on a tmpfs, and is still broken on a disk.

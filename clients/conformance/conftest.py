@@ -34,11 +34,16 @@ def executables():
 
 
 @pytest.fixture
-def start_cluster(executables):
+def socket_parent():
+    """The parent of the clusters' directories. `None` selects the default for temporary files."""
+
+
+@pytest.fixture
+def start_cluster(executables, socket_parent):
     """Returns a function that starts daemons with extra TOML `settings`."""
     clusters = []
     # The path of a Unix socket is limited to 107 bytes, which tmp_path can exceed.
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory(dir=socket_parent) as directory:
 
         def start_daemons(daemon_count=1, settings=""):
             clusters.append(Cluster(executables["ordercast"], Path(directory), daemon_count, settings))

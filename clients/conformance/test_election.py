@@ -4,6 +4,7 @@ import socket
 import struct
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import ordercast
 import pytest
@@ -289,14 +290,25 @@ def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluste
     assert names == expected_names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 306 and 823: daemons keep tokens only in memory")
-def test_token_rises_although_no_founder_has_the_earlier_one(start_cluster):
-    cluster = start_cluster()
+@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
+@pytest.mark.parametrize("daemon_count", [1, 3])
+@pytest.mark.parametrize(
+    "is_reboot",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 306"))],
+)
+def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_count, is_reboot):
+    cluster = start_cluster(daemon_count)
     with ordercast.connect(cluster.socket_paths[0]) as holder:
         holder.join(GROUP)
         holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
         holder.flush(TIMEOUT)
-    cluster.restart_daemon(0)
+    for index, socket_path in enumerate(cluster.socket_paths):
+        cluster.kill_daemon(index)
+        # Of three daemons, only the last keeps its file.
+        if is_reboot or index < daemon_count - 1:
+            Path(f"{socket_path}.tokens").unlink(missing_ok=True)
+    for index in {0, daemon_count - 1}:
+        cluster.restart_daemon(index)
     with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as candidate:
         candidate.join_election("dispatch")
         events = iter(lambda: candidate.receive(TIMEOUT), None)

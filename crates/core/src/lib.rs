@@ -72,7 +72,7 @@ pub use host_change::HostChangeError;
 pub use lifecycle::Presence;
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
-pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES};
+pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES, TokenTable};
 pub use settings_change::SettingsChangeError;
 pub use stream::AwaitedPayload;
 pub use submission::{ConnectError, JoinError};

@@ -273,6 +273,16 @@ impl Node {
         self.lifecycle.clients.fencing_tokens.get_highest_token(group)
     }
 
+    /// Returns the argument of [`Self::inherit_tokens`] for this daemon's next process.
+    pub fn get_tokens(&self) -> &crate::TokenTable {
+        &self.lifecycle.clients.fencing_tokens
+    }
+
+    /// Call it before the first poll, so that the daemon states `tokens` at its admission.
+    pub fn inherit_tokens(&mut self, tokens: &crate::TokenTable) {
+        self.lifecycle.clients.fencing_tokens.merge_table(tokens);
+    }
+
     /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.
     pub fn is_joined(&self, client: ClientKey, group: &str) -> bool {
         let delivery = self.lifecycle.get_participant().map(|participant| &participant.delivery);

@@ -23,7 +23,7 @@ type GroupDigest = [u8; 4];
 /// An upper bound of each election's tokens. The highest are separate, so that a clock that is ahead raises only the
 /// tokens of its own election.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TokenTable {
+pub struct TokenTable {
     entries: Vec<(GroupDigest, u64)>,
     /// The bound of every election without an entry. Each entry is higher.
     shared_token: u64,

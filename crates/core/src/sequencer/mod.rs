@@ -50,7 +50,7 @@ use crate::record::{ControlRecord, RecordType, StateChange, read_checksums, spli
 use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
-pub(crate) use claims::TokenTable;
+pub use claims::TokenTable;
 use continuity::Continuity;
 pub use corruption::Corruption;
 use daemons::Removal;

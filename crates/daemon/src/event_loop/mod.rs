@@ -14,6 +14,7 @@ mod output;
 mod presence_file;
 mod restore;
 mod scheduling;
+mod token_file;
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -36,6 +37,7 @@ use self::output::NodeOutput;
 use self::presence_file::PresenceFile;
 use self::restore::RestoreGuard;
 use self::scheduling::Priority;
+use self::token_file::TokenFile;
 use crate::admin::{VariantName, get_build_info};
 use crate::clients::Clients;
 use crate::clock::{draw_unique_value, read_clock};
@@ -71,6 +73,7 @@ pub struct EventLoop {
     restore_guard: RestoreGuard,
     lease_file: LeaseFile,
     presence_file: PresenceFile,
+    token_file: TokenFile,
     role: Role,
     node_deadline: Time,
     clients_deadline: Time,
@@ -128,6 +131,9 @@ impl EventLoop {
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
         let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name)?;
         node_config.tuning.inherited_presence = presence;
+        let token_file = TokenFile::open(&config.socket_path);
+        let mut node = Node::new(node_config.clone(), draw_unique_value(), now);
+        node.inherit_tokens(&token_file.tokens);
         Ok(Self {
             network,
             clients,
@@ -139,6 +145,7 @@ impl EventLoop {
             restore_guard: RestoreGuard::new(now),
             lease_file,
             presence_file,
+            token_file,
             role: Role::Leaf,
             node_deadline: now,
             clients_deadline: now,
@@ -157,7 +164,7 @@ impl EventLoop {
             maintenance: Maintenance::default(),
             reload_error: None,
             reload_signal: None,
-            node: Node::new(node_config, draw_unique_value(), now),
+            node,
         })
     }
 
@@ -219,6 +226,7 @@ impl EventLoop {
         restore_guard.check_clocks(now, node);
         clients.update_catch_up(now, self.node_deadline.min(self.clients_deadline), node.get_state());
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
+        self.token_file.store_tokens(node.get_tokens());
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
         self.answer_queries();
