@@ -8,7 +8,6 @@ The tests are expected failures of the simulator suite, in `open_bugs.rs` unless
 
 | Symptom | Cause | Test |
 | --- | --- | --- |
-| A ring whose rotation is too slow for its lease orders nothing, also after a reload of a longer `suspicion_timeout`. With 9 members, `commit_copies = 1` and 40 ms of delay on every link, a client's sends were not confirmed in the 20 s after a reload of 500 ms. A cluster that started with 500 ms ordered, with 8 of 8 seeds. | The new timeout must itself be ordered under the old lease. A lease that grows by itself was found unsafe earlier (`quorum-lease.md`). | `reload_of_a_longer_timeout_repairs_a_slow_ring` |
 | A daemon that restarts with another host list cannot restore a quorum. | It counts only once its list is ordered, which needs that quorum. Since the fix of [842](bug-842-undone-change-revives-generation.md), the proof of continuity may make that rule unnecessary after a generation's first quorum. That is left to try. | `generation_continuity::daemon_that_restarts_with_another_list_restores_the_quorum` |
 | A daemon whose generation was replaced during its pause disconnects even the clients that connect after the pause. | Generations have no order, so it stays in its own for `removal_timeout`. | `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` |
 
@@ -22,6 +21,18 @@ One stall of the ring counts as at most half a lease. The cost is that sends whi
 
 The first version made a feed's status one byte longer, and `follower_faults::replica_with_a_full_link_loses_its_role` then failed: the member was replaced after over 1 s, in a course without any lapse.
 The status now omits a field that followers never read, so its size is unchanged. That test's limit thus does not hold in every course.
+
+**No reload repaired such a ring,** because a proposal is an origin's record, and needs the lease. A daemon whose upstream states the lapse now also sends a longer timeout as a control record, which like an admission needs none.
+The lease still derives only from a value that every daemon's file allows:
+
+| Risk | Rule |
+| --- | --- |
+| A delayed copy restores a proposal after the daemon has lowered its limit | It names the daemon's unconfirmed record, and has no effect once that is ordered. The limit cannot fall earlier |
+| It counts as proof that longer leases have ended | It confirms nothing, and causes no step of a decrease |
+| The longer timeout enlarges the reduction for a generation with every host, which ends a wait early | A running wait of that daemon restarts, by its new limit |
+
+`timeout_changes::reload_of_a_longer_timeout_repairs_a_slow_ring` was the expected failure. `second_reload_of_a_longer_timeout_repairs_a_slow_ring` has followers, leaves and a first reload that does not suffice.
+The three rules are argued, and have no test of their own.
 
 **Parts without a test.**
 

@@ -74,6 +74,6 @@ It never fails for that reason, because existing scripts have short timeouts.
 ## Limits
 
 - A start cannot detect a lower timeout without `previous_suspicion_timeout_ms`, unless it reaches the cluster, which refuses it.
-- A proposal is ordered under the lease. A ring that can never renew its lease gets a longer timeout only by restarts, because an admission needs no lease.
+- A proposal is ordered under the lease. A ring that cannot renew its lease gets a longer timeout by [a control record](bug-417-slow-rings-and-blocked-restarts.md).
 - A client gets its silence timeout in the handshake, and keeps it. The daemon therefore keeps the shortest heartbeat interval that it has had.
 - The sequencer still assigns upstreams, feeders and holders, so a change of those rules needs a version.

@@ -85,6 +85,15 @@ pub(crate) struct ProposalRecord {
     pub failure_domain: String,
 }
 
+/// A proposal of a longer `suspicion_timeout`, for a ring that cannot renew its lease and thus orders no origin's record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimeoutRaise {
+    pub incarnation: u64,
+    /// That of the daemon's unconfirmed [`ProposalRecord`]. It cannot lower its limit before that record is ordered.
+    pub origin_seq: u64,
+    pub proposal: SettingsProposal,
+}
+
 /// The settings of a generation, as its daemons learn them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SettingsState {

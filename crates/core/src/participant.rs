@@ -280,6 +280,9 @@ impl Participant {
             (Control::Stopping(report), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_stop_report(report))
             }
+            (Control::RaiseTimeout(raise), _) => {
+                self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_timeout_raise(raise))
+            }
             // The request keeps its identity, so another member can take it over without evicting an admission.
             (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
                 self.contact = source

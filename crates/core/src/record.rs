@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 use crate::daemon_set::Slot;
 use crate::datagram::{Identity, Malformed, append_encoded};
 use crate::digest::Digest;
+use crate::dynamic_settings::TimeoutRaise;
 use crate::rollback::Checksums;
 use crate::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
@@ -196,6 +197,7 @@ pub(crate) enum ControlRecord {
     ReportHandover(HandoverReport),
     /// Lets the daemons' past failures count less.
     DecayFailureCounts,
+    RaiseTimeout(TimeoutRaise),
 }
 
 impl ControlRecord {

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::datagram::append_encoded;
-use crate::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsProposal, SettingsState};
+use crate::datagram::{Control, append_encoded};
+use crate::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsProposal, SettingsState, TimeoutRaise};
 use crate::lifecycle::{Lifecycle, Phase};
+use crate::participant::Participant;
 use crate::record::RecordType;
 use crate::status::Event;
+use crate::timeouts::Timeouts;
 use crate::{Config, Time};
 
 /// Why [`Node::check_settings`](crate::Node::check_settings) refuses a file: a restart with that file would wait for
@@ -38,18 +40,16 @@ pub(crate) struct SettingsExchange {
     needs_record: bool,
     /// When to ask for the next step of a decrease.
     step_at: Option<Time>,
+    /// That of the record with `sent_proposal`.
+    origin_seq: u64,
+    /// When to repeat a [`TimeoutRaise`].
+    raise_at: Time,
 }
 
 impl SettingsExchange {
     pub fn new(proposal: SettingsProposal) -> Self {
         let state = SettingsState::new(proposal.target);
-        Self {
-            state,
-            sent_proposal: proposal,
-            is_unconfirmed: false,
-            needs_record: proposal.is_decrease(),
-            step_at: None,
-        }
+        Self { state, sent_proposal: proposal, needs_record: proposal.is_decrease(), ..Self::default() }
     }
 
     pub fn handle_state(&mut self, context: &mut Context, state: SettingsState) {
@@ -63,6 +63,26 @@ impl SettingsExchange {
     /// Returns the generation's state, if the sequencer has `proposal` and no other is in flight.
     fn get_confirmed_state(&self, proposal: SettingsProposal) -> Option<SettingsState> {
         (self.sent_proposal == proposal && !self.is_unconfirmed && !self.needs_record).then_some(self.state)
+    }
+}
+
+impl Participant {
+    /// Passes `proposal` by the unconfirmed record, while the upstream states that the ring has no lease.
+    fn poll_timeout_raise(&mut self, context: &mut Context, proposal: SettingsProposal) {
+        let (has_lease, exchange) = (self.has_quorum(), &mut self.delivery.settings);
+        if has_lease
+            || proposal.target.suspicion_timeout <= exchange.state.current.suspicion_timeout
+            || !context.check_interval(&mut exchange.raise_at, context.get_duration(Timeouts::ORIGIN_RETRY_INTERVAL))
+        {
+            return;
+        }
+        let raise = TimeoutRaise { incarnation: self.identity.incarnation, origin_seq: exchange.origin_seq, proposal };
+        if let Some(upstream) = self.get_upstream_address() {
+            context.send_control(upstream, &Control::RaiseTimeout(raise));
+        } else if let Some(upstream) = self.replica.get_upstream_mut() {
+            upstream.handle_timeout_raise(raise);
+            context.wake_now();
+        }
     }
 }
 
@@ -108,8 +128,10 @@ impl Lifecycle {
         let Phase::Participating(participant) = &mut self.phase else { return };
         let (proposal, has_quorum) = (self.admission.applicant.proposal, participant.delivery.has_quorum());
         let exchange = &mut participant.delivery.settings;
-        if exchange.is_unconfirmed || !has_quorum {
+        if !has_quorum {
             return;
+        } else if exchange.is_unconfirmed {
+            return participant.poll_timeout_raise(context, proposal);
         }
         let is_step_due = exchange.step_at.take_if(|step_at| context.check_deadline(*step_at)).is_some();
         let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain;
@@ -120,7 +142,7 @@ impl Lifecycle {
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();
             append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout, failure_domain });
-            self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
+            exchange.origin_seq = self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
             context.wake_now();
         }
     }

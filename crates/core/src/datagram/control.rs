@@ -8,7 +8,7 @@ use super::Suffix;
 use crate::Settings;
 use crate::admission::{Applicant, Claim, RefusalReply};
 use crate::daemon_set::DaemonSet;
-use crate::dynamic_settings::SettingsProposal;
+use crate::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::failure_detector::{LatenessReport, Ping};
 use crate::item_recovery::{ItemChunk, ItemRequest};
 use crate::origin_exchange::OriginMessage;
@@ -185,6 +185,8 @@ pub(crate) enum Control {
     ItemRequest(ItemRequest),
     ItemChunk(ItemChunk),
     QueueProbe(QueueProbe),
+    /// From a leaf to its upstream.
+    RaiseTimeout(TimeoutRaise),
 }
 
 impl Control {

@@ -48,6 +48,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Origin(OriginMessage::Query { .. } | OriginMessage::OverLimit { .. }) => "StreamUp",
         Control::Origin(OriginMessage::Page(_)) => "StreamDown",
         Control::Origin(_) => "Link",
+        Control::RaiseTimeout(_) => "StreamUp",
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
         Control::LatenessReport { .. } => "LatenessReport",

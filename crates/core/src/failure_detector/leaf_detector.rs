@@ -14,6 +14,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{DeliveryState, Identity};
+use crate::dynamic_settings::TimeoutRaise;
 use crate::founder_load::MAX_UNCONFIRMED_COUNT;
 use crate::record::{ControlRecord, StateChange, StopReport};
 use crate::replica::ReplicatedState;
@@ -87,19 +88,32 @@ impl LeafFailureDetector {
         }
     }
 
-    pub fn request_admission(&mut self, identity: Identity) {
-        let is_queued = |record: &ControlRecord| matches!(record, ControlRecord::Admit(queued) if queued.incarnation == identity.incarnation);
-        if self.requests.len() < MAX_DAEMON_COUNT && !self.requests.iter().any(is_queued) {
-            self.requests.push(ControlRecord::Admit(identity));
+    fn push_request(&mut self, record: ControlRecord, is_duplicate: impl Fn(&ControlRecord) -> bool) {
+        if self.requests.len() < MAX_DAEMON_COUNT && !self.requests.iter().any(is_duplicate) {
+            self.requests.push(record);
         }
     }
 
+    pub fn request_admission(&mut self, identity: Identity) {
+        let incarnation = identity.incarnation;
+        self.push_request(
+            ControlRecord::Admit(identity),
+            |record| matches!(record, ControlRecord::Admit(queued) if queued.incarnation == incarnation),
+        );
+    }
+
     pub fn queue_stop_report(&mut self, report: StopReport) {
-        let is_queued =
-            |record: &ControlRecord| matches!(record, ControlRecord::ReportStop(queued) if *queued == report);
-        if self.requests.len() < MAX_DAEMON_COUNT && !self.requests.iter().any(is_queued) {
-            self.requests.push(ControlRecord::ReportStop(report));
-        }
+        self.push_request(
+            ControlRecord::ReportStop(report),
+            |record| matches!(record, ControlRecord::ReportStop(queued) if *queued == report),
+        );
+    }
+
+    pub fn queue_timeout_raise(&mut self, raise: TimeoutRaise) {
+        self.push_request(
+            ControlRecord::RaiseTimeout(raise),
+            |record| matches!(record, ControlRecord::RaiseTimeout(queued) if *queued == raise),
+        );
     }
 
     /// Moves a suspended daemon that makes no progress with its upstream to the one with incarnation `upstream`.

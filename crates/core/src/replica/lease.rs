@@ -121,6 +121,14 @@ impl NewVoters {
         self.0.insert(index, NewVoter { slot, deadline, is_resumed });
     }
 
+    /// Repeats a wait that has not ended, by the daemon's present limit. The reduction for a generation with every host
+    /// grows with the timeout, and could otherwise exceed a wait that derives from the earlier limit.
+    pub fn restart_wait(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
+        if self.0.iter().any(|voter| voter.slot == slot && voter.deadline > context.get_real_time()) {
+            self.add_voter(context, sequencer, slot, true);
+        }
+    }
+
     fn get_last_deadline(&self) -> Time {
         self.0.last().map_or(Time(0), |voter| voter.deadline)
     }

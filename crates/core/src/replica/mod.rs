@@ -101,6 +101,9 @@ impl ReplicatedState {
         for (slot, is_resumed) in std::mem::take(&mut self.sequencer.effects.new_voters) {
             self.new_voters.add_voter(context, &self.sequencer, slot, is_resumed);
         }
+        for slot in std::mem::take(&mut self.sequencer.effects.raised_slots) {
+            self.new_voters.restart_wait(context, &self.sequencer, slot);
+        }
         if is_releasing || self.applied_seq < ring.get_deliverable_seq() {
             context.wake_now();
         }

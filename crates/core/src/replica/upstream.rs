@@ -13,6 +13,7 @@ use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Malformed};
+use crate::dynamic_settings::TimeoutRaise;
 use crate::failure_detector::LeafFailureDetector;
 use crate::feed::{FeedStatus, Feeds};
 use crate::founder_load::is_loaded_founder;
@@ -135,6 +136,12 @@ impl Upstream {
     pub fn handle_stop_report(&mut self, report: StopReport) {
         if self.replicated.sequencer.is_new_stop_report(report) {
             self.leaf_detector.queue_stop_report(report);
+        }
+    }
+
+    pub fn handle_timeout_raise(&mut self, raise: TimeoutRaise) {
+        if self.replicated.sequencer.find_raising_slot(raise).is_some() {
+            self.leaf_detector.queue_timeout_raise(raise);
         }
     }
 

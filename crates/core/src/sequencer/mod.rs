@@ -102,6 +102,8 @@ pub(crate) struct Effects {
     pub changes: Vec<Change>,
     /// The daemons that count for quorum from now on, each with whether only a resumption is the cause.
     pub new_voters: Vec<(Slot, bool)>,
+    /// The daemons whose proposal a [`ControlRecord::RaiseTimeout`] has replaced.
+    pub raised_slots: Vec<Slot>,
 }
 
 /// `snapshot.rs` defines its encoding, and that of [`Daemon`].
@@ -287,6 +289,7 @@ impl Sequencer {
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
+            ControlRecord::RaiseTimeout(raise) => self.raise_timeout(raise),
             _ => {}
         }
         self.release_safe_messages();

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
 use crate::daemon_set::Slot;
-use crate::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsState};
+use crate::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsState, TimeoutRaise};
 use crate::item::ClusterItem;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +52,25 @@ impl Sequencer {
         self.adopt_agreed_settings(record.elapsed_timeout == Some(self.get_settings().suspicion_timeout));
         self.update_readiness();
         self.emit_cluster_item(ClusterItem::ProposalOrdered, Some(slot));
+    }
+
+    /// Returns the slot of the daemon whose proposal `raise` would change. A delayed copy changes none.
+    pub fn find_raising_slot(&self, raise: TimeoutRaise) -> Option<Slot> {
+        self.find_slot(raise.incarnation).filter(|&slot| {
+            let daemon = self.get_daemon(slot);
+            daemon.next_origin_seq <= raise.origin_seq
+                && daemon.identity.proposal != raise.proposal
+                && raise.proposal.target.suspicion_timeout > self.get_settings().suspicion_timeout
+        })
+    }
+
+    /// Like an admission, this needs no lease, and so it neither confirms the proposal nor ends a decrease.
+    pub(super) fn raise_timeout(&mut self, raise: TimeoutRaise) {
+        let Some(slot) = self.find_raising_slot(raise) else { return };
+        self.get_daemon_mut(slot).identity.proposal = raise.proposal;
+        self.effects.raised_slots.push(slot);
+        self.adopt_agreed_settings(false);
+        self.update_readiness();
     }
 
     /// Adopts timeouts that all daemons propose, and raises the version to the lowest that one proposes.

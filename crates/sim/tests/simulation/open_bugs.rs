@@ -5,40 +5,11 @@ use std::time::Duration;
 use ordercast_core::status::Role;
 use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, WorkloadParameters};
 
-use crate::quorum_lease::send_periodically;
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
 /// Starts a cluster for each of several seeds, so that a change of timing does not hide a bug.
 fn start_clusters(parameters: Parameters) -> impl Iterator<Item = LoadedCluster> {
     (0..8).map(move |seed| LoadedCluster::start_default(Parameters { seed, ..parameters.clone() }))
-}
-
-fn build_uniform_delay(min: Duration, max: Duration) -> Fault {
-    Fault::Links(vec![LinkRule::impair_all(Filter::All, Impairment::Delay { probability: 1.0, min, max })])
-}
-
-/// Bug 417. The longer timeout must be ordered under the lease that the slow rotation never renews.
-#[test]
-#[should_panic(expected = "the ring orders nothing after the reload")]
-fn reload_of_a_longer_timeout_repairs_a_slow_ring() {
-    let mut parameters = build_parameters(9);
-    parameters.settings.commit_copies = 1;
-    for mut loaded in start_clusters(parameters) {
-        loaded.simulation.get_workload_mut().mean_interval = SECOND;
-        for _ in 0..40 {
-            loaded.simulation.cluster.inject_fault(build_uniform_delay(MILLISECOND, MILLISECOND));
-            loaded.simulation.run_for(100 * MILLISECOND);
-        }
-        for &host in &loaded.ring {
-            let cluster = &mut loaded.simulation.cluster;
-            cluster.reload_settings(host, |config| config.settings.suspicion_timeout *= 5).unwrap();
-        }
-        let senders = send_periodically(&mut loaded.simulation, &loaded.ring, 100 * MILLISECOND);
-        loaded.simulation.run_for(20 * SECOND);
-        let cluster = &loaded.simulation.cluster;
-        let is_ordered = cluster.is_open(senders[0]) && cluster.get_unconfirmed_count(senders[0]) == 0;
-        assert!(is_ordered, "the ring orders nothing after the reload");
-    }
 }
 
 /// Bug 417. The daemon remains in its generation until `removal_timeout` has passed.

@@ -419,6 +419,39 @@ fn start_slow_ring(seed: u64, host_count: usize) -> LoadedCluster {
     loaded
 }
 
+/// Reloads each of `timeouts` on every host, 2 s apart, and requires that the clients' sends are ordered afterwards.
+fn assert_reloads_repair_slow_ring(seed: u64, host_count: usize, timeouts: &[Duration]) {
+    let (mut loaded, hosts) = (start_slow_ring(seed, host_count), Vec::from_iter(0..host_count));
+    let senders = send_periodically(&mut loaded.simulation, &hosts, 100 * MILLISECOND);
+    for &timeout in timeouts {
+        for &host in &hosts {
+            reload_timeout(&mut loaded.simulation.cluster, host, [timeout, Duration::ZERO]).unwrap();
+        }
+        for &sender in &senders {
+            assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        }
+        loaded.simulation.run_for(2 * SECOND);
+    }
+    loaded.simulation.run_for(18 * SECOND);
+    let cluster = &loaded.simulation.cluster;
+    let is_ordered = |&sender| cluster.is_open(sender) && cluster.get_unconfirmed_count(sender) == 0;
+    assert!(senders.iter().all(is_ordered), "seed {seed}: the ring orders nothing after the reload");
+    assert!(hosts.iter().all(|&host| cluster.get_status(host).has_current_settings), "seed {seed}");
+    loaded.finish_run().assert_no_disconnect();
+}
+
+/// Bug 417.
+#[test]
+fn reload_of_a_longer_timeout_repairs_a_slow_ring() {
+    (0..8).for_each(|seed| assert_reloads_repair_slow_ring(seed, 9, &[LONG_TIMEOUT]));
+}
+
+/// The first reload does not suffice, and its record still waits at the second. The cluster has followers and leaves.
+#[test]
+fn second_reload_of_a_longer_timeout_repairs_a_slow_ring() {
+    (0..4).for_each(|seed| assert_reloads_repair_slow_ring(seed, 16, &[110 * MILLISECOND, LONG_TIMEOUT]));
+}
+
 /// Bug 417.
 #[test]
 fn clients_of_a_ring_that_stays_too_slow_get_a_notice() {
