@@ -13,3 +13,5 @@ It was the cost of the fix of [841](bug-841-restarted-witness.md).
 **Cost.** None is known. A spare host that fails together with the member still causes the third reformation.
 
 **Tests.** `ring_handover::pause_of_a_member_beside_leaf_only_hosts_causes_two_reformations` was the expected failure. `ring_of_three_beside_two_hosts_outlasts_crashes_that_are_200_ms_apart` checks that the new witness votes.
+
+**Script runs.** It held in 3 of 3 with the fix.

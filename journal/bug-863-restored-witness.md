@@ -25,3 +25,5 @@ Only state outside the snapshot, such as the hypervisor's generation id, disting
 
 **Tests.** `snapshots::restored_witness_causes_no_gap_at_a_stale_member` was the expected failure, and now also has 16 runs with a snapshot 80 ms before the partition. `witness_that_was_restored_beside_a_working_ring_votes_again` checks the end of the refusal.
 `restored_witness_causes_no_gap_at_a_member_that_was_cut_off_at_the_snapshot` is an expected failure.
+
+**Script runs.** It held in 3 of 3 with the fix.

@@ -41,7 +41,7 @@ pub(crate) enum RecordType {
     Leave,
     /// A `ViewCause`, then the ids of connections whose requests all have a position.
     Disconnect,
-    /// The origin asks for its own removal.
+    /// The origin asks for its own removal, unless `StopState::running_count` has fallen below the body.
     Stop,
     /// The origin's `HostList`.
     HostList,

@@ -28,7 +28,8 @@ pub(crate) struct Stop {
     last_stop: Option<(usize, Time)>,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
-    has_requested_removal: bool,
+    /// The `StopState::running_count` in the last request for the removal, and when to repeat that request.
+    removal_request: Option<(usize, Time)>,
     /// Since when the daemon waits only for its removal.
     requested_at: Option<Time>,
 }
@@ -46,7 +47,7 @@ impl Stop {
             progress: None,
             last_stop: None,
             handover: None,
-            has_requested_removal: false,
+            removal_request: None,
             requested_at: None,
         }
     }
@@ -71,11 +72,22 @@ impl Stop {
         }
     }
 
-    /// Returns whether no item has arrived for `removal_timeout`.
-    fn check_stall(&mut self, context: &mut Context, position: u64) -> bool {
+    /// Returns whether no item has arrived for `timeout`.
+    fn check_stall(&mut self, context: &mut Context, position: u64, timeout: Duration) -> bool {
         self.progress.take_if(|(previous_position, _)| *previous_position != position);
         let (_, progress_at) = *self.progress.get_or_insert((position, context.now));
-        context.check_deadline(progress_at + context.config.settings.removal_timeout)
+        context.check_deadline(progress_at + timeout)
+    }
+
+    /// The sequencer ignores a request that precedes the report of a further stop in this daemon's stream. A restart can
+    /// undo that change of `running_count` before the next poll, so the request is repeated in any case.
+    fn poll_removal_request(&mut self, context: &mut Context, clients: &mut Clients, running_count: usize) {
+        let (known_count, request_at) = self.removal_request.get_or_insert((running_count, context.now));
+        if context.check_interval(request_at, context.get_duration(Timeouts::REMOVAL_REQUEST_INTERVAL)) {
+            *known_count = running_count;
+            clients.submit_stop(running_count);
+            context.wake_now();
+        }
     }
 
     /// Returns whether other replicas have confirmed their copies of this daemon's payloads, or have copied none for
@@ -96,7 +108,7 @@ impl Stop {
             (false, _) => context.get_duration(Timeouts::MIN_STOP_WAIT),
             // The quorum depends on suspended daemons, which return or are removed within this time.
             (true, true) => context.config.settings.removal_timeout,
-            (true, false) => get_short_timeout(context),
+            (true, false) => get_short_timeout(context) + context.get_duration(Timeouts::STOP_REPORT_MARGIN),
         };
         state.stage == StopStage::Complete && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
     }
@@ -136,43 +148,55 @@ impl Lifecycle {
             return true;
         }
         // A majority that restarts restores the quorum, so the running daemons need their ring meanwhile.
-        let is_handing_over = participant.replica.get_replacement_progress_time().is_some()
-            && state.is_some_and(|state| state.running_count > 0);
+        let running_count = state.map_or(0, |state| state.running_count);
+        let handover_progress_at = participant.replica.get_replacement_progress_time().filter(|_| running_count > 0);
         if participant.is_removed {
-            let deadline = stop.requested_at.filter(|_| is_handing_over).map(|time| time + get_short_timeout(context));
+            let deadline = handover_progress_at.map(|time| time + get_short_timeout(context));
             return !participant.replica.is_awaiting_successor()
                 || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
+        if stop.removal_request.take_if(|(known_count, _)| *known_count > running_count).is_some() {
+            stop.requested_at = None;
+        }
         // Once a majority stops, no daemon replaces a member, so it orders for as long as the others need a ring.
         if participant.replica.get_member().is_some() && state.is_some_and(|state| !state.is_minority) && !can_depart {
             stop.requested_at = None;
         }
         let is_last = state.is_some_and(|state| state.running_count == 0);
+        let (position, removal_timeout) = (participant.delivery.position, context.config.settings.removal_timeout);
         if let Some(requested_at) = stop.requested_at {
+            stop.poll_removal_request(context, &mut self.clients, running_count);
             if let Some(progress_at) = replacement_progress_at {
-                return context.check_deadline(requested_at.max(progress_at) + context.config.settings.removal_timeout);
+                return context.check_deadline(requested_at.max(progress_at) + removal_timeout);
             }
             // The other daemons report a failure unless the request is ordered.
             if state.is_some_and(|state| !state.ends_quorum) {
-                return context.check_deadline(requested_at + context.config.settings.removal_timeout);
+                return context.check_deadline(requested_at + removal_timeout);
             }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
-            let timeout =
-                if is_last { context.get_duration(Timeouts::LAST_ITEM_WAIT) } else { get_short_timeout(context) };
-            return !(self.is_available || is_handing_over) || context.check_deadline(requested_at + timeout);
+            if is_last {
+                let timeout = context.get_duration(Timeouts::LAST_ITEM_WAIT);
+                return !self.is_available || context.check_deadline(requested_at + timeout);
+            }
+            let timeout = get_short_timeout(context);
+            if let Some(progress_at) = handover_progress_at {
+                return context.check_deadline(requested_at.max(progress_at) + timeout);
+            }
+            // A late stream can still have the report of a further stop.
+            let has_stalled =
+                stop.check_stall(context, position, timeout) && context.check_deadline(requested_at + timeout);
+            return !participant.has_quorum() || has_stalled || context.check_deadline(requested_at + removal_timeout);
         }
         stop.send_report(context, participant, is_drained);
         if is_drained && can_depart && (is_last || stop.check_payload_handover(context, participant)) {
-            if !std::mem::replace(&mut stop.has_requested_removal, true) {
-                self.clients.submit_stop();
-            }
+            stop.poll_removal_request(context, &mut self.clients, running_count);
             stop.requested_at = Some(context.now);
             context.wake_now();
             return false;
         }
         // The daemons that are still draining detect their own stalls.
-        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, participant.delivery.position);
+        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, position, removal_timeout);
         let is_needed = !is_drained
             || replacement_progress_at.is_some()
             || state.is_some_and(|state| state.stage == StopStage::Draining);

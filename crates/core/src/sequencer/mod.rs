@@ -253,7 +253,7 @@ impl Sequencer {
             std::mem::take(&mut daemon.partial_body).into()
         };
         match record_type {
-            RecordType::Stop => self.begin_stop(origin),
+            RecordType::Stop => self.request_removal(origin, postcard::from_bytes(&body)?),
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),

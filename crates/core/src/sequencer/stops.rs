@@ -62,6 +62,13 @@ impl Sequencer {
         self.stops.state.take_if(|(state, _)| state.stage != StopStage::Draining);
     }
 
+    /// Ignores a daemon that has yet to learn of a further stop, because its stream is late. It asks again after its wait.
+    pub(super) fn request_removal(&mut self, slot: Slot, known_running_count: usize) {
+        if self.stops.state.is_none_or(|(state, _)| state.running_count >= known_running_count) {
+            self.begin_stop(slot);
+        }
+    }
+
     pub(super) fn update_stop_state(&mut self) {
         if self.stops.stopping.is_empty() {
             self.stops.state = None;

@@ -420,12 +420,14 @@ impl Clients {
         self.submitted_disconnect_count += ids.len();
     }
 
-    /// Asks for this daemon's removal, after the waiting disconnects.
-    pub fn submit_stop(&mut self) {
+    /// Asks for this daemon's removal, after the waiting disconnects. See [`RecordType::Stop`].
+    pub fn submit_stop(&mut self, running_count: usize) {
         while !self.waiting_disconnects.is_empty() {
             self.submit_disconnects();
         }
-        self.origin.push_record(RecordType::Stop, &[]);
+        let mut body = Vec::new();
+        crate::datagram::append_encoded(&mut body, &running_count);
+        self.origin.push_record(RecordType::Stop, &[&body]);
     }
 
     /// Keeps the names of the ended connections `ids` beyond the confirmations of their disconnects.

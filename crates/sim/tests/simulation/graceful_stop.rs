@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use ordercast_checker::End;
 use ordercast_core::status::State;
-use ordercast_sim::{ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, Parameters, Simulation, parse_host_name};
+use ordercast_sim::{
+    ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, parse_host_name,
+};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
+    disable_followers,
+};
 
 /// A cluster in which `clients[host]` is a member of `g0`.
 struct Members {
@@ -210,4 +215,68 @@ fn stop_before_the_first_quorum_orders_the_accepted_sends() {
     simulation.wait_until("the daemon exits", 8 * SECOND, |cluster| cluster.get_node(0).is_none());
     assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0);
     simulation.finish_run();
+}
+
+/// Bug 910. The stream of the first daemon stalls for 450 ms, as behind a burst, and has the reports of the other stops.
+#[test]
+fn daemon_with_a_late_stream_does_not_leave_a_cluster_stop_early() {
+    for seed in 0..4 {
+        let mut members = Members::connect_clients(Parameters { seed, ..build_parameters(12) });
+        let (leaf, hosts) = (members.leaves[0], Vec::from_iter(0..12));
+        members.stop_daemons(&[leaf]);
+        members.simulation.run_for(10 * MILLISECOND);
+        let rule = LinkRule::impair_inbound(&[leaf], Filter::Kind("StreamDown"), BLOCKED);
+        let stall = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        members.send_messages(members.ring[0], 8, 1000);
+        for (index, &host) in hosts.iter().filter(|&&host| host != leaf).enumerate() {
+            members.simulation.run_for(50 * MILLISECOND);
+            members.stop_daemons(&[host]);
+            if index == 8 {
+                members.simulation.cluster.heal_fault(stall);
+            }
+        }
+        members.wait_for_exits(&hosts, 10 * SECOND);
+        members.assert_lossless_stop(&hosts);
+    }
+}
+
+/// Signals 7 daemons `gap` apart, the leaves first. The stream of the leaf that ends the quorum stalls for `stall`, from
+/// just before the next signal. The last daemon accepts sends just before its own.
+fn assert_slow_cluster_stop_orders_every_send(gap: Duration, stall: Duration) {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(7, 3)));
+    let hosts = [&members.leaves[..], &members.ring].concat();
+    members.leaves.clone().into_iter().for_each(|leaf| {
+        members.simulation.run_for(gap);
+        members.stop_daemons(&[leaf]);
+    });
+    members.simulation.run_for(gap - 50 * MILLISECOND);
+    let rule = LinkRule::impair_inbound(&hosts[3..4], Filter::Kind("StreamDown"), BLOCKED);
+    let fault = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    let stall_end = members.simulation.cluster.get_time() + stall;
+    for index in 0..=2 * gap.as_millis() as u32 + 50 {
+        if members.simulation.cluster.get_time() >= stall_end {
+            members.simulation.cluster.heal_fault(fault);
+        }
+        let gap_ms = gap.as_millis() as u32;
+        if index % gap_ms == 50 {
+            let host = hosts[4 + (index / gap_ms) as usize];
+            members.send_messages(host, 2, 100);
+            members.stop_daemons(&[host]);
+        }
+        members.simulation.run_for(MILLISECOND);
+    }
+    members.wait_for_exits(&hosts, 15 * SECOND);
+    members.assert_lossless_stop(&hosts[3..]);
+}
+
+/// Bug 912.
+#[test]
+fn daemon_with_a_late_stream_does_not_end_the_quorum_of_a_cluster_stop() {
+    assert_slow_cluster_stop_orders_every_send(1600 * MILLISECOND, 700 * MILLISECOND);
+}
+
+/// Bug 912.
+#[test]
+fn cluster_stop_with_gaps_of_2_s_orders_every_send() {
+    assert_slow_cluster_stop_orders_every_send(2 * SECOND, Duration::ZERO);
 }

@@ -446,6 +446,27 @@ fn restarted_host_is_the_witness_during_its_long_transfer() {
     assert_generation_survives(loaded, &ring[1..]);
 }
 
+/// Bug 931. The transfers take about 15 s.
+#[test]
+fn restart_of_a_majority_waits_for_a_long_transfer() {
+    let mut parameters = disable_followers(build_ring_parameters(5, 3));
+    parameters.tuning.max_membership_count = 50_000;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let survivor = (0..5).find(|host| !ring.contains(host)).unwrap();
+    fill_group_table(&mut simulation, survivor);
+    let generation = simulation.cluster.get_status(survivor).generation;
+    let capacity = LinkCapacity { bytes_per_microsecond: 3, transmit_queue_bytes: 64 << 10 };
+    simulation.cluster.inject_fault(Fault::SlowLink(ring.clone(), capacity));
+    let mut stops =
+        Vec::from_iter(ring.iter().map(|&host| (host, simulation.cluster.inject_fault(Fault::Stop(vec![host])))));
+    simulation.run_for(8 * SECOND);
+    restart_after_exits(&mut simulation, &mut stops);
+    simulation.run_for(12 * SECOND);
+    assert_eq!(simulation.cluster.get_status(survivor).generation, generation);
+}
+
 /// Restarts `distant_host` with a `delay` on its snapshot, and during its transfer `healthy_host`, which must regain `role`.
 fn restart_beside_distant_host(
     simulation: &mut Simulation,
