@@ -9,7 +9,7 @@
 **Why no exact fix exists.** If the other hosts have restarted, every process has the same state and inputs as in a cold start with an early client, which has missed nothing. Any fix must therefore also change that cold start.
 
 **Fix.** The daemon holds HELLO until it has seen a quorum in its present generation. From then on, each end of the incarnation gives its connections a notice, so no connection outlives a generation.
-After 9 s, or a shorter `removal_timeout`, it sends WELCOME and the `no_quorum` notice, and takes no request. That is what a client of a searching daemon got from 1f108d6, and it precedes the libraries' default timeout.
+After 9 s it sends WELCOME and the `no_quorum` notice, and takes no request. That is what a client of a searching daemon got from 1f108d6, and it precedes the libraries' default timeout.
 
 | Option | Result |
 | --- | --- |
@@ -19,6 +19,9 @@ After 9 s, or a shorter `removal_timeout`, it sends WELCOME and the `no_quorum` 
 | Let the libraries report whether the application has read the address | Not built. Released libraries would get the notice in each cold start, and the repeated send of [112](bug-112-restored-daemon-repeats-send.md) would remain |
 
 A first attempt, on 693cd65, was dropped because several tests used a searching daemon to keep requests unordered. They now use a daemon that has lost its peer, with the same assertions.
+
+**Wrong guess:** that the wait should end at a shorter `removal_timeout`. In the simulator's seed 1093479, where that is 1.3 s, two reformations of a ring of 368 delayed a restarted daemon's admission by 1.5 s, and its new client got a notice.
+The wait is now always 9 s, also for the core's own early connections.
 
 **Cost.** `connect` to a searching daemon blocks, and such a daemon queues no sends. With a `removal_timeout` above 9 s, a client that starts before the quorum gets its notice earlier than it did.
 

@@ -69,7 +69,7 @@ pub use discovery::QuorumMark;
 pub use dynamic_settings::DynamicSettings;
 pub use group_table::GroupCursor;
 pub use host_change::HostChangeError;
-pub use lifecycle::Presence;
+pub use lifecycle::{MAX_BIND_WAIT, Presence};
 pub use node::Node;
 pub use output::{ClientKey, CopyBacklog, InputDeferral, Output};
 pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES, TokenTable};

@@ -1,6 +1,7 @@
 //! A daemon's phases: searching for a generation, participating in one, and stopping. It also routes datagrams.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
@@ -17,6 +18,10 @@ use crate::stop::Stop;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 use crate::version::decode_versioned;
+
+/// How long a new connection can wait for [`Node::can_bind_connections`](crate::Node::can_bind_connections), however short
+/// `removal_timeout` is. The libraries' default timeout of 10 s must not expire first.
+pub const MAX_BIND_WAIT: Duration = Duration::from_secs(9);
 
 pub(crate) enum Phase {
     Searching(Discovery),
@@ -41,6 +46,8 @@ pub(crate) struct Lifecycle {
     pub is_available: bool,
     /// When it last was, or when its clients last got a notice.
     pub available_at: Time,
+    /// When the daemon started, or its clients last got a notice.
+    notice_at: Time,
     pub host_change: HostChange,
     /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
     pub previous_presence: Option<Presence>,
@@ -58,6 +65,7 @@ impl Lifecycle {
             stop: None,
             is_available: false,
             available_at: now,
+            notice_at: now,
             host_change,
             previous_presence: None,
         }
@@ -194,8 +202,9 @@ impl Lifecycle {
             self.available_at = context.now;
             if self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum) {
                 self.abandon_generation(context, NoticeReason::NoQuorum);
-            } else {
+            } else if context.now - self.notice_at >= MAX_BIND_WAIT {
                 self.clients.end_unsubmitted_clients(context.output);
+                self.notice_at = context.now;
             }
             context.wake_now();
         }
@@ -223,7 +232,7 @@ impl Lifecycle {
             self.clients.end_clients(context.output, reason);
             // The sequencer tells the connections of two incarnations apart by their ids.
             self.clients.restart_ids(context.random.u64(..));
-            self.available_at = context.now;
+            (self.available_at, self.notice_at) = (context.now, context.now);
         }
         self.is_available = false;
         context.wake_now();

@@ -61,10 +61,10 @@ fn name_is_released_only_once_the_disconnect_is_ordered() {
 fn connection_to_a_searching_daemon_begins_with_its_notice() {
     for_each_transport(|options| {
         let [config, _] = create_pair_configs("");
-        let daemon = TestDaemon::start(&config.replace("removal_timeout_ms = 120000", "removal_timeout_ms = 2000"));
+        let daemon = TestDaemon::start(&config);
         let start = Instant::now();
         let mut connection = daemon.connect(&options);
-        assert!(start.elapsed() >= Duration::from_secs(2), "the client has an address before the first quorum");
+        assert!(start.elapsed() >= Duration::from_secs(9), "the client has an address before the first quorum");
         assert!(matches!(connection.receive(Some(TIMEOUT)), Err(Error::Disconnected(NoticeReason::NoQuorum))));
     });
 }

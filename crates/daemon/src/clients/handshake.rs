@@ -9,7 +9,7 @@ use std::time::Duration;
 use nix::sys::epoll::{EpollEvent, EpollFlags};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use ordercast_core::status::State;
-use ordercast_core::{ClientKey, ConnectError, Node, Time};
+use ordercast_core::{ClientKey, ConnectError, MAX_BIND_WAIT, Node, Time};
 use ordercast_shm::DaemonChannel;
 use ordercast_wire::DecodeError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
@@ -30,8 +30,6 @@ use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a hello waits for a quorum at most. The libraries' default timeout of 10 s must not expire first.
-const MAX_HOLD_TIME: Duration = Duration::from_secs(9);
 /// How long a client has to read a reply or a rejection.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(2);
@@ -200,7 +198,7 @@ impl Clients {
         if !hello.name.is_empty() {
             check_client_name(hello.name).map_err(|message| Rejection(RejectReason::InvalidName, message))?;
         }
-        let hold_deadline = self.connections[key].accepted_at + MAX_HOLD_TIME.min(self.options.removal_timeout);
+        let hold_deadline = self.connections[key].accepted_at + MAX_BIND_WAIT;
         if must_hold_hellos(node) && self.now < hold_deadline {
             self.check_client_limit()?;
             self.held_hellos.insert(key);

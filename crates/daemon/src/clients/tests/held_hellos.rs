@@ -59,11 +59,11 @@ fn welcome_waits_for_the_first_quorum() {
 
 #[test]
 fn hello_without_a_quorum_ends_in_a_notice() {
-    for (removal_seconds, hold_seconds) in [(2, 2), (10, 9), (60, 9)] {
+    for removal_seconds in [2, 10, 60] {
         let mut fixture = Fixture::create_searching(ClientLimits::default());
         fixture.clients.set_removal_timeout(Duration::from_secs(removal_seconds));
         let stream = send_hello(&mut fixture);
-        fixture.run_iterations(Duration::from_secs(hold_seconds) - Duration::from_millis(1));
+        fixture.run_iterations(Duration::from_millis(8999));
         assert!(read_frames(&stream).is_empty());
         fixture.run_iterations(Duration::from_millis(1));
         let frames = read_frames(&stream);
