@@ -6,10 +6,10 @@
 
 **Cause.** A move disconnects clients, so a running daemon keeps its old address while that works. The restarted one probed only the new ones, where no socket was bound.
 
-**Fix.** Until its move, a daemon also binds the configured address. It reads that socket every 500 ms, and answers from its present address.
+**Fix.** Until its move, a daemon also binds the configured address. It answers from its present address. The first version had the gaps [982](bug-982-pending-socket-read-late.md) and [983](bug-983-veto-from-previous-address.md).
 
 **A wrong guess.** The replies seemed to need a new field for the old address. They do not: a searching daemon accepts a referral or an offer from any authentic source, and then learns the addresses in use from the cluster.
 
-**Cost.** One more socket while a move is pending. An admission through it takes up to 500 ms longer. Another process cannot bind the new address and port meanwhile.
+**Cost.** One more socket while a move is pending. Another process cannot bind the new address and port meanwhile.
 
 **Test.** `reloads::restarted_daemon_rejoins_after_every_host_got_a_new_address`, which fails without the fix. The script held in 3 of 3 runs.

@@ -73,13 +73,29 @@ fn expect_sent_refusal(cluster: &TestCluster, index: usize, name: &str, reason: 
 
 #[test]
 fn retired_hosts_neither_join_nor_found_a_cluster() {
+    assert_retired_hosts_are_refused(&TestCluster::start(3, &[]));
+}
+
+#[test]
+fn host_with_a_pending_move_vetoes_retired_hosts() {
     let cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| {
+            config.hosts[2].address = config.hosts[2].address.replacen("127.0.", "127.1.", 1)
+        });
+        cluster.run_command(index, &["reload"], b"");
+    }
+    wait_until("the second socket", || cluster.read_log(2).contains("receiving at the new address"));
+    assert_retired_hosts_are_refused(&cluster);
+}
+
+fn assert_retired_hosts_are_refused(cluster: &TestCluster) {
     let hosts = cluster.read_config(0).hosts;
     let old_hosts = [build_entry(&hosts[0], "a-retired"), build_entry(&hosts[1], "b-retired"), hosts[2].clone()];
-    let retired_daemons = [0, 1].map(|index| ExtraDaemon::start(&cluster, &old_hosts, index));
+    let retired_daemons = [0, 1].map(|index| ExtraDaemon::start(cluster, &old_hosts, index));
     for (daemon, name) in retired_daemons.iter().zip(["a-retired", "b-retired"]) {
         daemon.expect_refusal("hosts lists another cluster");
-        expect_sent_refusal(&cluster, 2, name, "hosts lists another cluster");
+        expect_sent_refusal(cluster, 2, name, "hosts lists another cluster");
     }
     // Ten times as long as a founding takes.
     thread::sleep(Duration::from_secs(2));

@@ -12,9 +12,6 @@ use crate::network::Readable;
 use crate::resolver::{Lookup, Priorities};
 use crate::survey::CHUNK_MARKER;
 
-/// For each call of `receive_at_configured_address`. That empties the socket's small buffer.
-const MAX_PENDING_READ_COUNT: usize = 64;
-
 impl EventLoop {
     pub(super) fn refresh_addresses(&mut self, now: Time) {
         let refused_names = self.node.list_refusals().into_iter().map(|refusal| refusal.daemon);
@@ -43,35 +40,36 @@ impl EventLoop {
         if let Err(error) = self.move_to_configured_address(now) {
             tracing::warn!(error = format!("{error:#}"), "cannot move to this daemon's new address");
         }
-        self.receive_at_configured_address();
+        self.update_pending_network();
     }
 
-    /// A daemon that starts before this one has moved probes the configured address. The node answers from the present
-    /// one, and the cluster then tells that daemon the addresses in use.
-    fn receive_at_configured_address(&mut self) {
+    /// A daemon that starts before this one has moved probes the configured address.
+    fn update_pending_network(&mut self) {
         let address = self.configured_address;
         if address == self.config.node.address || self.is_stopping {
             self.pending_network = None;
-            return;
-        }
-        if self.pending_network.as_ref().is_none_or(|network| network.get_address() != address) {
+        } else if self.pending_network.as_ref().is_none_or(|network| network.get_address() != address) {
             // The address can belong to another machine, or be assigned later.
             let bind_socket = || self.network.bind_further_socket(&self.config.build_auxiliary_config(address)).ok();
             self.pending_network = is_local(address.ip()).then(bind_socket).flatten();
-        }
-        let Self { pending_network: Some(pending_network), node, network, clients, history, .. } = self else { return };
-        let (mut output, mut readable) = (NodeOutput { sender: &mut network.sender, clients, history }, Readable::ALL);
-        for _ in 0..MAX_PENDING_READ_COUNT {
-            readable = pending_network.receive_datagrams(readable, |now, source, datagram, _| {
-                if datagram.first() != Some(&CHUNK_MARKER) {
-                    node.handle_datagram(now, source, datagram, &mut output);
-                    self.node_deadline = Time(0);
-                }
-            });
-            if readable == Readable::NONE {
-                break;
+            if self.pending_network.is_some() {
+                tracing::info!(%address, "receiving at the new address too, until the move");
             }
         }
+    }
+
+    /// The node answers from the present address, and the cluster then tells the sender the addresses in use.
+    #[cold]
+    pub(super) fn read_pending_network(&mut self) {
+        let Self { pending_network: Some(pending_network), node, network, clients, history, .. } = self else { return };
+        let mut output = NodeOutput { sender: &mut network.sender, clients, history };
+        pending_network.receive_datagrams(Readable::ALL, |now, source, datagram, _| {
+            if datagram.first() != Some(&CHUNK_MARKER) {
+                node.handle_datagram(now, source, datagram, &mut output);
+                self.node_deadline = Time(0);
+            }
+        });
+        pending_network.exchange_marks(node);
     }
 
     /// Lists the hosts with a DNS name that were removed and admitted again, and have not been looked up since.

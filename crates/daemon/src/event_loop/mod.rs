@@ -57,6 +57,7 @@ const CHECK_AGE_DIVISOR: u32 = 20;
 /// What ended a wait.
 struct Readiness {
     network: Readable,
+    pending_network: bool,
     clients: bool,
     calls: bool,
 }
@@ -210,6 +211,9 @@ impl EventLoop {
         if wait_start >= self.maintenance.due_at {
             self.run_maintenance(wait_start);
         }
+        if ready.pending_network {
+            self.read_pending_network();
+        }
         let (now, has_datagrams) = self.read_datagrams(ready.network, wait_start);
         let has_requests = ready.clients || now >= self.clients_deadline;
         if !(has_datagrams || has_requests || ready.calls || now >= self.node_deadline) {
@@ -243,23 +247,28 @@ impl EventLoop {
             .fold(self.node_deadline.min(self.clients_deadline).min(self.network.get_deadline()), Time::min);
         let sockets = &self.network.sockets;
         let multicast = sockets.multicast.as_ref().map_or(sockets.unicast.as_fd(), AsFd::as_fd);
-        let mut entries = [self.calls.as_fd(), sockets.unicast.as_fd(), self.clients.as_fd(), multicast]
+        let pending = self.pending_network.as_ref().map_or(multicast, |network| network.sockets.unicast.as_fd());
+        let mut entries = [self.calls.as_fd(), sockets.unicast.as_fd(), self.clients.as_fd(), multicast, pending]
             .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
         let entry_count = match () {
             _ if deferral.datagrams_until > now => 1,
             // Only a leaf defers requests alone, and only a ring member has a multicast socket.
             _ if deferral.requests_until > now => 2,
+            _ if self.pending_network.is_some() => 5,
             _ => 3 + usize::from(sockets.multicast.is_some()),
         };
         let timeout = Timespec::try_from(deadline - now).ok().filter(|_| deadline != Time::NEVER);
         match poll(&mut entries[..entry_count], timeout.as_ref()) {
             Ok(_) => {}
-            Err(Errno::INTR) => return Ok(Readiness { network: Readable::ALL, clients: true, calls: true }),
+            Err(Errno::INTR) => {
+                return Ok(Readiness { network: Readable::ALL, pending_network: true, clients: true, calls: true });
+            }
             Err(error) => return Err(error),
         }
-        let [calls, unicast, clients, multicast] = entries.map(|entry| !entry.revents().is_empty());
+        let [calls, unicast, clients, multicast, pending_network] = entries.map(|entry| !entry.revents().is_empty());
         Ok(Readiness {
             network: if entry_count == 1 { Readable::ALL } else { Readable { unicast, multicast } },
+            pending_network: pending_network || (entry_count <= 2 && self.pending_network.is_some()),
             clients,
             calls,
         })
