@@ -24,3 +24,12 @@ The checker accepted such a loss only if the outage began within one recovery ti
 That period now restarts with each fault that begins in it, but only until a message that was sent after the close is delivered. The other excuses keep their periods.
 The first version lacked that limit, so a series of unrelated faults could excuse any loss. A review of the change (a model) found that.
 The histories `rejects_message_lost_at_client_exit_before_late_outage` and `rejects_message_lost_at_client_exit_while_others_are_delivered` have both sides of each limit.
+
+## Later seeds
+
+Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and neither has a test or a fix.
+
+| Seed | Report | From the trace |
+| --- | --- | --- |
+| 92500043 | `no_quorum` up to 1.9 s after the last fault, with a `removal_timeout` of 1 s | Two members of a lost ring of four make offers and answer joins again after the faults end, probably because a late hop of the token counts as progress. That delays the founding, and their own notices |
+| 92500382 | A paused leaf is removed as `payload_lost` after the crash of four hosts | It resembles 91001502. Whether a copy survived was not checked |
