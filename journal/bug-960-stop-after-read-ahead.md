@@ -6,10 +6,10 @@
 
 **Cause.** A `flush` or a send reads the socket up to its CREDIT frame, and keeps the events before it. Both libraries read again only once the application had taken all of those. So the daemon saw no read for over 10 s.
 
-**Fix.** A receive reads the socket again whenever the application has taken as much as one read returns. The buffer's bound is unchanged.
+**Fix.** While events are buffered, a receive reads as much as the application has taken, at most once a second. The first version caused [bug 971](bug-971-read-ahead-accumulates.md), and left [bug 973](bug-973-stop-with-large-messages.md).
 
 **Wrong guess.** The first script received 200 KB/s, and held: one `flush` reads only about the 0.5 MB that the socket holds.
 
-**Cost.** One comparison for each event in Rust, and one method call in Python.
+**Cost.** Up to one clock read for each event.
 
 **Test.** `test_stop_waits_for_a_client_that_receives_what_its_flush_has_read` fails without the fix in the four socket variants.

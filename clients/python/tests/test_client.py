@@ -190,6 +190,21 @@ def test_poll_outlasts_its_timeout_only_while_the_daemon_has_more(daemon, monkey
         assert isinstance(daemon.executor.submit(connection.receive, 0).exception(TIMEOUT), TimeoutError)
 
 
+@pytest.mark.parametrize(("interval", "expected_count"), [(0, 6), (10 * TIMEOUT, 2)])
+def test_buffered_events_are_replaced_only_after_an_interval(daemon, monkeypatch, interval, expected_count):
+    monkeypatch.setattr("ordercast._channel._PROGRESS_READ_INTERVAL", interval)
+    with daemon.connect_client() as connection:
+        stream = b"".join(encode_message(position, payload=bytes(20_000)) for position in range(7))
+        connection.send("g", b"")
+        daemon.executor.submit(daemon.socket.sendall, stream + encode_credit(SEND_COST_BYTES))
+        connection.flush(TIMEOUT)
+        daemon.socket.sendall(stream)
+        for _ in range(5):
+            connection.receive()
+        # With reads, five messages' payloads are replaced, which is a little less than five frames.
+        assert len(connection.receive_batch()) == expected_count
+
+
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):
     with daemon.connect_client(silence_timeout_ms=100) as connection, pytest.raises(ordercast.DaemonSilentError):
         connection.send("g", bytes(ordercast.MAX_PAYLOAD_BYTES))

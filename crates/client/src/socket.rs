@@ -23,6 +23,10 @@ use crate::{Error, Refusal, Result};
 const READ_BYTES: usize = 64 << 10;
 /// A sender that does not receive reads its credit this often.
 const CREDIT_READ_INTERVAL: Duration = Duration::from_millis(1);
+/// Only reads show a stopping daemon that the application still receives. So while events are buffered, a receive
+/// replaces the taken ones this often. With more frequent reads, the buffer of a fast application would not shrink.
+const PROGRESS_READ_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// How long a receive that has emptied the socket waits for frames that the daemon has announced.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(20);
 
@@ -43,6 +47,7 @@ pub struct SocketChannel {
     events: ByteQueue,
     /// The size of the frames that have left `events` since the last read.
     taken_bytes: usize,
+    read_at: Instant,
     /// The value in the last backlog frame.
     has_backlog: bool,
     /// Whether the daemon has more bytes, and no wait for those has begun since the last read.
@@ -68,6 +73,7 @@ impl SocketChannel {
             input: ByteQueue::default(),
             events: ByteQueue::default(),
             taken_bytes: 0,
+            read_at: Instant::now(),
             has_backlog: false,
             is_refill_due: false,
             wakeup: Wakeup::new()?,
@@ -84,11 +90,13 @@ impl SocketChannel {
 
     /// Whether an event frame is available. If not, the socket had no more bytes.
     pub fn poll_frame(&mut self, stream: &UnixStream) -> bool {
-        if self.taken_bytes >= READ_BYTES && self.has_frame() {
-            // Another call has read ahead. Only reads show a stopping daemon that the application still receives.
-            self.read_frames(stream);
+        if self.taken_bytes >= MIN_PROGRESS_BYTES
+            && self.has_frame()
+            && self.read_at.elapsed() >= PROGRESS_READ_INTERVAL
+        {
+            self.read_frames(stream, self.taken_bytes.min(READ_BYTES));
         }
-        while !self.has_frame() && self.read_frames(stream) {}
+        while !self.has_frame() && self.read_frames(stream, READ_BYTES) {}
         self.has_frame()
     }
 
@@ -109,7 +117,7 @@ impl SocketChannel {
         let had_frame = self.has_frame();
         let mut is_readable = true;
         while is_readable && !(self.has_frame() && self.events.get_bytes().len() > self.receive_limit_bytes) {
-            is_readable = self.read_frames(stream);
+            is_readable = self.read_frames(stream, READ_BYTES);
         }
         if !had_frame && self.has_frame() {
             self.wakeup.signal();
@@ -196,13 +204,13 @@ impl SocketChannel {
     }
 
     /// Reads once, and returns whether the socket may have more.
-    fn read_frames(&mut self, stream: &UnixStream) -> bool {
-        self.taken_bytes = 0;
+    fn read_frames(&mut self, stream: &UnixStream, max_bytes: usize) -> bool {
+        (self.taken_bytes, self.read_at) = (0, Instant::now());
         if self.ending.is_some() {
             return false;
         }
         let previous_bytes = self.input.get_bytes().len();
-        let outcome = self.input.read_from(stream, READ_BYTES);
+        let outcome = self.input.read_from(stream, max_bytes);
         let has_read = self.input.get_bytes().len() > previous_bytes;
         self.progress_count += u64::from(has_read);
         if let Err(error) = self.sort_frames() {
@@ -234,22 +242,51 @@ impl SocketChannel {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
+    use std::io::{Read, Write};
+
+    use ordercast_wire::event::MESSAGE_FRAME;
+    use ordercast_wire::frame::write_frame;
 
     use super::*;
 
-    #[test]
-    fn no_frame_follows_an_incomplete_one() {
-        let (stream, mut daemon_stream) = UnixStream::pair().unwrap();
+    /// Also returns the client's and the daemon's end of a socket.
+    fn create_channel() -> (SocketChannel, UnixStream, UnixStream) {
+        let (stream, daemon_stream) = UnixStream::pair().unwrap();
         [&stream, &daemon_stream].iter().for_each(|each| each.set_nonblocking(true).unwrap());
         let welcome = Welcome {
             connection_id: 1,
             send_window_bytes: 1,
-            receive_limit_bytes: 1,
+            receive_limit_bytes: 1 << 20,
             silence_timeout_ms: 20,
             name: "",
         };
-        let mut channel = SocketChannel::new(&welcome).unwrap();
+        (SocketChannel::new(&welcome).unwrap(), stream, daemon_stream)
+    }
+
+    #[test]
+    fn buffered_events_are_replaced_only_after_an_interval_and_by_their_own_size() {
+        let (mut channel, stream, mut daemon_stream) = create_channel();
+        let mut frame = Vec::new();
+        write_frame(&mut frame, MESSAGE_FRAME, |body| body.extend([0; 20_000]));
+        for _ in 0..2 {
+            daemon_stream.write_all(&frame.repeat(6)).unwrap();
+            channel.read_credit(&stream).unwrap();
+        }
+        daemon_stream.write_all(&frame.repeat(6)).unwrap();
+        let (later_time, earlier_time) =
+            (Instant::now() + Duration::from_secs(3600), Instant::now() - PROGRESS_READ_INTERVAL);
+        for (read_at, taken_count, expected_count) in [(earlier_time, 1, 12), (later_time, 5, 7), (earlier_time, 0, 10)]
+        {
+            channel.read_at = read_at;
+            (0..taken_count).for_each(|_| _ = channel.take_frame());
+            assert!(channel.poll_frame(&stream));
+            assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
+        }
+    }
+
+    #[test]
+    fn no_frame_follows_an_incomplete_one() {
+        let (mut channel, stream, mut daemon_stream) = create_channel();
         let result = channel.send_frame(&stream, &[], &vec![0; 64 << 20]);
         assert!(matches!(result, Err(Error::DaemonSilent)), "{result:?}");
         let mut bytes = Vec::new();

@@ -37,6 +37,10 @@ _SENDER_READ_INTERVAL: Final = 0.001
 # The socket's buffer is much smaller than the send window, and a running daemon empties it at once. So a full buffer
 # refuses a request only after the socket has taken no byte for this long.
 _BLOCKED_WRITE_TIMEOUT: Final = 0.2
+# Only reads show a stopping daemon that the application still receives. So while events are buffered, a receive
+# replaces the taken ones this often. With more frequent reads, the buffer of a fast application would not shrink.
+_PROGRESS_READ_INTERVAL: Final = 1.0
+_MIN_PROGRESS_BYTES: Final = 1 << 12
 _MAX_WAIT_DURATION: Final = 3600.0
 
 Payload: TypeAlias = bytes | bytearray | memoryview
@@ -139,9 +143,9 @@ class Channel:
 
     def _take_events(self, take: Callable[[], _Result]) -> _Result:
         """Returns `take()`. From now on, an exception that ends the current call also ends the connection."""
-        if self._session.has_taken_batch():
-            # Another call has read ahead. Only reads show a stopping daemon that the application still receives.
-            self._poll_socket()
+        taken_bytes = self._session.taken_bytes
+        if taken_bytes >= _MIN_PROGRESS_BYTES and monotonic() - self._last_read_attempt_time >= _PROGRESS_READ_INTERVAL:
+            self._poll_socket(min(taken_bytes, _READ_BYTES))
         self._calls.current.recovery = partial(self._discard_events, self._session.reported_denial_count)
         return take()
 
@@ -306,7 +310,7 @@ class Channel:
         """Returns a wait for the progress of another call."""
         return Wait(self._socket, False, False, min(max(timeout, 0.0), _MAX_WAIT_DURATION))
 
-    def _poll_socket(self) -> bool:
+    def _poll_socket(self, max_bytes: int = _READ_BYTES) -> bool:
         """Writes and reads once, without waiting. Returns whether the state changed."""
         session = self._session
         if session.end_error is not None:
@@ -317,7 +321,7 @@ class Channel:
             # Heartbeats are not read now, so only a write that does not progress shows silence.
             if not self._unwritten and not has_changed:
                 return False
-        elif self._read_bytes():
+        elif self._read_bytes(max_bytes):
             has_changed = True
         if has_changed:
             # This process can have been paused since `now`.
@@ -328,11 +332,11 @@ class Channel:
             return True
         return has_changed
 
-    def _read_bytes(self) -> bool:
+    def _read_bytes(self, max_bytes: int) -> bool:
         """Returns whether bytes or the end of the stream were read."""
         try:
             try:
-                data = self._socket.recv(_READ_BYTES)
+                data = self._socket.recv(max_bytes)
             except ConnectionResetError:
                 data = b""
             self._session.handle_bytes(data)

@@ -15,6 +15,7 @@ _CREDIT_FIELDS: Final = struct.Struct("<Q?")
 _COUNT_FIELD: Final = struct.Struct("<Q")
 _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
+_MIN_EVENT_BYTES: Final = 30
 _REFILL_TIMEOUT: Final = 0.02
 
 
@@ -32,6 +33,8 @@ class Session:
         self.events: deque[Event | SendDeniedError] = deque()
         self.end_error: OrdercastError | None = None
         """What to raise after the last event."""
+        self.taken_bytes = 0
+        """A lower bound of the size of the events that `take_event` has returned since the last input."""
         self.sent_bytes = 0
         self.confirmed_bytes = 0
         self.denied_send_count = 0
@@ -55,7 +58,7 @@ class Session:
 
     def handle_bytes(self, data: bytes) -> None:
         """Decodes the next bytes of the stream. A notice or an invalid frame sets `end_error`."""
-        data = self._incomplete_frame + data
+        data, self.taken_bytes = self._incomplete_frame + data, 0
         queued_count = len(self.events)
         fragment_bytes = len(self._fragments)
         try:
@@ -76,13 +79,10 @@ class Session:
         is_due, self._is_refill_due = self._is_refill_due, False
         return _REFILL_TIMEOUT if is_due else 0
 
-    def has_taken_batch(self) -> bool:
-        """Whether the application has taken the last event of a read since the last `is_receive_buffer_full`."""
-        return bool(self._batches) and self._batches[0][0] <= self._decoded_count - len(self.events)
-
     def is_receive_buffer_full(self) -> bool:
         """Whether the events that the application has not taken reach the receive limit."""
-        while self.has_taken_batch():
+        taken_count = self._decoded_count - len(self.events)
+        while self._batches and self._batches[0][0] <= taken_count:
             # No signal handler can run between these two statements.
             self._buffered_bytes -= self._batches[0][1]
             self._batches.popleft()
@@ -90,7 +90,10 @@ class Session:
 
     def take_event(self) -> Event:
         event = self.events.popleft()
-        if type(event) is View:
+        if type(event) is Message:
+            self.taken_bytes += _MIN_EVENT_BYTES + len(event.payload)
+        elif type(event) is View:
+            self.taken_bytes += _MIN_EVENT_BYTES
             self._apply_view(event)
         elif isinstance(event, SendDeniedError):
             self._taken_denial_count += 1
