@@ -19,3 +19,12 @@ A restarted daemon does not know the old names. It is told that its predecessor'
 
 **Tests.** `messaging::new_connection_follows_the_last_departure_of_its_name`, `large_group_tables::name_is_released_with_the_last_step_after_a_close_and_after_a_crash`, and two in `departures::tests`.
 The simulation of a rejoin during the steps relied on this bug, and now uses another name.
+
+## Two regressions of this fix
+
+**Found by** an independent test of the fix (a model).
+
+| Bug | Symptom | Cause | Fix and test |
+| --- | --- | --- | --- |
+| 970 | After a restart with 800,000 memberships, `wait` succeeded while the daemon still rejected every client | Only the handshake knew of the incomplete departure | It is a service fault, so `wait`, `status`, `/healthz` and `active` show it. The process test above checks that |
+| 972 | A client in one group got `name_not_released`, because it closed together with one in 400,000 | The steps took a record's connections in the order of their ids | Later steps take those with the fewest groups first. `connection_in_one_group_does_not_wait_for_the_others_of_its_record` |

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use nix::sys::signal::Signal;
 use ordercast::limits::MAX_PAYLOAD_BYTES;
 use ordercast::{ConnectOptions, Connection, Event, Service};
+use ordercast_daemon::admin::State;
 use serde_json::{Value, json};
 
 use crate::support::{Process, TIMEOUT, TestCluster, run_command, wait_for_value, wait_until};
@@ -219,6 +220,11 @@ fn new_connection_follows_the_last_departure_of_its_name() {
             cluster.send_signal(2, Signal::SIGKILL).unwrap();
             cluster.wait_for_exit(2, TIMEOUT).unwrap();
             cluster.restart_daemon(2).unwrap();
+            cluster.wait_for_status(2, "a serving daemon", |report| {
+                report.status.state == State::Active && report.faults.is_empty()
+            });
+            let table_bytes = cluster.query_metrics(0).protocol.group_table_bytes;
+            assert!(table_bytes < 5_000_000, "the daemon reports no fault at group_table_bytes = {table_bytes}");
         }
         drop(member);
         member = wait_for_value("a connection", || options.connect(&socket_path).ok());

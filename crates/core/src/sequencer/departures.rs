@@ -5,6 +5,7 @@
 //!
 //! A client name must not be used again before its last step. See [`DepartureUpdate`].
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
 use crate::item::{ClusterItem, ORDERED_ITEM};
 use crate::record::decode_disconnects;
+use crate::submission::MAX_DISCONNECT_COUNT;
 
 /// A step ends with the group at which its cost reaches this. A group with one member costs 1, and takes about 3 µs.
 pub(super) const FIRST_STEP_COST: usize = 2048;
@@ -66,7 +68,7 @@ impl Sequencer {
         ids.sort_unstable();
         let keys = ids.iter().map(|&id| (slot, id)).collect();
         let mut departure = Departure { cause: cause as u8, keys };
-        self.run_departure_step(&mut departure, FIRST_STEP_COST);
+        self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
         departure.keys.retain(|key| self.connections.contains_key(key));
         if !departure.keys.is_empty() {
             self.emit_update(slot, DepartureUpdate::Incomplete(departure.keys.iter().map(|&(_, id)| id).collect()));
@@ -82,7 +84,7 @@ impl Sequencer {
         let keys = keys.filter(|key| self.departures.queue.iter().all(|earlier| !earlier.keys.contains(key))).collect();
         let mut departure = Departure { cause: cause as u8, keys };
         self.remove_departed_members(&departure, DAEMON_GROUP);
-        self.run_departure_step(&mut departure, FIRST_STEP_COST);
+        self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
         self.queue_if_incomplete(departure);
         for slot in slots.iterate_slots() {
             if self.has_connections(slot) {
@@ -93,7 +95,8 @@ impl Sequencer {
 
     pub(super) fn continue_departures(&mut self) {
         let Some(mut departure) = self.departures.queue.pop_front() else { return };
-        let completed_keys = self.run_departure_step(&mut departure, LATER_STEP_COST);
+        let mut completed_keys = self.run_departure_step(&mut departure, LATER_STEP_COST, true);
+        completed_keys.sort_unstable();
         self.queue_if_incomplete(departure);
         for keys in completed_keys.chunk_by(|(slot, _), (next_slot, _)| slot == next_slot) {
             if self.all_daemons.contains(keys[0].0) {
@@ -149,12 +152,25 @@ impl Sequencer {
         self.departures.queue = departures;
     }
 
-    /// Returns the keys that it has removed from `departure`, in ascending order.
-    fn run_departure_step(&mut self, departure: &mut Departure, max_cost: usize) -> Vec<ConnectionKey> {
-        let (mut cost, mut completed_keys) = (0, Vec::new());
-        while let Some(key) = departure.keys.first() {
-            match self.connections.get(key).and_then(BTreeSet::first).cloned() {
-                None => completed_keys.extend(departure.keys.pop_first()),
+    /// Returns the keys that it has removed from `departure`. With `prefers_few_groups`, a connection's name does not wait for
+    /// one that has more groups.
+    fn run_departure_step(
+        &mut self,
+        departure: &mut Departure,
+        max_cost: usize,
+        prefers_few_groups: bool,
+    ) -> Vec<ConnectionKey> {
+        let (mut cost, mut completed_keys, mut sorted_keys) = (0, Vec::new(), Vec::new());
+        if prefers_few_groups && departure.keys.len() <= MAX_DISCONNECT_COUNT {
+            sorted_keys.extend(departure.keys.iter().rev());
+            sorted_keys.sort_by_cached_key(|key| Reverse(self.connections.get(key).map_or(0, BTreeSet::len)));
+        }
+        while let Some(&key) = sorted_keys.last().or(departure.keys.first()) {
+            match self.connections.get(&key).and_then(BTreeSet::first).cloned() {
+                None => {
+                    sorted_keys.pop();
+                    completed_keys.extend(departure.keys.take(&key));
+                }
                 Some(_) if cost >= max_cost => break,
                 Some(name) => cost += self.remove_departed_members(departure, &name),
             }

@@ -44,7 +44,7 @@ pub enum JoinError {
 /// What a disconnect counts against the send buffer.
 const DISCONNECT_COST_BYTES: usize = 256;
 /// A disconnect record ends at this many connections.
-const MAX_DISCONNECT_COUNT: usize = 1024;
+pub(crate) const MAX_DISCONNECT_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 struct RequestHeader {

@@ -8,6 +8,6 @@ mod pending_changes;
 mod send_buffer_limit;
 mod work_window;
 
-pub(crate) use clients::Clients;
+pub(crate) use clients::{Clients, MAX_DISCONNECT_COUNT};
 pub use clients::{ConnectError, JoinError};
 pub(crate) use origin::UploadProgress;

@@ -33,6 +33,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// Describes [`Node::has_departing_predecessor`].
+pub const PREDECESSOR_FAULT: &str =
+    "the clients of this daemon's previous incarnation have not yet left all their groups";
 /// Most connections that one `poll_input` accepts.
 pub const MAX_ACCEPT_COUNT: usize = 8;
 
@@ -208,7 +211,10 @@ impl Clients {
         let Some((name, connection_id)) = self.acquire_name(key, hello, node)? else {
             let connection = &mut self.connections[key];
             if self.now >= connection.deadline {
-                let message = format!("{} (client name {:?})", ConnectError::NameNotReleased, hello.name);
+                let message = match node.has_departing_predecessor() {
+                    true => PREDECESSOR_FAULT.to_owned(),
+                    false => format!("{} (client name {:?})", ConnectError::NameNotReleased, hello.name),
+                };
                 return Err(Rejection(RejectReason::NameNotReleased, message));
             }
             self.schedule.set_timer(key, connection, self.now + NAME_RETRY_INTERVAL);

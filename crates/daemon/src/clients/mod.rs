@@ -43,7 +43,7 @@ use access::AccessPolicy;
 pub use access::AccessRule;
 use catch_up::CatchUp;
 use connection::{Connection, Phase};
-pub use handshake::Query;
+pub use handshake::{PREDECESSOR_FAULT, Query};
 use input::Input;
 use listener::Listener;
 pub use options::{ClientLimits, ClientOptions};

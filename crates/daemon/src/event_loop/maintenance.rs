@@ -5,6 +5,7 @@ use std::time::Duration;
 use ordercast_core::Time;
 
 use super::{CHECK_AGE_DIVISOR, EventLoop};
+use crate::clients::PREDECESSOR_FAULT;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,13 +32,26 @@ impl EventLoop {
             self.lease_file.restore_file();
             self.presence_file.restore_file();
         }
-        let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).collect();
+        let predecessor_fault = self.node.has_departing_predecessor().then(|| PREDECESSOR_FAULT.to_owned());
+        let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).chain(predecessor_fault).collect();
         if faults != self.maintenance.faults {
             match faults.is_empty() {
                 true => tracing::info!("the daemon can serve clients again"),
                 false => tracing::error!(cause = faults.join("; "), "the daemon cannot serve clients"),
             }
             self.maintenance.faults = faults;
+        }
+    }
+
+    /// Follows each poll of the node. This fault begins with the admission, so `wait` could succeed before the next check.
+    #[inline]
+    pub(super) fn update_predecessor_fault(&mut self) {
+        let faults = &mut self.maintenance.faults;
+        if self.node.has_departing_predecessor() != faults.last().is_some_and(|fault| fault == PREDECESSOR_FAULT) {
+            match self.node.has_departing_predecessor() {
+                true => faults.push(PREDECESSOR_FAULT.to_owned()),
+                false => _ = faults.pop(),
+            }
         }
     }
 

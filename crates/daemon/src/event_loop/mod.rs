@@ -233,6 +233,7 @@ impl EventLoop {
         self.token_file.store_tokens(node.get_tokens());
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
+        self.update_predecessor_fault();
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.apply_role();

@@ -184,3 +184,12 @@ fn only_the_successor_of_a_removed_daemon_waits_for_its_last_view() {
         assert_eq!(take_updates(&mut sequencer), expected_updates);
     }
 }
+
+#[test]
+fn connection_in_one_group_does_not_wait_for_the_others_of_its_record() {
+    let mut sequencer = build_sequencer();
+    join_group(&mut sequencer, 1, LARGE_ID + 1, "roster");
+    sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &[LARGE_ID, LARGE_ID + 1])).unwrap();
+    let later_view_count = GROUP_COUNT - FIRST_STEP_COST - (LATER_STEP_COST - 1);
+    assert_eq!(take_updates(&mut sequencer)[1], (1, DepartureUpdate::Complete(vec![LARGE_ID + 1]), later_view_count));
+}
