@@ -8,7 +8,6 @@ The tests are expected failures of the simulator suite, in `open_bugs.rs` unless
 
 | Symptom | Cause | Test |
 | --- | --- | --- |
-| A daemon that restarts with another host list cannot restore a quorum. | It counts only once its list is ordered, which needs that quorum. Since the fix of [842](bug-842-undone-change-revives-generation.md), the proof of continuity may make that rule unnecessary after a generation's first quorum. That is left to try. | `generation_continuity::daemon_that_restarts_with_another_list_restores_the_quorum` |
 | A daemon whose generation was replaced during its pause disconnects even the clients that connect after the pause. | Generations have no order, so it stays in its own for `removal_timeout`. | `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` |
 
 **A short `removal_timeout` disconnected healthy leaves** of an upstream whose stream datagrams were lost. At 200 ms they gave `no_quorum` with 24 of 24 seeds, at 300 ms they were removed with 5 of 24, and from 400 ms with none.
@@ -33,6 +32,10 @@ The lease still derives only from a value that every daemon's file allows:
 
 `timeout_changes::reload_of_a_longer_timeout_repairs_a_slow_ring` was the expected failure. `second_reload_of_a_longer_timeout_repairs_a_slow_ring` has followers, leaves and a first reload that does not suffice.
 The three rules are argued, and have no test of their own.
+
+**A daemon that restarted with another host list restored no quorum.** It counted only once its list was ordered, which needs that quorum. It now counts at once if its previous incarnation did, and its stored generation shows that it has been in no other since. Such a restart is equivalent to a reload.
+Dropping the rule after a generation's first quorum was not built, because that quorum can rest on old acknowledgements. The cost is one byte for each recent removal in a snapshot.
+`generation_continuity::daemon_that_restarts_with_another_list_restores_the_quorum` was the expected failure.
 
 **Parts without a test.**
 

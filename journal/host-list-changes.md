@@ -45,7 +45,7 @@ and waits a whole lease for every new daemon. Either way a majority of the old l
 
 That majority must not revive a generation with the old list. A paused ring of the list {0, 1, 2} resumed after the cluster had grown to five, admitted one restarted daemon, and both ordered.
 Two single changes suffice for this, so it was possible before. A daemon that is admitted with another list now counts only once its proposal is ordered, which needs a quorum without it.
-The cost: a daemon that restarts with a changed file cannot restore the quorum of a generation that still has the old list.
+The cost: a daemon that returns from a reboot with a changed file cannot restore the quorum of a generation that still has the old list.
 
 ## What the simulator found
 

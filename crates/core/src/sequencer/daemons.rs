@@ -20,6 +20,8 @@ pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
 pub(super) struct Removal {
     name: String,
     position: u64,
+    /// See [`Daemon::is_host_list_checked`].
+    is_host_list_checked: bool,
     /// See [`Daemon::get_bound_connection_id`].
     bound_connection_id: Option<u64>,
 }
@@ -32,7 +34,8 @@ pub(crate) struct Daemon {
     /// count for quorum.
     pub is_confirmed: bool,
     pub is_configured: bool,
-    /// Whether it has had the generation's host list, or the generation has ordered its proposal of another.
+    /// Whether it has had the generation's host list, or the generation has ordered its proposal of another. It also
+    /// inherits the value of its previous incarnation, if it has been in no other generation since.
     pub(super) is_host_list_checked: bool,
     pub is_stopping: bool,
     /// The removal for which a ring member `is_stopping`, unless it has asked for that itself.
@@ -173,11 +176,15 @@ impl Sequencer {
         (self.acked_positions[index], self.position_sums[index]) = (self.position, 0);
         identity.presence_position = identity.presence_position.min(self.position + 1);
         self.continuity.record_admission(identity.presence_position);
+        let has_current_list = identity.hosts_digest == self.hosts.digest;
+        // Such a restart with another list is equivalent to a reload.
+        let inherits_check = (self.removals.iter().rfind(|removal| removal.name == identity.name))
+            .is_some_and(|removal| removal.is_host_list_checked && identity.presence_position <= removal.position);
         self.daemons[index] = Some(Daemon {
             admitted_position: self.position + 1,
             is_confirmed: false,
             is_configured: self.hosts.contains(&identity.name),
-            is_host_list_checked: identity.hosts_digest == self.hosts.digest,
+            is_host_list_checked: has_current_list || inherits_check,
             is_stopping: false,
             pending_removal: None,
             upstream: incarnation,
@@ -204,7 +211,7 @@ impl Sequencer {
         self.begin_stream(slot);
         self.report_predecessor(slot);
         self.send_settings(slot);
-        if !self.get_daemon(slot).is_host_list_checked {
+        if !has_current_list {
             self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
         }
         self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), Some(slot));
@@ -380,7 +387,12 @@ impl Sequencer {
         if daemon.replica_position > 0 {
             self.effects.changes.push(Change::ReplicasChanged);
         }
-        self.removals.push_back(Removal { name, position: self.position, bound_connection_id });
+        self.removals.push_back(Removal {
+            name,
+            position: self.position,
+            bound_connection_id,
+            is_host_list_checked: daemon.is_host_list_checked,
+        });
         if self.removals.len() > MAX_DAEMON_COUNT {
             self.forgotten_removal_position = self.removals.pop_front().map_or(0, |removal| removal.position);
         }

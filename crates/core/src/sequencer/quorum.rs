@@ -22,7 +22,8 @@ pub(crate) struct NonVotingMembers {
 
 impl Sequencer {
     /// A daemon that was admitted with another list can come from a generation that has adopted that list. It counts
-    /// only once its proposal is ordered, which proves that this generation has a quorum without it.
+    /// only once its proposal is ordered, which proves that this generation has a quorum without it, or if it has counted
+    /// before a restart and has been in no other generation since.
     pub fn is_voter(&self, slot: Slot) -> bool {
         self.find_voting_daemon(slot).is_some_and(|daemon| daemon.is_configured)
     }

@@ -194,9 +194,8 @@ fn daemons_that_restart_during_a_stop_of_all_hosts_join_only_the_next_generation
     assert!(events.all(|reported| reported.event != Event::Admission { generation }));
 }
 
-/// The daemon counts only once the generation has ordered its proposal, which needs the quorum that it would complete.
+/// The generation cannot first order the daemon's proposal, because that needs the quorum that it completes.
 #[test]
-#[should_panic(expected = "the cluster does not order")]
 fn daemon_that_restarts_with_another_list_restores_the_quorum() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 1));
     let (absent_host, restarted_host) = (loaded.leaves[0], loaded.leaves[1]);
