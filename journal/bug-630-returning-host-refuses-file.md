@@ -8,8 +8,9 @@
 
 **Fix.** A process that has never seen a quorum accepts any list, as its restart would.
 
-**Left open.** A host that returns with the higher `suspicion_timeout_ms` of a finished decrease is admitted, and refuses the current file until it restarts. Its own proposal counts as a value that the cluster may adopt at any moment. Dropping that term would be wrong if all other daemons reload the higher value at the same time.
+**A second case.** A host that returned with the higher `suspicion_timeout_ms` of a finished decrease was admitted, and refused the current file until it restarted. Its own proposal counts as a value that the cluster may adopt at any moment. Dropping that term would be wrong if all other daemons reload the higher value at the same time.
+The reload now first proposes the cluster's own timeouts. Once that is ordered, the cluster has either adopted the higher value, and the file is refused, or never will. A refusal restores the previous proposal.
 
-**Cost.** None.
+**Cost.** Such a reload takes one further poll of 50 ms.
 
-**Test.** `host_changes::daemon_that_has_never_seen_a_quorum_accepts_any_list` in the simulator. `reloads::daemon_that_returns_with_a_higher_timeout_accepts_the_current_file` shows the open part, and is expected to fail.
+**Tests.** `host_changes::daemon_that_has_never_seen_a_quorum_accepts_any_list` and `daemon_accepts_the_clusters_timeout_only_if_its_own_raise_was_not_adopted` in the simulator. The process test `reloads::daemon_that_returns_with_a_higher_timeout_accepts_the_current_file` was the expected failure.

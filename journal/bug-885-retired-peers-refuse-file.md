@@ -1,4 +1,4 @@
-# 885: a daemon whose peers have all been retired refuses the current file (open)
+# 885: a daemon whose peers have all been retired refused the current file
 
 **Found by** an independent test of the fix of [730](bug-730-missed-change-refuses-file.md) (a model), with the script `missed_changes_cases`. It failed in 4 of 4 runs, and also on 1f108d6. It held while the retired hosts kept running.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The daemon learns the cluster's list only from a refusal. It probes only the hosts of its old list, and none of them answers.
 
-**No fix was tried.** The daemon could probe the hosts of a refused list. The entry of 730 lists the other options. 92579da added the case to `docs/operations.md`.
+**Fix.** While a reload waits for its list to become acceptable, a searching daemon probes three hosts of that list every 50 ms. Their refusal or offer shows which list the cluster uses. The entry of 730 lists the other options.
 
-**Test.** `host_changes::daemon_that_has_missed_the_retirement_of_all_its_peers_accepts_the_current_list`, an expected failure.
+**Cost.** A refused reload sends probes to the hosts of its file for up to 10 s.
+
+**Test.** `host_changes::daemon_that_has_missed_the_retirement_of_all_its_peers_accepts_the_current_list` was the expected failure. It now includes one step of that wait, because no answer can precede the reload.

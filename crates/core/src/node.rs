@@ -348,12 +348,29 @@ impl Node {
         self.lifecycle.check_settings(config)
     }
 
+    /// Helps a `config` that [`Node::check_hosts`] or [`Node::check_settings`] refuses to become acceptable. Repeat the
+    /// call until it is, and end with [`Node::set_settings`] or [`Node::cancel_reload`].
+    pub fn prepare_reload(&mut self, config: &Config) {
+        if self.check_hosts(&config.hosts, &config.previous_hosts).is_ok() {
+            self.lifecycle.withdraw_proposal(config);
+        } else if matches!(self.lifecycle.phase, Phase::Searching(_)) {
+            self.lifecycle.admission.request_probes(&mut self.random, &self.config.name, &config.hosts);
+        }
+    }
+
+    /// Undoes the effect of [`Node::prepare_reload`].
+    pub fn cancel_reload(&mut self) {
+        let admission = &mut self.lifecycle.admission;
+        admission.applicant.proposal = admission.withdrawn_proposal.take().unwrap_or(admission.applicant.proposal);
+    }
+
     /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
     /// The cluster adopts them once every daemon proposes them, and the `failure_domain` of `config` at once.
     pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
         self.check_settings(config)?;
         self.config.failure_domain.clone_from(&config.failure_domain);
         self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
+        self.lifecycle.admission.withdrawn_proposal = None;
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         Ok(())
     }

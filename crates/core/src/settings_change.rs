@@ -122,6 +122,18 @@ impl Lifecycle {
         Ok(())
     }
 
+    /// Proposes the generation's timeouts, if only this daemon's own proposal makes [`Self::check_settings`] refuse `config`.
+    /// Once that is ordered, the generation has either adopted the previous proposal or never will.
+    pub fn withdraw_proposal(&mut self, config: &Config) {
+        let max_timeout = SettingsProposal::from_config(config).max_suspicion_timeout;
+        let state = self.get_confirmed_state().filter(|state| state.max_suspicion_timeout <= max_timeout);
+        let proposal = &mut self.admission.applicant.proposal;
+        if let Some(state) = state.filter(|_| proposal.target.suspicion_timeout > max_timeout) {
+            self.admission.withdrawn_proposal.get_or_insert(*proposal);
+            (proposal.target.suspicion_timeout, proposal.target.removal_timeout) = state.current.get_timeouts();
+        }
+    }
+
     /// Tells the sequencer this daemon's proposal, with at most one record in flight.
     #[inline]
     pub fn propose_settings(&mut self, context: &mut Context) {

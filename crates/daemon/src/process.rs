@@ -173,9 +173,8 @@ impl RemoteDaemon {
             && let Ok((config, _)) = &reload
         {
             let node_config = config.node.clone();
-            let (is_acceptable, state) = (self.controller).run_command(move |event_loop| {
-                (event_loop.check_reload(&node_config).is_ok(), event_loop.get_state())
-            })?;
+            let (is_acceptable, state) = (self.controller)
+                .run_command(move |event_loop| (event_loop.prepare_reload(&node_config), event_loop.get_state()))?;
             if is_acceptable || (state == State::Active && started_at.elapsed() >= MIN_CATCH_UP_WAIT) {
                 break;
             }

@@ -247,6 +247,13 @@ impl Cluster {
         process.as_mut().map_or(Ok(()), |process| process.node.set_settings(config))
     }
 
+    /// Takes one step of a daemon's wait for its edited file to become acceptable.
+    pub fn prepare_reload(&mut self, host: HostIndex) {
+        self.schedule_wakeup(host, self.now);
+        let HostState { config, process, .. } = &mut self.hosts[host];
+        process.iter_mut().for_each(|process| process.node.prepare_reload(config));
+    }
+
     /// Like [`Self::change_hosts`], with any names and addresses.
     pub fn reload_hosts(&mut self, host: HostIndex, hosts: Vec<Host>) -> Result<(), HostChangeError> {
         self.schedule_wakeup(host, self.now);

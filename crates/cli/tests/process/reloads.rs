@@ -83,7 +83,6 @@ fn wait_fails_on_a_host_that_has_missed_the_reload_of_a_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the cluster may still use 200")]
 fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
     let mut cluster = TestCluster::start(3, &[]);
     cluster.stop_daemon(2);

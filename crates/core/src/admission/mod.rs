@@ -21,7 +21,7 @@ use settings_check::{check_settings, report_refusal};
 
 use crate::context::Context;
 use crate::datagram::{Control, Identity, ProbeOptions, RingMessage, SearchState, Suffix};
-use crate::discovery::send_probe_with_options;
+use crate::discovery::{send_probe, send_probe_with_options};
 use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::lifecycle::{Lifecycle, Phase};
@@ -29,6 +29,9 @@ use crate::participant::Participant;
 use crate::reformation::ReformationMessage;
 use crate::status::{Refusal, RefusalReason};
 use crate::{Config, Host, Settings};
+
+/// The hosts that each call of [`Admission::request_probes`] selects.
+const REQUESTED_PROBE_COUNT: usize = 3;
 
 /// What a process states in each probe and join.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +69,10 @@ pub(crate) struct RefusalReply {
 #[derive(Default)]
 pub(crate) struct Admission {
     pub applicant: Applicant,
+    /// See [`Lifecycle::withdraw_proposal`].
+    pub withdrawn_proposal: Option<SettingsProposal>,
+    /// See [`Self::request_probes`].
+    requested_addresses: Vec<SocketAddr>,
     fingerprint: Fingerprint,
     duplicates: Duplicates,
     isolation_probe: IsolationProbe,
@@ -91,6 +98,13 @@ impl Admission {
         self.fingerprint = Fingerprint::new(hosts, previous_hosts);
     }
 
+    /// Makes the next poll probe some of `hosts`, a list that a reload has refused. If no host of this daemon's own list
+    /// is left, only their refusal or offer shows that the cluster uses that list.
+    pub fn request_probes(&mut self, random: &mut fastrand::Rng, own_name: &str, hosts: &[Host]) {
+        let addresses = hosts.iter().filter(|host| host.name != own_name).filter_map(|host| host.address);
+        self.requested_addresses = random.choose_multiple(addresses, REQUESTED_PROBE_COUNT);
+    }
+
     pub fn list_refusals(&self) -> Vec<Refusal> {
         self.refusals.list_refusals()
     }
@@ -98,6 +112,9 @@ impl Admission {
     #[inline]
     pub fn poll_output(&mut self, context: &mut Context, phase: &mut Phase) {
         self.refusals.poll_expiry(context);
+        if !self.requested_addresses.is_empty() {
+            send_probe(context, &self.applicant, &std::mem::take(&mut self.requested_addresses), false);
+        }
         if let Phase::Searching(discovery) = phase
             && let Some(&Host { ref name, address: Some(address) }) = discovery.take_marking_host(context)
         {

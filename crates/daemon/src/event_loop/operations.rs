@@ -138,14 +138,28 @@ impl EventLoop {
             self.restart_keys = restart_keys;
             Ok(())
         });
+        if result.is_err() {
+            self.node.cancel_reload();
+            self.node_deadline = Time(0);
+        }
         self.reload_error = result.as_ref().err().map(|error| format!("{error:#}"));
         result
     }
 
     /// Decides whether the cluster's present state allows the timeouts and host lists of `config`.
-    pub fn check_reload(&self, config: &ordercast_core::Config) -> anyhow::Result<()> {
+    fn check_reload(&self, config: &ordercast_core::Config) -> anyhow::Result<()> {
         self.node.check_settings(config)?;
         Ok(self.node.check_hosts(&config.hosts, &config.previous_hosts)?)
+    }
+
+    /// Returns whether the cluster's present state allows `config`. If not, [`Self::apply_reload`] must follow the last call.
+    pub fn prepare_reload(&mut self, config: &ordercast_core::Config) -> bool {
+        let is_acceptable = self.check_reload(config).is_ok();
+        if !is_acceptable {
+            self.node.prepare_reload(config);
+            self.node_deadline = Time(0);
+        }
+        is_acceptable
     }
 
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {

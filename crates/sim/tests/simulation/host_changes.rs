@@ -317,9 +317,8 @@ fn cold_start_succeeds_if_only_the_first_host_has_deleted_previous_hosts() {
     simulation.wait_until("the cluster is formed", 5 * SECOND, Cluster::is_formed);
 }
 
-/// Bug 885. No host of the daemon's list is left to tell it which list the cluster uses.
+/// No host of the daemon's list is left to tell it which list the cluster uses.
 #[test]
-#[should_panic(expected = "SeveralNames")]
 fn daemon_that_has_missed_the_retirement_of_all_its_peers_accepts_the_current_list() {
     let mut simulation = form_partial_cluster(build_parameters(5), 3);
     let partition = simulation.cluster.inject_fault(Fault::Partition(vec![2]));
@@ -334,7 +333,38 @@ fn daemon_that_has_missed_the_retirement_of_all_its_peers_accepts_the_current_li
     simulation.run_for(3 * SECOND);
     simulation.cluster.heal_fault(partition);
     simulation.run_for(SECOND);
+    assert!(simulation.cluster.change_hosts(2, &list_hosts(2..5), &[]).is_err());
+    simulation.cluster.prepare_reload(2);
+    simulation.run_for(50 * MILLISECOND);
+    assert!(simulation.cluster.change_hosts(2, &[1, 3], &[]).is_err(), "only the cluster's list is confirmed");
     assert_eq!(simulation.cluster.change_hosts(2, &list_hosts(2..5), &[]), Ok(()));
+    wait_for_adoption(&mut simulation, &[2, 3, 4], 3);
+}
+
+/// The cluster adopts a raise before its withdrawal if every other daemon has proposed it meanwhile.
+#[test]
+fn daemon_accepts_the_clusters_timeout_only_if_its_own_raise_was_not_adopted() {
+    for is_adopted in [false, true] {
+        let mut simulation = Simulation::form_cluster(build_parameters(3));
+        let raise_timeout = |config: &mut Config| config.settings.suspicion_timeout *= 2;
+        simulation.cluster.reload_settings(0, raise_timeout).unwrap();
+        simulation.run_for(SECOND);
+        assert!(simulation.cluster.reload_settings(0, |config| config.settings.suspicion_timeout /= 2).is_err());
+        if is_adopted {
+            let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+            [1, 2].into_iter().for_each(|host| simulation.cluster.reload_settings(host, raise_timeout).unwrap());
+            simulation.run_for(SECOND);
+            simulation.cluster.prepare_reload(0);
+            simulation.cluster.heal_fault(partition);
+        }
+        for _ in 0..20 {
+            assert!(!is_adopted || simulation.cluster.reload_settings(0, |_| {}).is_err());
+            simulation.cluster.prepare_reload(0);
+            simulation.run_for(50 * MILLISECOND);
+        }
+        assert_eq!(simulation.cluster.reload_settings(0, |_| {}).is_err(), is_adopted);
+        simulation.finish_run();
+    }
 }
 
 /// The cluster refuses the daemon for its timeout, and not for its list.
