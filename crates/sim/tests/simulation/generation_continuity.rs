@@ -304,10 +304,14 @@ fn daemon_that_is_restored_into_a_later_generation_ends_its_connections() {
     });
     simulation.cluster.send_unrecorded_message(0, b"add one pallet");
     simulation.wait_until("the message is ordered", 2 * SECOND, |cluster| cluster.get_unconfirmed_count(0) == 0);
+    let generation = simulation.cluster.get_status(4).generation;
     simulation.cluster.restart_daemons(&[0, 1, 2, 3]);
     simulation.restore_snapshot(snapshot, SECOND);
-    simulation.wait_until_formed();
-    assert!(!simulation.cluster.is_open(0), "the connection continues in the later generation");
+    // The daemon is bound to the earlier generation, whose end it cannot tell from a partition before `removal_timeout`.
+    simulation.wait_until("the client has a notice", 11 * SECOND, |cluster| {
+        assert!(!cluster.is_open(0) || cluster.get_status(4).generation == generation, "the connection has continued");
+        !cluster.is_open(0)
+    });
     simulation.finish_run();
 }
 
