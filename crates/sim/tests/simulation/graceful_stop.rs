@@ -80,7 +80,8 @@ impl Members {
         let expected_count = self.send_count * hosts.len() as u64;
         assert_eq!(
             self.finish_run(hosts),
-            (vec![End::Notice(NoticeReason::DaemonStopped); hosts.len()], expected_count)
+            (vec![End::Notice(NoticeReason::DaemonStopped); hosts.len()], expected_count),
+            "the stop was not lossless"
         );
     }
 }
@@ -279,4 +280,35 @@ fn daemon_with_a_late_stream_does_not_end_the_quorum_of_a_cluster_stop() {
 #[test]
 fn cluster_stop_with_gaps_of_2_s_orders_every_send() {
     assert_slow_cluster_stop_orders_every_send(2 * SECOND, Duration::ZERO);
+}
+
+/// Bug 992. The suspension of the late leaf interrupts the quorum, which ends that leaf's stop.
+#[test]
+#[should_panic(expected = "the stop was not lossless")]
+fn stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop() {
+    for stall_ms in [3000, 2000, 1200] {
+        assert_slow_cluster_stop_orders_every_send(1600 * MILLISECOND, stall_ms * MILLISECOND);
+    }
+}
+
+/// Bug 992. The leaf exits after 2 s without a quorum, although its stream resumes within `removal_timeout`.
+#[test]
+#[should_panic(expected = "the stop was not lossless")]
+fn leaf_that_receives_nothing_for_seconds_gets_the_messages_of_a_cluster_stop() {
+    for stall in [6 * SECOND, 3 * SECOND] {
+        let mut members = Members::connect_clients(build_parameters(12));
+        let (leaf, hosts) = (members.leaves[0], Vec::from_iter(0..12));
+        let rule = LinkRule::impair_inbound(&[leaf], Filter::All, BLOCKED);
+        let fault = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        members.stop_daemons(&[leaf]);
+        members.send_messages(members.ring[0], 8, 1000);
+        for &host in hosts.iter().filter(|&&host| host != leaf) {
+            members.simulation.run_for(30 * MILLISECOND);
+            members.stop_daemons(&[host]);
+        }
+        members.simulation.run_for(stall - 330 * MILLISECOND);
+        members.simulation.cluster.heal_fault(fault);
+        members.wait_for_exits(&hosts, 30 * SECOND);
+        members.assert_lossless_stop(&[leaf]);
+    }
 }
