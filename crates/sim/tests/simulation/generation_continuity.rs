@@ -336,3 +336,23 @@ fn restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap() {
 fn restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap() {
     connect_after_restore(|_| {});
 }
+
+/// Bug 935. The restarted daemons found a new generation, although their previous presence names the running one.
+#[test]
+#[should_panic(expected = "the paused daemon's client was disconnected")]
+fn daemon_that_pauses_while_a_majority_restarts_keeps_its_clients() {
+    for (host_count, pause_duration) in [(3, 2 * SECOND), (5, 5 * SECOND), (3, 700 * MILLISECOND)] {
+        let mut simulation = Simulation::form_cluster(build_parameters(host_count));
+        simulation.run_for(SECOND);
+        let senders = send_periodically(&mut simulation, &[0], SECOND);
+        let stop = simulation.cluster.inject_fault(Fault::Stop((1..host_count).collect()));
+        simulation.wait_until("the majority has exited", 5 * SECOND, |cluster| cluster.list_running_hosts() == [0]);
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+        simulation.cluster.heal_fault(stop);
+        simulation.run_for(pause_duration);
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(15 * SECOND);
+        assert!(simulation.cluster.is_open(senders[0]), "the paused daemon's client was disconnected");
+        simulation.finish_run();
+    }
+}
