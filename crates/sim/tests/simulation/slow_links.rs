@@ -2,8 +2,8 @@
 
 use ordercast_core::status::{Event, ReformationReason, Role, SuspensionReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger, WorkloadParameters,
-    parse_host_name,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
+    WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -305,4 +305,57 @@ fn leaf_with_a_slow_uplink_sends_a_large_message() {
 fn slow_upload_outlasts_removal_timeout_and_repeats_little() {
     let sent_bytes = send_over_slow_uplink(16, 256 << 10);
     assert!(sent_bytes.iter().all(|&byte_count| byte_count < 5 << 18), "sent_bytes = {sent_bytes:?}");
+}
+
+/// Returns a cluster and a leaf whose uplink acts as one of 8 Mbit/s divided by `time_divisor`.
+fn form_cluster_with_slow_uplink(seed: u64, time_divisor: u32) -> (Simulation, HostIndex) {
+    let mut parameters = Parameters { seed, ..build_ring_parameters(7, 3) };
+    parameters.tuning.replica_count = Some(6);
+    parameters.settings.suspicion_timeout /= time_divisor;
+    parameters.settings.removal_timeout /= time_divisor;
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(6);
+    simulation.run_for(SECOND);
+    let leaf = simulation.cluster.list_hosts_with_role(Role::Leaf)[0];
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64_000 };
+    simulation.cluster.inject_fault(Fault::SlowLink(vec![leaf], capacity));
+    (simulation, leaf)
+}
+
+/// Bug 994. At 1 Mbit/s, the backlog takes over twice `removal_timeout`, while a member sends 20 safe messages per second.
+#[test]
+#[should_panic(expected = "the sender was disconnected")]
+fn leaf_with_a_slow_uplink_sends_a_backlog_of_small_messages() {
+    let time_divisor = 8;
+    for (seed, payload_bytes) in [2000, 16_000, 2000, 16_000].into_iter().enumerate() {
+        let (mut simulation, leaf) = form_cluster_with_slow_uplink(seed as u64, time_divisor);
+        let cluster = &mut simulation.cluster;
+        let [sender, safe_sender] =
+            [leaf, cluster.list_ring_members()[0]].map(|host| cluster.connect_client(host, "sender").unwrap());
+        cluster.join_group(sender, "g0");
+        simulation.run_for(100 * MILLISECOND);
+        for _ in 0..3_200_000 / payload_bytes {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["empty"], payload_bytes));
+        }
+        for _ in 0..1200 {
+            assert!(simulation.cluster.send_message(safe_sender, Service::Safe, &["g0"], 200));
+            simulation.run_for(50 * MILLISECOND / time_divisor);
+        }
+        assert!(simulation.cluster.is_open(sender), "the sender was disconnected with payload_bytes = {payload_bytes}");
+        assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0);
+    }
+}
+
+/// Bug 994. At 0.5 Mbit/s, the upload takes almost twice `removal_timeout`.
+#[test]
+#[should_panic(expected = "the stop has abandoned the upload")]
+fn stop_waits_for_a_slow_upload_that_advances() {
+    for seed in 0..4 {
+        let (mut simulation, leaf) = form_cluster_with_slow_uplink(seed, 16);
+        let sender = simulation.cluster.connect_client(leaf, "sender").unwrap();
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["empty"], 1 << 20));
+        simulation.cluster.inject_fault(Fault::Stop(vec![leaf]));
+        simulation.wait_until("the leaf exits", 12 * SECOND, |cluster| cluster.get_node(leaf).is_none());
+        assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0, "the stop has abandoned the upload");
+    }
 }
