@@ -1,12 +1,8 @@
-# 902: 8 of 20,000 random seeds disconnect clients or lose an unflushed send
+# 902: 8 of 20,000 random seeds disconnected clients or lost an unflushed send
 
-**Open** for one seed, whose cause is a guess from the event trace. No seed reports a second order or a gap, and none was shown on real processes.
+No seed reported a second order or a gap, and none was shown on real processes.
 
 **Found by** the simulator, in the seeds from 91,000,000 on 2bc6af1, with the [narrowed excuses](checker-excuses.md).
-
-| Seed | Symptom | Probable cause | Expected failure in `seeds.rs` |
-| --- | --- | --- | --- |
-| 91001502 | 9 hosts lose power while a leaf is paused, in a cluster with 9 followers. The leaf is removed as `payload_lost`, with a notice | It needs a message whose sender's daemon was among them. The guarantees allow that loss, so the simulator's assertion would be too strict | `paused_leaf_outlasts_the_crash_of_every_follower` |
 
 | Seeds | Result |
 | --- | --- |
@@ -14,6 +10,7 @@
 | 91002284, 91015481 | Fixed as [940](bug-940-leaf-waits-for-lost-ring.md) |
 | 91017170, 91018800 | Fixed as [941](bug-941-lost-ring-retains-applicants.md) |
 | 91019798 | The checker was wrong: see below |
+| 91001502 | The assertion was wrong: see below |
 
 ## Seed 91019798
 
@@ -24,6 +21,13 @@ The checker accepted such a loss only if the outage began within one recovery ti
 That period now restarts with each fault that begins in it, but only until a message that was sent after the close is delivered. The other excuses keep their periods.
 The first version lacked that limit, so a series of unrelated faults could excuse any loss. A review of the change (a model) found that.
 The histories `rejects_message_lost_at_client_exit_before_late_outage` and `rejects_message_lost_at_client_exit_while_others_are_delivered` have both sides of each limit.
+
+## Seed 91001502
+
+Nine followers lost power while a leaf was paused, and the leaf was removed as `payload_lost`. Just before the fault, six daemons had the payload that it needed: the sender's and five other followers.
+All six were among the nine, so the guarantees allow the notice. The assertion had considered only the scenario's own sender, and not those of the workload.
+
+It now excuses the notice only after a crash, if no process has the payload and its origin is not running. On 246f59e, the seed then passed, and still failed with the mutation `no-origin-copy`.
 
 ## Later seeds
 

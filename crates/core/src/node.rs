@@ -515,6 +515,11 @@ impl Node {
         })
     }
 
+    /// Whether the present incarnation has sent the message with the payload `id`.
+    pub fn is_origin(&self, id: PayloadId) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| participant.identity.incarnation == id.incarnation)
+    }
+
     /// The memory of this daemon's copies of its clients' ordered messages, without the payloads that it stores as a
     /// replica too.
     pub fn get_retained_message_bytes(&self) -> usize {

@@ -12,7 +12,9 @@ pub(crate) struct PayloadLosses {
     checked: BTreeSet<(HostIndex, PayloadId)>,
     /// The daemons that needed a payload of which no copy existed, each with the time of that request.
     pub removals: Vec<(HostIndex, Time)>,
-    /// The same for a wait that timed out while every daemon with a copy had a fault.
+    /// Those of these daemons for which the payload's origin was not running either.
+    pub hosts_without_origin: BTreeSet<HostIndex>,
+    /// Like `removals`, for a wait that timed out while every daemon with a copy had a fault.
     pub timeouts: Vec<(HostIndex, Time)>,
 }
 
@@ -30,7 +32,12 @@ impl Cluster {
                     && process.node.has_admitted(&get_host_name(host))
             };
             match (0..self.hosts.len()).find(has_copy) {
-                None => self.payload_losses.removals.push((parse_host_name(name), self.now)),
+                None => {
+                    self.payload_losses.removals.push((parse_host_name(name), self.now));
+                    if !self.iterate_nodes().any(|node| node.is_origin(payload.id)) {
+                        self.payload_losses.hosts_without_origin.insert(parse_host_name(name));
+                    }
+                }
                 Some(holder) => {
                     assert!(!payload.is_lost, "d{upstream} has declared {payload:?} lost, but d{holder} has it");
                     let has_fault =

@@ -135,7 +135,8 @@ fn run_mass_failure(rng: &mut Rng, simulation: &mut Simulation) -> BTreeSet<Host
 }
 
 /// Stops, retires or crashes followers while a paused leaf needs messages. Returns the leaf's connection if that must stay
-/// open: the handover must protect every payload, and the origin those of a crash.
+/// open: the handover must protect every payload, and the origin those of a crash. The leaf also needs the workload's
+/// messages, whose origins can be among the crashed followers.
 fn run_holder_loss(
     rng: &mut Rng,
     simulation: &mut Simulation,
@@ -163,6 +164,7 @@ fn run_holder_loss(
     let mut hosts = draw_followers(rng, &simulation.cluster, count, None);
     hosts.retain(|host| ![sender_host, recipient_host].contains(host));
     exempt_hosts.extend(&hosts);
+    simulation.cluster.payload_losses.hosts_without_origin.clear();
     let kind = rng.u8(..3);
     match kind {
         0 => _ = simulation.cluster.inject_fault(Fault::Stop(hosts.clone())),
@@ -186,7 +188,8 @@ fn run_holder_loss(
     }
     simulation.cluster.heal_fault(pause);
     simulation.run_for(removal_timeout + 10 * suspicion_timeout);
-    vec![recipient]
+    let has_lost_origin = kind == 1 && simulation.cluster.payload_losses.hosts_without_origin.contains(&recipient_host);
+    if has_lost_origin { Vec::new() } else { vec![recipient] }
 }
 
 /// Draws up to `count` followers, often consecutive ones in the order of admission, as a holder group has.

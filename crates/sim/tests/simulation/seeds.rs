@@ -49,10 +49,3 @@ fn a_seed_determines_the_run() {
         assert_eq!((first.digest, first.end_time), (second.digest, second.end_time), "seed {seed}");
     }
 }
-
-/// Bug 902.
-#[test]
-#[should_panic(expected = "ended after a loss of holders")]
-fn paused_leaf_outlasts_the_crash_of_every_follower() {
-    run_seeds([91_001_502]);
-}
