@@ -1,4 +1,4 @@
-# 116: a diverged replica caused a silent gap (partly open)
+# 116: a diverged replica caused a silent gap (wrong events can still precede the notice)
 
 **Found by** a review of [the digest's limits](state-digest.md) (a model). It has no script, because no natural divergence is known. The simulator injects one.
 
@@ -17,14 +17,31 @@
 
 **Test.** `divergence::leaf_of_a_diverged_replica_that_crashes_gets_a_notice` in the simulator, for a leader, a member and a follower, and the mutation `no-position-sum`. A unit test of the sequencer covers a leaf that has moved before the loss.
 
+## Wrong content
+
+The sum covered only positions, so a replica that sent a wrong view or member list and then crashed was not detected. It now includes the CRC of every item that is no message.
+`leaf_that_got_a_wrong_view_from_a_replica_that_crashes_gets_a_notice` tests that.
+
+## Copies of a diverged leader
+
+A learner copies the leader's state. The digest covered the group table only through its items, so a lost membership could be copied long before it showed, and the copies then outvoted the healthy members.
+
+| Corruption | Detection | Test in `divergence` |
+| --- | --- | --- |
+| A group changes outside the code for joins and leaves | Each group has a checksum. The export verifies it, and the leader stops as diverged. The learner verifies it too, and the sum of all | `leader_with_a_corrupt_group_stops_before_it_is_copied` |
+| A wrong join or leave, or any change that the digest covers | The sum of the checksums is part of the digest. A copy's vote decides nothing until a majority of the older members has matched at a later checkpoint | `copy_of_a_diverged_leader_does_not_outvote_a_healthy_member` |
+
+The second rule had been rejected on paper, because a leader, its copy and an older member give the same reports whichever of the two older ones is wrong. That holds only until the next checkpoint, now that the digest covers the table.
+If a corruption falls into that time and half of the older members differ, they all stop, and the generation ends with notices. Delaying each promotion until that checkpoint would avoid this, but would slow every repair of the ring.
+
+**Cost,** not measured. Two CRCs for each join and leave on each replica, one for each member in an export and an import, and one for each item that is no message, on each replica and recipient. A snapshot has up to 5 more bytes for each group.
+
 ## Still open
 
-- **Messages after the gap can precede the notice,** as with any divergence. They are those that were ordered between the crash and the move. `notice_precedes_every_message_after_the_gap` is expected to fail.
-  Holding them until the sum arrives was rejected on paper: one missing payload would then withhold a healthy leaf's whole backlog.
-- **The sum does not cover an item's content.** A replica that sends a wrong view at the right position, and then crashes, is not detected.
-- **Copies of a diverged leader can outvote the healthy members.** The digest covers the group table only through its items, so a lost membership can be copied long before it shows.
-  `copy_of_a_diverged_leader_does_not_outvote_a_healthy_member` is expected to fail.
+**Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap` is expected to fail.
 
-No rule for the votes can close the last case. Take a leader, its recent copy and an older member that differs from both. The reports are the same whether the older member was corrupted, or the leader before the copy.
-A wait for the next checkpoint before a copy may vote was therefore rejected on paper. Stopping all three would let any one corruption end the generation.
-A fix must compare a hash of the learner's whole group table with a second replica's before the promotion. That was not built.
+No check can prevent that while a daemon delivers on one replica's word. A replica that has lost a membership sends exactly the stream that a healthy one would send if the client had not been due those messages, and the daemon has no other input.
+So each delivery would have to wait for a second replica's result. That means a second stream for each daemon, or a checkpoint and its reports, about two rotations, before each message.
+The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain, so it was not built.
+
+No checksum covers a payload in a replica's memory. A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.

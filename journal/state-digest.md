@@ -46,7 +46,7 @@ In the simulator, all notices arrive within 150 ms of the corruption, for a lead
 
 - A replica that crashes or is cut off between its divergence and its next report, about 50 ms and two rotations later, is not detected by the digest. Its leaves now [detect omitted items](bug-116-diverged-replica.md).
 - The misled clients get wrong events until the notice. Preventing that would add a rotation to every message.
-- A learner copies the leader's digest with its state. If such copies become a majority of the ring before the next checkpoint, the healthy members are the ones that stop.
+- A learner copies the leader's digest with its state. Such copies [no longer outvote](bug-116-diverged-replica.md#copies-of-a-diverged-leader) the older members.
 
 ## Faults that the new records exposed
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use ordercast_wire::event::MESSAGE_FRAME;
-use ordercast_wire::frame::write_frame;
+use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::DaemonSet;
@@ -124,7 +124,8 @@ pub(crate) enum ClusterItem {
     Acknowledged(u64),
     /// The token of a claim, or the generation's tokens after an admission.
     FencingTokens(TokenTable),
-    /// After the loss of a replica that has served the daemon: the wrapping sum of the positions of the daemon's items, including this one.
+    /// After the loss of a replica that has served the daemon: the wrapping sum of [`compute_item_checksum`] over the
+    /// daemon's earlier items.
     PositionSum(u64),
     Departure(crate::sequencer::DepartureUpdate),
     /// A rival's lease message for one candidate alone. `body` is that of its message frame, after the position.
@@ -151,6 +152,19 @@ pub(crate) struct MemberStateChange {
     pub first_position: u64,
     /// Sorted, disjoint and inclusive. They contain the connection ids of the affected members, and of no others.
     pub id_ranges: Vec<(u64, u64)>,
+}
+
+/// `fields` and `body` are what follows the position in the frame, split anywhere. A message counts only with its
+/// position, because the sequencer only copies the rest.
+#[inline]
+pub(crate) fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
+    if matches!(item_type, MESSAGE_FRAME | SAFE_PAYLOAD_ITEM) {
+        return position;
+    }
+    let mut hasher = crc32fast::Hasher::new_with_initial(item_type.into());
+    fields.iter().for_each(|field| hasher.update(&field.to_le_bytes()));
+    hasher.update(body);
+    position ^ (u64::from(hasher.finalize()) << 32)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -218,6 +232,20 @@ impl Item {
             fields.iter().for_each(|field| output.extend_from_slice(&field.to_le_bytes()));
             output.extend_from_slice(body);
         });
+    }
+
+    #[inline]
+    pub fn compute_checksum(&self) -> u64 {
+        match &self.content {
+            Content::Frame { item_type, field_count, fields, body } => {
+                compute_item_checksum(*item_type, self.position, &fields[..usize::from(*field_count)], body)
+            }
+            Content::EncodedFrame(frame) => {
+                let body = &frame[HEADER_BYTES + size_of::<u64>()..];
+                compute_item_checksum(frame[HEADER_BYTES - 1], self.position, &[], body)
+            }
+            Content::Payload(_) => compute_item_checksum(MESSAGE_FRAME, self.position, &[], &[]),
+        }
     }
 
     /// A message counts with its size and its sender, because the sequencer only copies the rest.

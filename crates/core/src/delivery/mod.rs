@@ -22,7 +22,7 @@ use crate::host_list::HostList;
 use crate::item::StopState;
 use crate::item::{
     CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState,
-    RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
+    RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM, compute_item_checksum,
 };
 use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::rollback::Watermark;
@@ -253,7 +253,8 @@ impl Delivery {
             return Ok(0);
         }
         (self.position, clients.position, clients.origin.position) = (position, position, position);
-        self.position_sum = self.position_sum.wrapping_add(position);
+        let previous_sum = self.position_sum;
+        self.position_sum = previous_sum.wrapping_add(compute_item_checksum(item_type, position, &[], reader.0));
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame, true),
@@ -273,7 +274,7 @@ impl Delivery {
             }
             CLUSTER_ITEM => {
                 let item = decode_versioned(reader.0, context.config.tuning.supported_versions)?;
-                if matches!(item, ClusterItem::PositionSum(sum) if sum != self.position_sum) {
+                if matches!(item, ClusterItem::PositionSum(sum) if sum != previous_sum) {
                     context.output.report_event(Event::UpstreamDivergence);
                     return Err(Malformed);
                 }

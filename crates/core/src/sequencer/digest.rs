@@ -17,11 +17,12 @@ impl Digest {
 
 impl Sequencer {
     /// Adds the state that decides which records are accepted and who serves a daemon, and returns the result. The
-    /// groups count through the items that they cause.
+    /// groups count through their checksums, and through the items that they cause.
     pub(super) fn update_digest(&mut self) -> Digest {
         let mut digest = self.digest;
         digest.add_words([self.position, self.attachment_count, self.acked_floor, self.group_table_bytes]);
         digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
+        digest.add_word(self.group_table_checksum.into());
         digest.add_words(self.suspended_daemons.iterate_words().chain(self.replicas.all.iterate_words()));
         digest.add_words(self.waiting_daemons.iterate_words());
         digest.add_words(self.replicas.holders.iterate_slots().map(u64::from));

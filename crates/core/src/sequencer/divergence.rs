@@ -2,7 +2,8 @@
 //!
 //! A *checkpoint* record makes every replica store its digest, and each then reports that in a record. Every sequencer
 //! compares the reports with its own digest. It acts only on the verdict of a majority of the ring, so a diverged one
-//! removes no other daemon.
+//! removes no other daemon. A new replica is a copy of the leader, so that majority must also hold without the copies
+//! that no checkpoint has confirmed yet.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,6 +33,8 @@ pub(crate) struct Checkpoints {
     mismatches: BTreeMap<u64, u64>,
     /// For `(upstream, daemon)`, the last checkpoint before that stream ended.
     ended_streams: BTreeMap<(u64, u64), u64>,
+    /// Each new replica's first checkpoint, until a majority has matched this sequencer at that one or a later one.
+    unconfirmed_copies: BTreeMap<u64, u64>,
 }
 
 /// What the ring members' reports imply for a replica that has diverged.
@@ -43,6 +46,32 @@ pub(crate) enum Divergence {
 }
 
 impl Checkpoints {
+    pub(super) fn add_replica(&mut self, incarnation: u64) {
+        self.unconfirmed_copies.insert(incarnation, self.number + 1);
+    }
+
+    pub(super) fn remove_replica(&mut self, incarnation: u64) {
+        self.unconfirmed_copies.remove(&incarnation);
+    }
+
+    /// Returns the two sets in each of which a verdict needs a majority: `ring_members`, and those of them that are no
+    /// unconfirmed copies, if there are any.
+    fn list_voter_sets(&self, ring_members: &[u64]) -> [Vec<u64>; 2] {
+        let mut confirmed = ring_members.to_vec();
+        confirmed.retain(|member| !self.unconfirmed_copies.contains_key(member));
+        [ring_members.to_vec(), if confirmed.is_empty() { ring_members.to_vec() } else { confirmed }]
+    }
+
+    /// Returns the last checkpoint at or after which a majority of each voter set has matched this sequencer's digest.
+    fn find_confirmed_number(&self, ring_members: &[u64]) -> u64 {
+        let find_number = |voters: Vec<u64>| {
+            let mut numbers = Vec::from_iter(voters.iter().map(|&voter| self.get_matching_number(voter)));
+            numbers.sort_unstable();
+            numbers.get(voters.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
+        self.list_voter_sets(ring_members).into_iter().map(find_number).min().unwrap_or(0)
+    }
+
     pub(super) fn record_stream_end(&mut self, upstream: u64, daemon: u64) {
         self.ended_streams.insert((upstream, daemon), self.number);
     }
@@ -102,11 +131,13 @@ impl Sequencer {
             }
             Some(_) => _ = checkpoints.mismatches.entry(incarnation).or_insert(checkpoint_number),
         }
-        let is_confirmed = |(_, number): &(&u64, &u64)| {
-            let has_matched = |member: &&u64| self.checkpoints.get_matching_number(**member) >= **number;
-            2 * self.ring_members.iter().filter(has_matched).count() > self.ring_members.len()
-        };
-        let diverged = Vec::from_iter(self.checkpoints.mismatches.iter().filter(is_confirmed).map(|(&each, _)| each));
+        if checkpoints.mismatches.is_empty() && checkpoints.unconfirmed_copies.is_empty() {
+            return;
+        }
+        let confirmed_number = checkpoints.find_confirmed_number(&self.ring_members);
+        checkpoints.unconfirmed_copies.retain(|_, number| *number > confirmed_number);
+        let diverged = checkpoints.mismatches.iter().filter(|&(_, &number)| number <= confirmed_number);
+        let diverged = Vec::from_iter(diverged.map(|(&each, _)| each));
         diverged.into_iter().for_each(|incarnation| self.remove_diverged_replica(incarnation));
     }
 
@@ -123,13 +154,21 @@ impl Sequencer {
         self.change_state(StateChange::Remove(RemovalReason::Diverged), &self.find_slot(replica).into_iter().collect());
     }
 
-    /// Returns `Some` if no majority of the ring can have the digest of this sequencer, which belongs to `incarnation`.
+    /// Returns `Some` if no majority of a voter set can have the digest of this sequencer, which belongs to `incarnation`.
+    /// A corrupt group needs no report, because it has changed no item that a digest or a position sum would not cover.
     #[inline]
     pub fn find_divergence(&self, incarnation: u64) -> Option<Divergence> {
+        if self.has_corrupt_group {
+            return Some(Divergence::Reported);
+        }
         let mismatches = Some(&self.checkpoints.mismatches).filter(|mismatches| !mismatches.is_empty())?;
-        let mut numbers = Vec::from_iter(self.ring_members.iter().filter_map(|member| mismatches.get(member)));
-        numbers.sort_unstable();
-        let decisive_number = **numbers.get(self.ring_members.len().saturating_sub(1) / 2)?;
+        let find_number = |voters: Vec<u64>| {
+            let mut numbers = Vec::from_iter(voters.iter().filter_map(|voter| mismatches.get(voter)));
+            numbers.sort_unstable();
+            numbers.get(voters.len().saturating_sub(1) / 2).map(|&&number| number)
+        };
+        let voter_sets = self.checkpoints.list_voter_sets(&self.ring_members);
+        let decisive_number = voter_sets.into_iter().filter_map(find_number).min()?;
         let is_reported = self.checkpoints.get_matching_number(incarnation) >= decisive_number;
         Some(if is_reported { Divergence::Reported } else { Divergence::Unreported })
     }

@@ -72,7 +72,8 @@ impl Sequencer {
         }
     }
 
-    /// Returns the next chunks, and whether all chunks so far amount to the present table.
+    /// Returns the next chunks, and whether all chunks so far amount to the present table. That never holds once a group
+    /// has differed from its checksum.
     pub fn continue_export(&mut self) -> (Vec<Bytes>, bool) {
         let export = self.export.as_mut().expect("an export is in progress");
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
@@ -84,14 +85,16 @@ impl Sequencer {
             }
             let Some(name) = unvisited_name.or_else(|| export.take_changed_name()) else {
                 chunks.extend((!chunk.is_empty()).then(|| chunk.into()));
-                return (chunks, true);
+                return (chunks, !self.has_corrupt_group);
             };
-            append_encoded(&mut chunk, &(name.as_slice(), self.groups.find_group(&name)));
+            let group = self.groups.find_group(&name);
+            self.has_corrupt_group |= group.is_some_and(|group| !group.is_checksum_valid(&name));
+            append_encoded(&mut chunk, &(name.as_slice(), group));
             if chunk.len() >= CHUNK_BYTES {
                 chunks.push(std::mem::take(&mut chunk).into());
             }
         }
-        (chunks, export.cursor.is_none() && export.changed_names.is_empty())
+        (chunks, export.cursor.is_none() && export.changed_names.is_empty() && !self.has_corrupt_group)
     }
 
     /// Each element frees one group, or one group name of a connection.
@@ -103,10 +106,15 @@ impl Sequencer {
     pub fn import_groups(&mut self, mut chunk: &[u8]) -> Result<(), Malformed> {
         while !chunk.is_empty() {
             let ((name, group), rest): ((&str, Option<Group>), _) = postcard::take_from_bytes(chunk)?;
-            for key in self.groups.remove_group(name.as_bytes()).iter().flat_map(iterate_keys) {
-                remove_membership(&mut self.connections, key, name);
+            if let Some(previous) = self.groups.remove_group(name.as_bytes()) {
+                self.group_table_checksum = self.group_table_checksum.wrapping_sub(previous.membership.checksum);
+                iterate_keys(&previous).for_each(|key| remove_membership(&mut self.connections, key, name));
             }
             if let Some(group) = group {
+                if !group.is_checksum_valid(name.as_bytes()) {
+                    return Err(Malformed);
+                }
+                self.group_table_checksum = self.group_table_checksum.wrapping_add(group.membership.checksum);
                 iterate_keys(&group).for_each(|key| _ = self.connections.entry(key).or_default().insert(name.into()));
                 self.groups.find_or_insert_group(name.as_bytes(), || group);
             }
@@ -118,6 +126,7 @@ impl Sequencer {
     /// Completes a decoded snapshot with the groups that `importer` has imported.
     pub fn take_groups(&mut self, importer: &mut Sequencer) -> Result<(), Malformed> {
         if importer.connections.last_key_value().is_some_and(|(&(slot, _), _)| usize::from(slot) >= self.daemons.len())
+            || importer.group_table_checksum != self.group_table_checksum
         {
             return Err(Malformed);
         }

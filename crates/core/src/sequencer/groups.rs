@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
 use super::departures::FIRST_STEP_COST;
+use super::group_checksum::MembershipHasher;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Malformed;
 use crate::item::{ClusterItem, Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, MemberStateChange};
@@ -53,7 +54,9 @@ const _: () = assert!(size_of::<usize>() != 8 || size_of::<(crate::routing::Grou
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Membership {
     /// See [`GroupIndexes`].
-    index: u32,
+    pub(super) index: u32,
+    /// See [`group_checksum`](super::group_checksum).
+    pub(super) checksum: u32,
     /// Their `is_suspended` flags are not maintained here, so a suspension changes no group.
     pub members: MemberList,
     /// The daemon of each of `members`.
@@ -156,7 +159,7 @@ impl Sequencer {
             let membership = Membership { index: self.group_indexes.allocate_index(), ..Membership::default() };
             Group { daemons: DaemonSet::default(), membership: Box::new(membership), _padding: 0 }
         });
-        let Membership { index, members, member_slots } = &mut *group.membership;
+        let Membership { index, checksum, members, member_slots } = &mut *group.membership;
         let member_list = (!group.daemons.contains(slot)).then(|| {
             let mut body = Vec::with_capacity(1 + name.len() + members.0.len());
             write_name(&mut body, name);
@@ -170,6 +173,9 @@ impl Sequencer {
         group.daemons.insert(slot);
         members.apply_change(ViewCause::Join, &member);
         member_slots.push(slot);
+        let member_checksum = MembershipHasher::new(name.as_bytes(), *index).compute_checksum(slot, &member);
+        *checksum = checksum.wrapping_add(member_checksum);
+        self.group_table_checksum = self.group_table_checksum.wrapping_add(member_checksum);
         let member_count = member_slots.len();
         let local_count = member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
         let destinations = group.daemons.clone();
@@ -218,7 +224,8 @@ impl Sequencer {
     ) -> usize {
         let Some(group) = self.groups.find_group_mut(name.as_bytes()) else { return 0 };
         let (mut changed, mut changed_slots) = (Vec::new(), DaemonSet::default());
-        let Membership { index, members: member_list, member_slots } = &mut *group.membership;
+        let Membership { index, checksum, members: member_list, member_slots } = &mut *group.membership;
+        let hasher = MembershipHasher::new(name.as_bytes(), *index);
         let previous_count = member_slots.len();
         let mut members = locate_members(&member_list.0);
         member_slots.retain(|&slot| {
@@ -226,6 +233,9 @@ impl Sequencer {
             let start = changed.len();
             self.group_table_bytes -= get_membership_cost(name.len(), range.len());
             changed.extend_from_slice(&member_list.0[range]);
+            let member_checksum = hasher.compute_checksum(slot, &changed[start..]);
+            *checksum = checksum.wrapping_sub(member_checksum);
+            self.group_table_checksum = self.group_table_checksum.wrapping_sub(member_checksum);
             changed[start + Member::SUSPENDED_OFFSET] = self.suspended_member_slots.contains(slot).into();
             changed_slots.insert(slot);
             remove_membership(&mut self.connections, (slot, id), name);

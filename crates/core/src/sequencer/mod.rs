@@ -14,6 +14,7 @@ mod divergence;
 mod eligibility;
 mod export;
 mod fan_out;
+mod group_checksum;
 mod groups;
 mod handover;
 mod holders;
@@ -134,7 +135,7 @@ pub(crate) struct Sequencer {
     pub waiting_daemons: DaemonSet,
     /// For each slot, the position that its daemon has acknowledged, or `u64::MAX` if it is empty.
     pub acked_positions: Vec<u64>,
-    /// For each slot, the wrapping sum of the positions of its daemon's items.
+    /// For each slot, the value of the next [`ClusterItem::PositionSum`].
     position_sums: Vec<u64>,
     /// The lowest position that an active daemon has acknowledged.
     pub acked_floor: u64,
@@ -157,6 +158,10 @@ pub(crate) struct Sequencer {
     suspended_member_slots: DaemonSet,
     /// The cost of all memberships in `groups`.
     pub group_table_bytes: u64,
+    /// The wrapping sum of the checksums of `groups`.
+    group_table_checksum: u32,
+    /// Whether an export has found a group that differs from its checksum.
+    has_corrupt_group: bool,
     export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
@@ -203,6 +208,8 @@ impl Sequencer {
             departures: Departures::default(),
             suspended_member_slots: DaemonSet::default(),
             group_table_bytes: 0,
+            group_table_checksum: 0,
+            has_corrupt_group: false,
             export: None,
             large_groups: LargeGroups::default(),
             safe: SafeMessages::default(),

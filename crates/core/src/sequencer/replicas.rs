@@ -65,6 +65,7 @@ impl Sequencer {
     pub(super) fn begin_replication(&mut self, slot: Slot) {
         if !self.replicas.all.contains(slot) {
             self.replicas.all.insert(slot);
+            self.checkpoints.add_replica(self.get_daemon(slot).identity.incarnation);
             self.is_topology_stale = true;
             // The item of this change has that position at the earliest.
             self.get_daemon_mut(slot).replica_position = self.position + 1;

@@ -51,6 +51,9 @@ struct SequencerFormat {
     departures: Departures,
     suspended_member_slots: DaemonSet,
     group_table_bytes: u64,
+    group_table_checksum: u32,
+    #[serde(skip)]
+    has_corrupt_group: bool,
     #[serde(skip)]
     export: Option<Export>,
     large_groups: LargeGroups,

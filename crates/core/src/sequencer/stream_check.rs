@@ -1,4 +1,4 @@
-//! Lets a daemon verify that its previous upstreams have omitted no item. See `journal/bug-116-diverged-replica.md`.
+//! Lets a daemon verify that its previous upstreams have omitted or changed no item. See `journal/bug-116-diverged-replica.md`.
 //!
 //! The digests do not cover a replica that diverges and fails before its next report.
 
@@ -9,9 +9,10 @@ use crate::item::{ClusterItem, Item};
 impl Sequencer {
     #[inline]
     pub(super) fn push_item(&mut self, item: Item) {
+        let checksum = item.compute_checksum();
         for slot in item.destinations.iterate_slots() {
             let sum = &mut self.position_sums[usize::from(slot)];
-            *sum = sum.wrapping_add(item.position);
+            *sum = sum.wrapping_add(checksum);
         }
         self.effects.items.push(item);
     }
@@ -23,6 +24,7 @@ impl Sequencer {
             return;
         }
         self.replicas.all.remove(slot);
+        self.checkpoints.remove_replica(incarnation);
         let moved = self.iterate_daemons().filter(|(_, daemon)| {
             daemon.upstream != incarnation
                 && self.checkpoints.has_unverified_stream(incarnation, daemon.identity.incarnation)
@@ -33,7 +35,7 @@ impl Sequencer {
     pub(super) fn emit_position_sum(&mut self, slot: Slot) {
         // A stream starts with `ClusterItem::Admission`.
         if self.get_daemon(slot).admitted_position <= self.position {
-            let sum = self.position_sums[usize::from(slot)].wrapping_add(self.position + 1);
+            let sum = self.position_sums[usize::from(slot)];
             self.emit_cluster_item(ClusterItem::PositionSum(sum), Some(slot));
         }
     }

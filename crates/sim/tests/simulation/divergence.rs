@@ -197,16 +197,53 @@ fn notice_precedes_every_message_after_the_gap() {
     crash_diverged_replica(Target::Follower, 19).finish_run();
 }
 
-/// The corruption changes no digest until a message needs the lost membership. By then, a learner has copied it.
-/// See `journal/bug-116-diverged-replica.md`.
 #[test]
-#[should_panic(expected = "the misled leaf's client is connected")]
-fn copy_of_a_diverged_leader_does_not_outvote_a_healthy_member() {
+fn leaf_that_got_a_wrong_view_from_a_replica_that_crashes_gets_a_notice() {
+    let mut setup = Setup::start_cluster(Target::Follower, 19, 0);
+    setup.simulation.cluster.parameters.allows_malformed_input = true;
+    setup.simulation.cluster.join_group(setup.sender, "g1");
+    setup.simulation.run_for(SECOND);
+    setup.corrupt_sequencer(Corruption::ChangedMemberName("g1".into()));
+    // Only the member list of this leaf has the wrong name.
+    setup.leaves.truncate(1);
+    setup.simulation.cluster.join_group(setup.leaves[0], "g1");
+    setup.simulation.run_for(40 * MILLISECOND);
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
+    setup.simulation.run_for(SECOND);
+    setup.assert_notices();
+}
+
+/// Stops a member of a ring of three, whose replacement is a copy of the leader, and corrupts the leader after `delay`.
+/// No message needs the lost membership before the copy.
+fn copy_diverged_leader(build_corruption: fn(String) -> Corruption, delay: Duration) -> Setup {
     let mut setup = Setup::start_cluster(Target::Leader, 3, 0);
-    setup.lose_memberships();
+    let healthy_member = setup.simulation.cluster.list_ring_members()[2];
     setup.simulation.cluster.inject_fault(Fault::Stop(vec![setup.sender]));
+    setup.simulation.run_for(delay);
+    setup.corrupt_sequencer(build_corruption(get_host_name(setup.leaves[0])));
     setup.simulation.run_for(3 * SECOND);
-    setup.sender = setup.replica;
+    setup.sender = healthy_member;
+    setup
+}
+
+#[test]
+fn leader_with_a_corrupt_group_stops_before_it_is_copied() {
+    let mut setup = copy_diverged_leader(Corruption::LostMemberships, Duration::ZERO);
     setup.send_messages(SECOND);
     assert!(!setup.simulation.cluster.is_open(setup.leaves[0]), "the misled leaf's client is connected");
+    assert!(setup.simulation.cluster.is_open(setup.sender));
+    setup.simulation.finish_run();
+}
+
+/// The copy starts about 300 ms after the stop. With the longer delays, it is promoted before the next checkpoint, and
+/// nothing shows which of the two older members has diverged.
+#[test]
+fn copy_of_a_diverged_leader_does_not_outvote_a_healthy_member() {
+    for delay_ms in [0, 280, 300, 320] {
+        let mut setup = copy_diverged_leader(Corruption::SpuriousLeaves, delay_ms * MILLISECOND);
+        setup.simulation.run_for(15 * SECOND);
+        assert!(!setup.simulation.cluster.is_open(setup.leaves[0]), "the misled leaf's client is connected");
+        setup.simulation.cluster.heal_all_faults();
+        setup.simulation.wait_until_formed();
+    }
 }

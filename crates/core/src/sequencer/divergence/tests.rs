@@ -94,6 +94,20 @@ fn sequencer_has_diverged_once_half_of_the_ring_differs_and_removes_no_daemon() 
 }
 
 #[test]
+fn copy_decides_no_verdict_until_a_checkpoint_has_confirmed_it() {
+    for is_confirmed in [true, false] {
+        let mut sequencer = build_sequencer(3);
+        run_checkpoint(&mut sequencer, &[], &[1, 2, 3]);
+        let (members, retired, reason) = (vec![1, 2, LEAF], vec![3], ReformationReason::GracefulStop);
+        sequencer.apply_control(ControlRecord::RingChange(RingChange { epoch: 2, reason, members, retired }));
+        run_checkpoint(&mut sequencer, &[], if is_confirmed { &[1, 2, LEAF] } else { &[1, LEAF] });
+        run_checkpoint(&mut sequencer, &[2], &[1, LEAF]);
+        assert_eq!(sequencer.find_slot(2).is_none(), is_confirmed);
+        assert_eq!(sequencer.find_divergence(1).is_none(), is_confirmed);
+    }
+}
+
+#[test]
 fn ring_member_is_removed_only_once_it_has_left_the_ring_whatever_the_reason() {
     use RemovalReason::{PayloadLost, RemovalTimeout, RetentionLimit, UpstreamDiverged};
     for reason in [RetentionLimit, RemovalTimeout, PayloadLost, UpstreamDiverged] {

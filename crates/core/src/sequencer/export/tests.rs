@@ -6,6 +6,7 @@ use super::*;
 use crate::datagram::Identity;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
+use crate::sequencer::Corruption;
 use crate::sequencer::groups::Connections;
 
 const GROUP_COUNT: u64 = 25_000;
@@ -52,5 +53,24 @@ fn import_equals_the_table_at_the_end_of_the_export() {
         }
         assert!(step_count > 3, "{step_count} steps");
         assert!(describe_groups(&importer) == describe_groups(&sequencer));
+        assert_eq!(importer.group_table_checksum, sequencer.group_table_checksum);
+    }
+}
+
+#[test]
+fn learner_rejects_a_table_that_lacks_a_group_or_has_a_changed_one() {
+    let corruptions: [fn(&mut Sequencer); 2] = [
+        |sequencer| _ = sequencer.groups.remove_group(b"group/0"),
+        |sequencer| sequencer.apply_corruption(&Corruption::ChangedMemberName("group/0".into())),
+    ];
+    for corrupt_table in corruptions.map(Some).into_iter().chain([None]) {
+        let mut sequencer = Sequencer::new(1, 0, HostList::new(&[]));
+        sequencer.admit_daemon(Identity::build_for_test(9));
+        (0..3).for_each(|index| join_group(&mut sequencer, 1, index));
+        corrupt_table.into_iter().for_each(|corrupt_table| corrupt_table(&mut sequencer));
+        let mut importer = Sequencer::new(0, 0, HostList::new(&[]));
+        sequencer.begin_export();
+        let result = sequencer.continue_export().0.iter().try_for_each(|chunk| importer.import_groups(chunk));
+        assert_eq!(result.and_then(|()| sequencer.take_groups(&mut importer)).is_ok(), corrupt_table.is_none());
     }
 }
