@@ -32,5 +32,5 @@ The first version probed whatever the share of the output. That shifted `member_
 
 **Not changed.** The first transmissions still delay the token, so healthy members leave the ring, and daemons are suspended meanwhile. A second socket with a higher priority for tokens and votes was not tried.
 
-**Test.** `slow_links::large_message_is_ordered_on_slow_links` in the simulator, which failed before the fix, and the unit tests of `retransmission_limit`.
+**Test.** `slow_links::large_message_is_ordered_on_slow_links` in the simulator, which failed before the fix, and the unit tests of `retransmission_limit`, which fail if no delay starts a window.
 On b316056 the script held in 3 of 3 runs. The large message took 7.1 to 10.7 s, and small ones up to 9.4 s. A leaf with a still slower uplink is [802](bug-802-slow-uplink-removes-leaf.md).

@@ -29,6 +29,8 @@ That test's waits also exceed its limit in 4 of 6 seeds without this fix: with f
 **Cost.** During such a request, the loss of the last three or more segments takes one more round trip to repair, and an upstream that answers 50 ms late lowers the window.
 
 **Test.** `slow_links::leaf_with_a_slow_uplink_sends_a_large_message`, which was an expected failure, and `slow_upload_outlasts_removal_timeout_and_repeats_little`.
-With the timeouts scaled so that the link acts as one of 2, 1 or 0.67 Mbit/s, and queues of 16, 64 and 256 KiB, all 108 runs held. With the larger queues, the upload takes at most 1.2 times the link's minimum.
+With the first version, and the timeouts scaled so that the link acts as one of 2, 1 or 0.67 Mbit/s, and queues of 16, 64 and 256 KiB, all 108 runs held. With the larger queues, the upload takes at most 1.2 times the link's minimum.
 
 **Limit.** At 0.5 Mbit/s, 2 of 12 runs with a queue of 16 KiB still ended with a notice, and none of 24 with a larger one. A move to another upstream still restarts the upload.
+
+**Script runs.** On cfd4a48 it held in 3 of 3 runs each by default (2.5 s), with a queue of 64 kB, and at 2 Mbit/s (5 s), and in its one run at 1 Mbit/s (10.7 s). The link carried 1.2 to 1.4 MB.

@@ -15,3 +15,4 @@ That alone did not pass the test, because no further learner starts while the gr
 **Limit.** A ring of one still takes a distant learner's delay for its own queue.
 
 **Test.** `ring_handover::distant_learner_does_not_delay_the_transfer_to_another`, which was an expected failure. It delays only the snapshot: with every datagram delayed, the simulated host got no transfer.
+On cfd4a48 the script held in 3 of 3 runs with 60,000 groups. The second host was a replica again after 1.2 to 1.3 s.

@@ -12,3 +12,4 @@ It does not while the leader's own queue can explain the delay, as in [900](bug-
 **Cost.** The distant host still never becomes a replica, and gets a further snapshot after each such interruption.
 
 **Test.** `ring_handover::distant_learner_does_not_block_the_promotion_of_other_followers`, which was an expected failure.
+On cfd4a48 the script held in 3 of 3 runs.

@@ -12,3 +12,4 @@ It releases them at once if they are a majority and no active daemon can be a ho
 **Cost.** A stop of a majority lasts as long as the copying, or `removal_timeout` without progress.
 
 **Test.** The two `restart_of_a_majority` tests of `replicas::handover` in the simulator. Without the fix, the first delivered 247 of 1,250 messages. `stop_of_a_cluster_waits_for_no_new_holder` covers the release.
+On cfd4a48, each script held in 3 of 3 runs. With 200 Mbit/s for all links together, the restarts took 20 to 35 s.
