@@ -359,3 +359,28 @@ fn stop_waits_for_a_slow_upload_that_advances() {
         assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0, "the stop has abandoned the upload");
     }
 }
+
+/// Bug 993. The simulator limits only what a host sends, so a leaf that reads one datagram per `datagram_time` from a
+/// buffer of 128 kB stands for a downlink of about 2 or 4 Mbit/s with such a queue.
+#[test]
+#[should_panic(expected = "the recipient was disconnected")]
+fn leaf_with_a_slow_downlink_receives_a_burst() {
+    for (datagram_time, message_count) in [(3 * MILLISECOND, 1000), (5 * MILLISECOND, 1000), (3 * MILLISECOND, 2)] {
+        let (mut simulation, leaf) = (Simulation::new(Parameters { read_budget: 1, ..build_ring_parameters(7, 3) }), 6);
+        let tuning = &mut simulation.cluster.get_config_mut(leaf).tuning;
+        (tuning.is_leaf_only, tuning.receive_buffer_bytes) = (true, 128_000);
+        simulation.start_cluster(7);
+        simulation.wait_until_formed();
+        let [sender, recipient] = [0, leaf].map(|host| simulation.cluster.connect_client(host, "client").unwrap());
+        simulation.cluster.join_group(recipient, "g0");
+        simulation.run_for(2 * SECOND);
+        simulation.cluster.inject_fault(Fault::SlowCpu(vec![leaf], datagram_time));
+        simulation.run_for(SECOND);
+        for _ in 0..message_count {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 2_000_000 / message_count));
+        }
+        simulation.run_for(30 * SECOND);
+        assert!(simulation.cluster.is_open(recipient), "the recipient was disconnected at {datagram_time:?}");
+        simulation.finish_run();
+    }
+}
