@@ -36,4 +36,4 @@ Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and
 | Seed | Report | From the trace |
 | --- | --- | --- |
 | 92500043 | `no_quorum` up to 1.9 s after the last fault, with a `removal_timeout` of 1 s | Two members of a lost ring of four make offers and answer joins again after the faults end, probably because a late hop of the token counts as progress. That delays the founding, and their own notices |
-| 92500382 | A paused leaf is removed as `payload_lost` after the crash of four hosts | It resembles 91001502. Whether a copy survived was not checked |
+| 92500382 | A paused leaf is removed as `payload_lost` after the crash of four hosts | The wrong assertion of 91001502. With its correction, the seed passes on cced322: no process had the payload, and its origin was not running |
