@@ -168,3 +168,30 @@ fn crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client()
     });
     simulation.finish_run();
 }
+
+/// Bug 902, seed 92500043. One hop of the token between the two survivors restarts their `removal_timeout` of 10 s.
+#[test]
+#[should_panic(expected = "a client has no notice")]
+fn late_token_hop_in_a_lost_ring_does_not_postpone_the_notices() {
+    for (index, hop_delay) in [8 * SECOND, 5 * SECOND].into_iter().enumerate() {
+        let mut parameters = build_parameters(6);
+        (parameters.settings.ring_size, parameters.tuning.replica_count) = (4, Some(4));
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(2 * SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        let survivors = [ring[index], ring[index + 1]];
+        let clients = survivors.map(|host| simulation.cluster.connect_client(host, "member").unwrap());
+        clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+        simulation.run_for(SECOND);
+        let rule = LinkRule::impair_pair(survivors[0], survivors[1], Filter::Kind("Token"), BLOCKED);
+        let token_loss = simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        assert!(simulation.cluster.send_message(clients[0], Service::Agreed, &["g0"], 100));
+        simulation.run_for(30 * MILLISECOND);
+        simulation.cluster.inject_fault(Fault::PowerLoss((0..6).filter(|host| !survivors.contains(host)).collect()));
+        simulation.run_for(hop_delay);
+        simulation.cluster.heal_fault(token_loss);
+        simulation.run_for(12 * SECOND - hop_delay);
+        let has_open_client = clients.iter().any(|&client| simulation.cluster.is_open(client));
+        assert!(!has_open_client, "a client has no notice after 12 s, with hop_delay = {hop_delay:?}");
+    }
+}
