@@ -31,7 +31,7 @@ It now excuses the notice only after a crash, if no process has the payload and 
 
 ## Later seeds
 
-Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and neither has a test or a fix.
+Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and neither has a fix. The delayed notices of the first have [an expected failure](bug-902-late-token-hop-postpones-notices.md).
 
 | Seed | Report | From the trace |
 | --- | --- | --- |
