@@ -6,7 +6,7 @@
 
 **Cause,** from reading. That learner is never ready, because its delay exceeds half a token timeout. Its transfer expires after 3 × `removal_timeout`, and no other follower's starts meanwhile.
 
-**Fix.** The leader abandons a transfer that is 1 s old if its shortest round trip exceeds that limit and another leaf could be promoted. That applies to learners for the ring too.
+**Fix.** The leader abandons a transfer that is 1 s old if its shortest round trip exceeds that limit and another leaf could be promoted that has not [given way itself](bug-991-distant-learners-alternate.md). That applies to learners for the ring too.
 It does not while the leader's own queue can explain the delay, as in [900](bug-900-distant-learner-slows-transfers.md).
 
 **Cost.** The distant host still never becomes a replica, and gets a further snapshot after each such interruption.

@@ -37,6 +37,8 @@ const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
 pub(crate) struct Planner {
     pub checks: PromotionChecks,
     transfers: Vec<Transfer>,
+    /// The incarnations whose transfer has given way to another. None gives way to them, or two would alternate for ever.
+    distant_learners: Vec<u64>,
     /// When a learner last acknowledged a part of its snapshot.
     transfer_progress_at: Option<Time>,
     /// Since when a member has been waiting for its removal, in this epoch.
@@ -430,6 +432,7 @@ impl Planner {
             sequencer.is_promotable_leaf(slot)
                 && self.demotions.can_promote(context, slot, daemon)
                 && self.transfers.iter().all(|transfer| transfer.slot != slot)
+                && self.distant_learners.iter().all(|&incarnation| sequencer.find_slot(incarnation) != Some(slot))
         };
         let is_blocking = self.transfers.iter().any(|transfer| transfer.is_too_distant(context, max_lag))
             && sequencer.iterate_daemons().any(is_waiting);
@@ -440,10 +443,16 @@ impl Planner {
             {
                 return false;
             }
+            let gives_way = is_blocking && transfer.is_too_distant(context, max_lag);
+            if gives_way {
+                let incarnation = transfer.learner.incarnation;
+                self.distant_learners.retain(|&other| other != incarnation && sequencer.find_slot(other).is_some());
+                self.distant_learners.push(incarnation);
+            }
             let has_expired = now - transfer.progress_at.unwrap_or(transfer.started_at)
                 > 3 * context.config.settings.removal_timeout
                 || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG)
-                || (is_blocking && transfer.is_too_distant(context, max_lag));
+                || gives_way;
             let has_failed =
                 sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
             let is_unreachable = transfer.get_silence(now) > context.get_duration(Timeouts::MAX_LEARNER_SILENCE);

@@ -508,3 +508,15 @@ fn distant_learner_does_not_block_the_promotion_of_other_followers() {
     let followers = simulation.cluster.list_hosts_with_role(Role::Replica);
     restart_beside_distant_host(&mut simulation, [followers[0], followers[1]], 60 * MILLISECOND, Role::Replica);
 }
+
+#[test]
+fn member_stops_although_every_leaf_is_too_distant_for_the_ring() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
+    simulation.run_for(2 * SECOND);
+    let cluster = &mut simulation.cluster;
+    let (member, leaves) = (cluster.list_ring_members()[2], cluster.list_hosts_with_role(Role::Leaf));
+    let delay = Impairment::Delay { probability: 1.0, min: 70 * MILLISECOND, max: 70 * MILLISECOND };
+    cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_inbound(&leaves, Filter::Kind("TransferDown"), delay)]));
+    cluster.inject_fault(Fault::Stop(vec![member]));
+    wait_for_exits(&mut simulation, &[member], 15 * SECOND);
+}
