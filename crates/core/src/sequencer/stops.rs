@@ -28,6 +28,11 @@ impl Stops {
         self.state.is_some_and(|(state, _)| state.is_minority)
     }
 
+    /// Whether the quorum depends on the stopping daemons.
+    pub fn ends_quorum(&self) -> bool {
+        self.state.is_some_and(|(state, _)| state.ends_quorum)
+    }
+
     pub(super) fn remove_slot(&mut self, slot: Slot) {
         self.stopping.remove(slot);
         self.drained.remove(slot);

@@ -99,11 +99,15 @@ fn stop_of_all_followers_hands_the_payloads_over() {
     backlog.assert_delivery();
 }
 
-/// Stops a majority, and starts it once all have exited. The copying takes longer than such a stop otherwise does.
 fn restart_majority(includes_ring: bool) {
-    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 1250);
+    let backlog = Backlog::order_messages(ReplicaCluster::start_default(), 1250);
     let ReplicaCluster { ring, followers, leaves, .. } = &backlog.cluster;
     let hosts = [&followers[..], &leaves[1..3], if includes_ring { &ring[..] } else { &leaves[3..6] }].concat();
+    restart_together(backlog, hosts);
+}
+
+/// Stops `hosts`, and starts them once all have exited. The copying takes longer than a majority's stop otherwise does.
+fn restart_together(mut backlog: Backlog, hosts: Vec<HostIndex>) {
     let capacity = LinkCapacity { bytes_per_microsecond: 5, transmit_queue_bytes: 256 << 10 };
     backlog.cluster.inject_fault(Fault::SlowLink(backlog.payload_hosts.clone(), capacity));
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
@@ -122,6 +126,15 @@ fn restart_of_a_majority_hands_the_payloads_over() {
 #[test]
 fn restart_of_a_majority_with_every_replica_hands_the_payloads_over() {
     restart_majority(true);
+}
+
+#[test]
+fn replicas_without_payloads_keep_the_quorum_for_the_handover_of_a_majority() {
+    let mut parameters = build_replica_parameters();
+    parameters.tuning.replica_count = Some(20);
+    let backlog = Backlog::order_messages(ReplicaCluster::start_cluster(Simulation::new(parameters)), 600);
+    let hosts = [&backlog.cluster.followers[..], &backlog.cluster.ring[..]].concat();
+    restart_together(backlog, hosts);
 }
 
 /// Only the paused recipient and the crashed sender get no signal.
