@@ -37,3 +37,6 @@ Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and
 | --- | --- | --- |
 | 92500043 | `no_quorum` up to 1.9 s after the last fault, with a `removal_timeout` of 1 s | Two members of a lost ring of four make offers and answer joins again after the faults end, probably because a late hop of the token counts as progress. That delays the founding, and their own notices |
 | 92500382 | A paused leaf is removed as `payload_lost` after the crash of four hosts | The wrong assertion of 91001502. With its correction, the seed passes on cced322: no process had the payload, and its origin was not running |
+
+Of 5,000 seeds from 96,000,000 on 0998031, three failed: 96000895, 96001515 and 96002559. Each gives a notice although its daemon returned within `removal_timeout`. None was traced.
+Their expected failure is `seeds::daemon_that_returns_in_time_keeps_its_clients`.

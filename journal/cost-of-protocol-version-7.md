@@ -24,3 +24,17 @@ The same with `--replica-count 75 --set message_rate=60000`:
 
 The median agreed p99 of the three timed runs rose by 17% without followers, although 1f108d6 had more steal time, and by 74% with them. The likely cause of the second is the further round trip of bugs 103 and 104.
 Both builds use all CPU time with followers. The fixes were not timed one by one, and the highest rate was not measured.
+
+## With the later fixes
+
+1f108d6 and 0998031 ran alternately in the same way, three times each, with `--set duration_s=20` and no warm-up pair. Steal time fell from pair to pair, so only the third is comparable to the figures above.
+
+| Figure | 1f108d6 | 0998031 |
+| --- | --- | --- |
+| Agreed p99 | Overloaded, 21.4, 12.1 | 38.9, 21.3, 14.2 |
+| Safe p99 | Overloaded, 40.2, 22.9 | 84.0, 40.5, 26.1 |
+| Agreed p99 with followers | 333.8, 47.4, 30.5 | 91.1, 72.2, 54.8 |
+| Safe p99 with followers | 700.4, 102.9, 64.8 | 172.0, 131.1, 110.6 |
+| Steal time of both workloads, in core seconds | 565, 41, 3 | 59, 20, 2 |
+
+The overloaded run refused 5% of its sends. No other run refused any. The third pair shows no further cost beyond that of 2bc6af1. Memory was not recorded.
