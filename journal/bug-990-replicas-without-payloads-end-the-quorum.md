@@ -1,4 +1,4 @@
-# 990: in a majority's stop, replicas without payloads ended the quorum of the handover
+# 990: in a majority's stop, replicas without payloads ended the quorum of the handover (partly open)
 
 **Found by** an independent test of the fix of [911](bug-911-majority-restart-loses-payloads.md) (a model), with the script `majority_restart_payloads`.
 
@@ -9,6 +9,9 @@
 **Fix.** A replica waits in that case too.
 
 **Cost.** Those replicas exit later. In the simulator, with 20 MB due and links of 40 Mbit/s, the stop took 40 s.
+
+**Still open.** The script failed in its one run with the fix. The daemons now exited after 15 s instead of 2 to 4 s, but the recipient got 3,641 of 7,000 messages, and then `daemon_removed`.
+That time suggests a wait of `removal_timeout` without reported progress. The cause was not traced, and no test shows it.
 
 **Limit.** If only `leaf_only` hosts keep running, no daemon can take the copies, and none waits.
 
