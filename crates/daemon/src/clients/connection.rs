@@ -238,7 +238,8 @@ impl Connection {
     /// [`Connection::close_output`].
     pub fn send_notice(&mut self, reason: NoticeReason) {
         self.close_input();
-        if let Input::Queue(requests) = &mut self.input {
+        // A closed output no longer reports denials, so a denied send would count as ordered.
+        if let (Input::Queue(requests), Output::Queue(_)) = (&mut self.input, &self.output) {
             requests.confirm(self.credit.confirmed_bytes);
         }
         self.deferred_notice.get_or_insert(reason);

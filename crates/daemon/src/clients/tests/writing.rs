@@ -7,7 +7,8 @@ use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
-use ordercast::Service;
+use ordercast::{ConnectOptions, ReconnectingConnection, ReconnectingEvent, Service};
+use ordercast_wire::event::NoticeReason;
 use ordercast_wire::frame::write_header;
 use ordercast_wire::handshake::{Hello, Opening, Transport};
 use ordercast_wire::request::Request;
@@ -103,5 +104,27 @@ fn request_has_the_access_rules_of_its_acceptance() {
         fixture.run_iterations(Duration::ZERO);
         let counters = fixture.clients.get_counters();
         assert_eq!((counters.sent_count, counters.denied_send_count), (1 + 4, 2 + 8), "{transport}");
+    }
+}
+
+#[test]
+fn send_that_is_denied_after_an_eviction_stays_unknown() {
+    let mut fixture = Fixture::new(ClientLimits::default());
+    fixture.clients.set_access_rules(Some(Vec::new()));
+    let mut client = ReconnectingConnection::new(&fixture.clients.options.socket_path, ConnectOptions::new()).unwrap();
+    while !matches!(client.try_receive().unwrap(), Some(ReconnectingEvent::Connected { .. })) {
+        fixture.run_iterations(Duration::ZERO);
+        std::thread::yield_now();
+    }
+    let key = *fixture.clients.sessions.values().next().unwrap();
+    // Each message takes a time slice, so the second keeps the session until the loss of the quorum.
+    (0..2).for_each(|_| _ = client.send(Service::Agreed, &["g"], &[0; 64 << 10]).unwrap());
+    fixture.clients.evict_client(key, NoticeReason::SlowReader);
+    fixture.clients.serve_session(key, &mut fixture.node, false);
+    assert_eq!(fixture.clients.get_counters().denied_send_count, 1);
+    fixture.clients.end_client(key, NoticeReason::NoQuorum);
+    match client.try_receive() {
+        Ok(Some(ReconnectingEvent::ConnectionLost { unknown_sends, .. })) => assert_eq!(unknown_sends, 0..2),
+        result => panic!("try_receive returned {result:?}, expected ConnectionLost"),
     }
 }
