@@ -4,8 +4,8 @@
 
 **Symptom.** The exit status was 0.
 
-**Cause.** If the end of a connection discards the frame of a denial, a receive reports `SendsDenied`, and `flush` does not repeat it. The command's last step passed on only `SendDenied`.
+**Cause.** If the end of a connection discarded the frame of a denial, a receive reported `SendsDenied`, and `flush` did not repeat it. The command's last step passed on only `SendDenied`.
 
-**Fix.** It passes on both. It has no cost.
+**Fix.** It first passed on both. The fix of [1050](bug-1050-flush-hides-discarded-denial.md) removed the cause from the library, and that case from the command.
 
 **Test.** `denial_that_the_end_of_the_connection_has_discarded_is_a_failure` fails without the fix.

@@ -42,8 +42,9 @@ def test_denial_that_was_received_does_not_fail_a_flush(start_cluster, connect_c
 
 
 @pytest.mark.parametrize("command", ["connect", "open"])
-def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, connect_client, command):
-    (socket_path,) = start_cluster(settings=RULES).socket_paths
+def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, connect_client, implementation, command):
+    cluster = start_cluster(settings=RULES)
+    (socket_path,) = cluster.socket_paths
     client = connect_client(socket_path, command=command, receive_limit_bytes=2 << 20)
     client.run_command("join", group="open/1")
     client.receive_type("view")
@@ -52,19 +53,29 @@ def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, c
         for index in range(200):
             if index == 50:
                 sender.flush(TIMEOUT)
-                client.send(["secret"], b"denied")
-                client.send(["open/1"], b"last")
+                # A send reads ahead, and could take the whole backlog from a running daemon.
+                with cluster.pause_daemons(0):
+                    client.send(["secret"], b"denied")
+                    client.send(["open/1"], b"last")
                 while type(sender.receive(TIMEOUT)) is not ordercast.Message:
                     pass
             sender.send("open/1", bytes(30_000), timeout=TIMEOUT)
         while sender.receive(TIMEOUT).cause is not ordercast.ViewCause.SLOW_READER:
             pass
-    with pytest.raises(ClientError, match="access rules"):
-        client.receive_type("connection_lost")
     if command == "open":
+        with pytest.raises(ClientError, match="access rules"):
+            client.receive_type("connection_lost")
         assert client.receive_type("connection_lost")["cause"]["reason"] == "slow_reader"
-    else:
-        assert client.receive_until_error()[1].reason == "slow_reader"
+        return
+    # A queue in shared memory keeps the denial, whereas the eviction discards a socket's backlog.
+    is_denial_kept = "shared-memory" in implementation
+    if is_denial_kept:
+        assert "secret" in client.receive_until_error()[1].message
+    assert client.receive_until_error()[1].reason == "slow_reader"
+    if not is_denial_kept:
+        with pytest.raises(ClientError, match="access rules"):
+            client.flush()
+    client.flush()
 
 
 def receive_after_denials(client):

@@ -125,8 +125,7 @@ impl Sender {
     fn flush_messages(&mut self) -> anyhow::Result<()> {
         self.wait_for_request(|sender, timeout| {
             // The end of the connection is no failure if every message is ordered.
-            let is_denial = |error: &mut Error| matches!(error, Error::SendDenied { .. } | Error::SendsDenied { .. });
-            sender.receive_error.take_if(is_denial).map_or(Ok(()), Err)?;
+            sender.receive_error.take_if(|error| matches!(error, Error::SendDenied { .. })).map_or(Ok(()), Err)?;
             sender.connection.flush(Some(timeout))
         })
     }

@@ -137,8 +137,6 @@ impl Channel {
             return Ok(true);
         }
         self.end_connection(ending);
-        // The end of the connection can discard the frames of denials.
-        self.check_denials()?;
         self.final_ending = Some(ending);
         Err(ending.into())
     }

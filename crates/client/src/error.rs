@@ -28,8 +28,8 @@ pub enum Error {
     /// before it. The connection stays usable.
     #[error("the daemon's access rules do not allow a send to {group:?}")]
     SendDenied { send_index: u64, group: String },
-    /// From a flush: every other request is ordered. Receiving gives an [`Error::SendDenied`] for each.
-    /// From a receive: the end of the connection has discarded those errors, and the next receive reports the end.
+    /// From a flush: every other request is ordered. Receiving gives an [`Error::SendDenied`] for each, unless the end
+    /// of the connection discards it. A reconnecting connection's receive then returns this before `ConnectionLost`.
     #[error("the daemon's access rules have denied {count} of the accepted sends")]
     SendsDenied { count: u64 },
     /// The caller's timeout expired. An established connection stays usable.

@@ -18,7 +18,6 @@ from ._errors import (
     ClosedError,
     ClosingError,
     ConnectError,
-    ConnectionEndedError,
     DaemonLostError,
     DaemonSilentError,
     OrdercastError,
@@ -130,13 +129,9 @@ class Channel:
     def _receive_events(self, take: Callable[[], _Result], timeout: float | None) -> Generator[Wait, None, _Result]:
         session = self._session
         if not session.events:
-            try:
-                has_event = yield from self._wait_until(session.events.__len__, get_deadline(timeout))
-                while not has_event and (refill_timeout := session.take_refill_timeout()):
-                    has_event = yield from self._wait_until(session.events.__len__, get_deadline(refill_timeout))
-            except ConnectionEndedError:
-                self._check_lost_denials()
-                raise
+            has_event = yield from self._wait_until(session.events.__len__, get_deadline(timeout))
+            while not has_event and (refill_timeout := session.take_refill_timeout()):
+                has_event = yield from self._wait_until(session.events.__len__, get_deadline(refill_timeout))
             if not has_event:
                 raise TimeoutError(f"no event arrived within timeout={timeout} s")
         return self._take_events(take)

@@ -38,7 +38,8 @@ class SendDeniedError(OrdercastError):
     """The daemon's access rules do not allow an accepted message, so it reaches nobody. The connection stays usable.
 
     `receive` raises it for each message, with the `group` and the number of accepted messages before it. `flush` raises
-    it once for the denials that no call has reported, and both are then `None`.
+    it once for the denials that no call has reported, and both are then `None`. So does a reconnecting connection's
+    `receive` for those that the end of a connection has discarded.
     """
 
     def __init__(self, group: str | None = None, send_index: int | None = None) -> None:
@@ -47,7 +48,7 @@ class SendDeniedError(OrdercastError):
         self.send_index = send_index
 
     def __str__(self) -> str:
-        subject = "some of the flushed sends" if self.group is None else f"a send to {self.group!r}"
+        subject = "some of the accepted sends" if self.group is None else f"a send to {self.group!r}"
         return f"the daemon's access rules do not allow {subject}"
 
 

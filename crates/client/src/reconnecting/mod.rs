@@ -175,11 +175,6 @@ impl ReconnectingConnection {
                     self.set_wakeup(self.elections.get_deadline());
                     return Err(Error::SendDenied { send_index, group });
                 }
-                Err(error @ Error::SendsDenied { .. }) => {
-                    // The descriptor must signal the `ConnectionLost` event.
-                    self.set_wakeup(Some(Duration::ZERO));
-                    return Err(error);
-                }
                 Err(cause) => self.record_loss(cause)?,
             }
         }
@@ -194,7 +189,7 @@ impl ReconnectingConnection {
         }
     }
 
-    /// Fails with the denials that the daemon has counted since the connection's last receive.
+    /// Fails with the denials that no call has reported. The connector's retry timer then signals `ConnectionLost`.
     fn record_loss(&mut self, cause: Error) -> Result<()> {
         if matches!(cause, Error::Disconnected(NoticeReason::SlowReader)) {
             self.memberships.handle_overflow();
