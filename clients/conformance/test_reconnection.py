@@ -208,3 +208,19 @@ def test_request_succeeds_after_messages_have_ended_a_rejoin(start_cluster, conn
     client.receive_type("connected")
     client.send(groups[-1:], b"ready")
     assert client.receive_payload() == b"ready"
+
+
+@pytest.mark.parametrize("command", ["join", "leave"])
+def test_flush_fails_after_a_change_that_the_ending_connection_has_not_accepted(start_cluster, connect_client, command):
+    cluster = start_cluster()
+    client = open_member(connect_client, cluster.socket_paths[0], ["old"])
+    client.flush()
+    cluster.processes[0].terminate()
+    cluster.processes[0].wait()
+    client.flush()
+    client.run_command(command, group="new" if command == "join" else "old")
+    with pytest.raises(ClientError, match="not_connected"):
+        client.flush()
+    cluster.restart_daemon(0)
+    client.receive_type("connected")
+    client.flush()

@@ -30,13 +30,11 @@ let connection = AsyncConnection::connect(socket_path, ConnectOptions::new().nam
     pub async fn connect(socket_path: impl AsRef<Path>, options: ConnectOptions) -> Result<Self> {
         let socket_path = socket_path.as_ref().to_owned();
         let convert_error = |cause| Error::Connect { path: socket_path.clone(), cause };
-        let socket = ProcessSocket::new().map_err(convert_error)?;
-        // A blocking task cannot be cancelled. The drop of this copy ends its handshake, which would take the name.
-        let mut socket_copy = ProcessSocket::register_socket(|| socket.try_clone()).map_err(convert_error)?;
+        // A blocking task cannot be cancelled.
+        let (socket, socket_copy) = ProcessSocket::create_with_copy().map_err(convert_error)?;
         let handshake = tokio::task::spawn_blocking(move || register_client(&socket_path, &options, || Ok(socket)));
         let mut connection = handshake.await.map_err(io::Error::other)??;
-        socket_copy.disconnects_on_drop = false;
-        drop(socket_copy);
+        socket_copy.close_copy();
         let poller = connection.open_poller()?.as_fd().as_raw_fd();
         #[allow(unsafe_code)]
         // SAFETY: A connection keeps its poller open until it is dropped, and the field order drops it last.

@@ -74,13 +74,26 @@ pub struct ProcessSocket {
     stream: UnixStream,
     pub owner: ProcessToken,
     /// False for a copy whose drop must leave the connection open.
-    pub disconnects_on_drop: bool,
+    disconnects_on_drop: bool,
 }
 
 impl ProcessSocket {
     /// Creates an unconnected Unix stream socket.
     pub fn new() -> io::Result<Self> {
         Self::register_socket(create_socket)
+    }
+
+    /// Creates a socket for a handshake on another thread, and a copy whose drop ends that handshake, which would
+    /// otherwise take the client's name. Call [`Self::close_copy`] after the handshake.
+    pub fn create_with_copy() -> io::Result<(Self, Self)> {
+        let socket = Self::new()?;
+        let copy = Self::register_socket(|| socket.try_clone())?;
+        Ok((socket, copy))
+    }
+
+    /// Leaves the connection open.
+    pub fn close_copy(mut self) {
+        self.disconnects_on_drop = false;
     }
 
     /// Calls `create_stream` under the lock, so that no `fork` separates the creation from the registration.

@@ -52,6 +52,8 @@ class _RejoiningChannel(Channel):
     def __init__(self, calls: Calls, memberships: Memberships) -> None:
         super().__init__(calls)
         self._memberships = memberships
+        self.has_unsent_change = False
+        """Whether this connection has ended before it accepted a join or leave, which no flush can then confirm."""
 
     def try_request(self, frame: bytes) -> bool:
         return self._session.get_refusal(frame) is None and self._write_frame(frame)
@@ -75,6 +77,8 @@ class _RejoiningChannel(Channel):
         self._calls.wake_waiters()
 
     def _write_backlog(self) -> bytes | None:
+        if self.has_unsent_change:
+            raise self._get_request_error()
         if not self._memberships.pending_joins:
             return None
         frame = self.write_pending_joins(is_before_request=True)
@@ -237,6 +241,7 @@ class Reconnector:
             try:
                 return (yield from self._run_request(channel._write_request(frame, deadline, record_change)))
             except NotConnectedError:
+                channel.has_unsent_change = True
                 if is_recorded:
                     return
                 # If another thread has reconnected during the wait, the new connection needs the request.

@@ -19,6 +19,9 @@ pub struct AsyncReconnectingConnection {
     /// Has its own copy of the descriptor, because `get_inner` allows the replacement of `inner`.
     registration: Registration<OwnedFd>,
     inner: ReconnectingConnection,
+    /// Whether a receive has taken an edge of the descriptor, and may have left its causes in the connection's poller.
+    /// An expired liveness timer there causes no further edge.
+    has_unconsumed_edge: bool,
 }
 
 impl AsyncReconnectingConnection {
@@ -28,7 +31,7 @@ impl AsyncReconnectingConnection {
         #[allow(unsafe_code)]
         // SAFETY: The registration owns the descriptor.
         let registration = unsafe { Registration::new(inner.get_descriptor().try_clone_to_owned()?) }?;
-        Ok(Self { registration, inner })
+        Ok(Self { registration, inner, has_unconsumed_edge: false })
     }
 
     /// Returns the connection, for the methods that do not wait, such as `join` and `get_fencing_token`.
@@ -44,6 +47,7 @@ impl AsyncReconnectingConnection {
                 return Ok(event);
             }
             self.registration.wait_for_edge().await?;
+            self.has_unconsumed_edge = true;
         }
     }
 
@@ -67,7 +71,9 @@ impl AsyncReconnectingConnection {
     }
 
     async fn wait_for_credit(&mut self) -> Result<()> {
-        self.registration.wait_for_edge().await?;
+        if !std::mem::take(&mut self.has_unconsumed_edge) {
+            self.registration.wait_for_edge().await?;
+        }
         self.inner.connection.as_mut().ok_or(Error::NotConnected)?.consume_edges(Some(Duration::ZERO))
     }
 }

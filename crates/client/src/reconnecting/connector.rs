@@ -12,11 +12,20 @@ use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::rand::{GetRandomFlags, getrandom};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
+use crate::fork::ProcessSocket;
+use crate::handshake::register_client;
 use crate::poller::convert_duration;
-use crate::{ConnectOptions, Connection, Result};
+use crate::{ConnectOptions, Connection, Error, Result};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+struct Attempt {
+    thread: JoinHandle<Result<Connection>>,
+    /// Its drop ends the handshake.
+    socket_copy: ProcessSocket,
+}
 
 #[derive(Debug)]
 pub struct Connector {
@@ -26,7 +35,7 @@ pub struct Connector {
     /// Without a connection, it expires when the retry delay or the attempt ends.
     timer: Arc<OwnedFd>,
     /// The handshake blocks for as long as the daemon is paused, so a thread performs it.
-    attempt: Option<JoinHandle<Result<Connection>>>,
+    attempt: Option<Attempt>,
     retry_delay: Duration,
 }
 
@@ -51,7 +60,7 @@ impl Connector {
         rustix::io::read(&*self.timer, &mut [0; 8]).ok()?;
         let result = match self.attempt.take() {
             Some(attempt) => self.finish_attempt(attempt),
-            None => Err(self.start_attempt().err()?.into()),
+            None => Err(self.start_attempt().err()?),
         };
         match result {
             Ok(_) => self.retry_delay = MIN_RETRY_DELAY,
@@ -78,18 +87,22 @@ impl Connector {
         self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);
     }
 
-    fn start_attempt(&mut self) -> io::Result<()> {
+    fn start_attempt(&mut self) -> Result<()> {
         let (socket_path, options, timer) = (self.socket_path.clone(), self.options.clone(), self.timer.clone());
-        self.attempt = Some(thread::Builder::new().name("ordercast-connect".into()).spawn(move || {
-            let result = options.connect(socket_path);
+        let (socket, socket_copy) =
+            ProcessSocket::create_with_copy().map_err(|cause| Error::Connect { path: socket_path.clone(), cause })?;
+        let thread = thread::Builder::new().name("ordercast-connect".into()).spawn(move || {
+            let result = register_client(&socket_path, &options, || Ok(socket));
             set_timer(&timer, Some(Duration::ZERO));
             result
-        })?);
+        })?;
+        self.attempt = Some(Attempt { thread, socket_copy });
         Ok(())
     }
 
-    fn finish_attempt(&self, attempt: JoinHandle<Result<Connection>>) -> Result<Connection> {
-        let mut connection = attempt.join().expect("the handshake does not panic")?;
+    fn finish_attempt(&self, attempt: Attempt) -> Result<Connection> {
+        let mut connection = attempt.thread.join().expect("the handshake does not panic")?;
+        attempt.socket_copy.close_copy();
         let descriptor = connection.get_descriptor()?;
         epoll::add(&self.epoll, descriptor, EventData::new_u64(0), EventFlags::IN).map_err(io::Error::from)?;
         Ok(connection)

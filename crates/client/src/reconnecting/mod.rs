@@ -77,6 +77,8 @@ pub struct ReconnectingConnection {
     /// Whether the application has the descriptor, which signals the refill of a socket.
     is_descriptor_exported: AtomicBool,
     memberships: Memberships,
+    /// Whether the current connection has ended before it accepted a join or leave, which no flush can then confirm.
+    has_unsent_change: bool,
     next_send_id: u64,
     /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
     /// The send window bounds their number.
@@ -95,6 +97,7 @@ impl ReconnectingConnection {
             is_wakeup_set: false,
             is_descriptor_exported: AtomicBool::new(false),
             memberships: Memberships::default(),
+            has_unsent_change: false,
             next_send_id: 0,
             unconfirmed_offsets: VecDeque::new(),
             elections: Elections::default(),
@@ -211,7 +214,7 @@ impl ReconnectingConnection {
             None => Ok(None),
             Some(Ok(connection)) => {
                 let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
-                (self.connection, self.reported_failure) = (Some(connection), None);
+                (self.connection, self.reported_failure, self.has_unsent_change) = (Some(connection), None, false);
                 self.memberships.start_rejoin();
                 let _ = self.submit_pending_joins(false);
                 Ok(Some(ReconnectingEvent::Connected { member: Member { connection_id, is_suspended: false, name } }))

@@ -111,7 +111,7 @@ while connection.get_fencing_token("dispatch").is_none() {
 
     pub(super) fn submit_pending_joins(&mut self, is_before_request: bool) -> Result<&mut Connection> {
         self.owner.require_owner()?;
-        let connection = self.connection.as_mut().ok_or(Error::NotConnected)?;
+        let connection = self.connection.as_mut().filter(|_| !self.has_unsent_change).ok_or(Error::NotConnected)?;
         while let Some(group) = self.memberships.get_due_join(is_before_request) {
             connection.join(group)?;
             let group = self.memberships.pending_joins.pop().expect("a join is due");
@@ -131,7 +131,8 @@ while connection.get_fencing_token("dispatch").is_none() {
             return self.owner.require_owner();
         }
         match self.run_request(|connection| if is_join { connection.join(group) } else { connection.leave(group) }) {
-            Ok(()) | Err(Error::NotConnected) => {}
+            Ok(()) => {}
+            Err(Error::NotConnected) => self.has_unsent_change = true,
             Err(error) => return Err(error),
         }
         if is_join && self.connection.is_some() {

@@ -1,10 +1,12 @@
-//! `AsyncConnection`, with all tasks on one thread.
+//! The tokio connections, with all tasks on one thread.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
-use ordercast::{AsyncConnection, ConnectOptions, Error, Event, NoticeReason, Service};
+use ordercast::wire::handshake::{Answer, Welcome};
+use ordercast::wire::session::{JoinRefusal, write_join_refusal};
+use ordercast::{AsyncConnection, AsyncReconnectingConnection, ConnectOptions, Error, Event, NoticeReason, Service};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -73,5 +75,36 @@ fn cancelled_connect_ends_its_handshake() {
         };
         stream.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
         stream.read_to_end(&mut Vec::new()).unwrap();
+    });
+}
+
+#[test]
+fn reconnecting_flush_detects_silence_after_a_receive_that_shared_its_edge_with_the_liveness_timer() {
+    run_future(async {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_path = directory.path().join("mock.sock");
+        let listener = UnixListener::bind(&socket_path).unwrap();
+        let daemon = std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            let (send_window_bytes, receive_limit_bytes, silence_timeout_ms) = (4096, 4096, 2000);
+            let welcome =
+                Welcome { connection_id: 1, send_window_bytes, receive_limit_bytes, silence_timeout_ms, name: "c@d" };
+            stream.write_all(&Answer::Welcome(welcome).encode()).unwrap();
+            stream
+        });
+        let options = ConnectOptions::new().transport(ordercast::Transport::Socket).timeout(TIMEOUT);
+        let mut connection = AsyncReconnectingConnection::new(socket_path, options).unwrap();
+        connection.receive().await.unwrap();
+        connection.send(Service::Agreed, &["g"], b"").await.unwrap();
+        let (mut stream, mut frame) = (daemon.join().unwrap(), Vec::new());
+        write_join_refusal(&mut frame, "g", JoinRefusal::MembershipLimit);
+        let (result, ()) = tokio::join!(connection.receive(), async {
+            tokio::task::yield_now().await;
+            let _ = stream.write_all(&frame);
+            // The timer expires before the runtime reports the frame.
+            std::thread::sleep(Duration::from_millis(500));
+        });
+        result.unwrap();
+        assert!(matches!(connection.flush().await, Err(Error::NotConnected)));
     });
 }

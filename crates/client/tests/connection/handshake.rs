@@ -155,3 +155,23 @@ fn signals_do_not_restart_the_connect_timeout() {
     });
     assert!(matches!(attempt.join().unwrap(), Err(Error::Timeout)));
 }
+
+#[test]
+fn drop_of_a_reconnecting_connection_ends_its_handshake() {
+    let directory = tempfile::tempdir().unwrap();
+    let socket_path = directory.path().join("mock.sock");
+    let listener = UnixListener::bind(&socket_path).unwrap();
+    let options = ConnectOptions::new().timeout(10 * TIMEOUT);
+    let mut connection = ordercast::ReconnectingConnection::new(socket_path, options).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let mut stream = None;
+    wait_until(|| {
+        assert!(connection.try_receive().unwrap().is_none());
+        stream = listener.accept().ok();
+        stream.is_some()
+    });
+    drop(connection);
+    let (mut stream, _) = stream.unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    std::io::copy(&mut stream, &mut std::io::sink()).expect("the client closes its socket");
+}
