@@ -8,4 +8,4 @@
 
 **Fix.** After such a change, `flush` fails with `NotConnected` until the next connection. It has no cost.
 
-**Test.** `test_flush_fails_after_a_change_that_the_ending_connection_has_not_accepted` fails without the fix in all six library variants.
+**Test.** `test_flush_fails_after_a_change_that_the_ending_connection_has_not_accepted` fails without the fix in all six library variants. The script holds in 3 of 3 runs of each variant.

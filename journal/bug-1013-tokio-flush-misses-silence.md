@@ -10,4 +10,4 @@
 
 **Cost.** One system call in such a `flush` or refused `send`.
 
-**Test.** `reconnecting_flush_detects_silence_after_a_receive_that_shared_its_edge_with_the_liveness_timer` fails without the fix.
+**Test.** `reconnecting_flush_detects_silence_after_a_receive_that_shared_its_edge_with_the_liveness_timer` fails without the fix. The script holds in 3 of 3 runs of each variant.

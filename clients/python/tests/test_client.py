@@ -56,12 +56,15 @@ def encode_message(position, groups=("g",), payload=b""):
     return encode_frame(MESSAGE, prefix + bytes([0, len(groups)]) + b"".join(map(encode_name, groups)) + payload)
 
 
+def encode_view(member_count):
+    member = encode_member(SENDER)
+    head = struct.pack("<QQB", 1, 9, 0) + encode_name("g") + struct.pack("<I", len(member))
+    return encode_frame(VIEW, head + member * (1 + member_count))
+
+
 def create_stream():
     """Returns a stream with every frame type that follows a WELCOME, and its events."""
-    member = encode_member(SENDER)
-    view = encode_frame(
-        VIEW, struct.pack("<QQB", 1, 9, 0) + encode_name("g") + struct.pack("<I", len(member)) + member * 2
-    )
+    view = encode_view(member_count=1)
     fragmented_frame = encode_message(4, payload=bytes(100))
     frames = [encode_welcome(), view, encode_message(2, payload=b"hi"), encode_message(3, ("a", "é"))]
     frames += [
@@ -131,7 +134,8 @@ def test_every_read_size_gives_same_events():
         session = Session()
         for offset in range(0, len(stream), read_bytes):
             session.handle_bytes(stream[offset : offset + read_bytes])
-        assert (session.take_events(), session.confirmed_bytes) == (events, 5)
+        taken_events = list(itertools.chain.from_iterable(iter(session.take_events, [])))
+        assert (taken_events, session.confirmed_bytes) == (events, 5)
         assert session.end_error.reason is ordercast.NoticeReason.SLOW_READER
 
 
@@ -190,19 +194,41 @@ def test_poll_outlasts_its_timeout_only_while_the_daemon_has_more(daemon, monkey
         assert isinstance(daemon.executor.submit(connection.receive, 0).exception(TIMEOUT), TimeoutError)
 
 
+def buffer_events(daemon, connection, stream):
+    """Makes a flush move the events of `stream` into the library's buffer."""
+    connection.send("g", b"")
+    daemon.executor.submit(daemon.socket.sendall, stream + encode_credit(SEND_COST_BYTES))
+    connection.flush(TIMEOUT)
+
+
 @pytest.mark.parametrize(("interval", "expected_count"), [(0, 6), (10 * TIMEOUT, 2)])
 def test_buffered_events_are_replaced_only_after_an_interval(daemon, monkeypatch, interval, expected_count):
     monkeypatch.setattr("ordercast._channel._PROGRESS_READ_INTERVAL", interval)
     with daemon.connect_client() as connection:
         stream = b"".join(encode_message(position, payload=bytes(20_000)) for position in range(7))
-        connection.send("g", b"")
-        daemon.executor.submit(daemon.socket.sendall, stream + encode_credit(SEND_COST_BYTES))
-        connection.flush(TIMEOUT)
+        buffer_events(daemon, connection, stream)
         daemon.socket.sendall(stream)
         for _ in range(5):
             connection.receive()
-        # With reads, five messages' payloads are replaced, which is a little less than five frames.
-        assert len(connection.receive_batch()) == expected_count
+        # With reads, each receive replaces the previous message.
+        assert len(connection._session.events) == expected_count
+
+
+@pytest.mark.parametrize("variant", ["views", "long_names", "batches"])
+def test_receives_replace_as_many_bytes_as_they_take(daemon, monkeypatch, variant):
+    monkeypatch.setattr("ordercast._channel._PROGRESS_READ_INTERVAL", 0)
+    frame = {
+        "views": encode_view(member_count=100),
+        "long_names": encode_message(1, groups=("g" * 200, "h" * 200)),
+        "batches": encode_message(1, payload=bytes(1000)),
+    }[variant]
+    with daemon.connect_client() as connection:
+        buffer_events(daemon, connection, frame * (1_000_000 // len(frame)))
+        daemon.socket.sendall(frame * (60_000 // len(frame)) + encode_credit(1000))
+        taken_count = 0
+        while taken_count * len(frame) < 200_000:
+            taken_count += len(connection.receive_batch() if variant == "batches" else [connection.receive()])
+        assert connection._session.confirmed_bytes == 1000, "the socket's last frame is unread"
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

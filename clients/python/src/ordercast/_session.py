@@ -15,7 +15,9 @@ _CREDIT_FIELDS: Final = struct.Struct("<Q?")
 _COUNT_FIELD: Final = struct.Struct("<Q")
 _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
-_MIN_EVENT_BYTES: Final = 30
+# The sizes without any name or payload.
+_MIN_EVENT_BYTES: Final = 26
+_MIN_MEMBER_BYTES: Final = 10
 _REFILL_TIMEOUT: Final = 0.02
 
 
@@ -34,7 +36,7 @@ class Session:
         self.end_error: OrdercastError | None = None
         """What to raise after the last event."""
         self.taken_bytes = 0
-        """A lower bound of the size of the events that `take_event` has returned since the last input."""
+        """A lower bound of the size of the events that the application has taken since the last input."""
         self.sent_bytes = 0
         self.confirmed_bytes = 0
         self.denied_send_count = 0
@@ -81,19 +83,25 @@ class Session:
 
     def is_receive_buffer_full(self) -> bool:
         """Whether the events that the application has not taken reach the receive limit."""
+        return self.count_buffered_bytes() >= self._receive_limit_bytes
+
+    def count_buffered_bytes(self) -> int:
+        """Returns the size of the inputs with an event that the application has not taken."""
         taken_count = self._decoded_count - len(self.events)
         while self._batches and self._batches[0][0] <= taken_count:
             # No signal handler can run between these two statements.
             self._buffered_bytes -= self._batches[0][1]
             self._batches.popleft()
-        return self._buffered_bytes >= self._receive_limit_bytes
+        return self._buffered_bytes
 
     def take_event(self) -> Event:
         event = self.events.popleft()
         if type(event) is Message:
-            self.taken_bytes += _MIN_EVENT_BYTES + len(event.payload)
+            name_bytes = len(event.sender.name) + len("".join(event.groups))
+            self.taken_bytes += _MIN_EVENT_BYTES + name_bytes + len(event.payload)
         elif type(event) is View:
-            self.taken_bytes += _MIN_EVENT_BYTES
+            member_bytes = sum(_MIN_MEMBER_BYTES + len(member.name) for member in (*event.changed, *event.snapshot))
+            self.taken_bytes += _MIN_EVENT_BYTES + len(event.group) + member_bytes
             self._apply_view(event)
         elif isinstance(event, SendDeniedError):
             self._taken_denial_count += 1
@@ -102,10 +110,17 @@ class Session:
         return event
 
     def take_events(self) -> list[Event]:
+        """Takes those of the oldest input only, because the daemon sees no progress until the next call."""
         if self._taken_denial_count < self._decoded_denial_count:
             return [self.take_event()]
-        events = cast("list[Event]", list(self.events))
-        self.events.clear()
+        if self.count_buffered_bytes() and len(self._batches) > 1:
+            end_count, input_bytes = self._batches[0]
+            event_count = len(self.events) - (self._decoded_count - end_count)
+            events = cast("list[Event]", [self.events.popleft() for _ in range(event_count)])
+            self.taken_bytes += input_bytes
+        else:
+            events = cast("list[Event]", list(self.events))
+            self.events.clear()
         for view in [event for event in events if type(event) is View]:
             self._apply_view(view)
         return events
