@@ -1,18 +1,21 @@
-//! Resolves the host names in the configuration again, on a thread of its own. See `journal/network-changes.md`.
+//! Resolves the host names in the configuration again, on other threads. See `journal/network-changes.md`.
 //!
 //! An active daemon gets its peers' addresses from the cluster, so it needs few lookups. One that is cut off, or that
 //! refuses or is refused by another, may have outdated addresses, and needs many.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use ordercast_core::Time;
 
-use crate::config::{Endpoint, LOOKUP_TIMEOUT, RESOLVER_THREAD_COUNT, resolve_endpoints};
+use crate::config::{
+    Endpoint, LOOKUP_TIMEOUT, LookupResult, MAX_RESOLVER_THREAD_COUNT, RESOLVER_THREAD_COUNT, run_lookups,
+};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 /// Applies during the first `URGENT_DURATION` of a need for lookups, so that a lasting fault does not overload DNS.
@@ -78,42 +81,51 @@ impl Schedule {
     }
 }
 
-/// Dropping it ends the thread after its current round.
+/// Rounds overlap, and each result is reported by itself, so a slow lookup delays no other name.
 pub struct Resolver {
-    requests: SyncSender<Vec<Request>>,
-    lookups: Receiver<Vec<Lookup>>,
-    is_busy: bool,
+    resolve: fn(&Endpoint) -> LookupResult,
+    /// The requests without a result, each with its deadline. At most [`MAX_RESOLVER_THREAD_COUNT`].
+    pending: HashMap<Request, Time>,
+    sender: SyncSender<(Endpoint, LookupResult)>,
+    results: Receiver<(Endpoint, LookupResult)>,
     schedule: Schedule,
 }
 
 impl Resolver {
-    pub fn spawn_thread(now: Time) -> io::Result<Self> {
-        let (requests, request_receiver) = mpsc::sync_channel::<Vec<Request>>(1);
-        let (lookup_sender, lookups) = mpsc::sync_channel(1);
-        thread::Builder::new().name("resolver".to_owned()).spawn(move || {
-            for requests in request_receiver {
-                let results = resolve_endpoints(
-                    &Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint)),
-                    LOOKUP_TIMEOUT,
-                    LOOKUP_TIMEOUT,
-                );
-                let lookups =
-                    requests.into_iter().zip(results).map(|(request, candidates)| Lookup { request, candidates });
-                _ = lookup_sender.send(lookups.collect());
-            }
-        })?;
-        Ok(Self { requests, lookups, is_busy: false, schedule: Schedule { started_at: now, ..Schedule::default() } })
+    pub fn new(now: Time, resolve: fn(&Endpoint) -> LookupResult) -> Self {
+        let (sender, results) = mpsc::sync_channel(MAX_RESOLVER_THREAD_COUNT);
+        let schedule = Schedule { started_at: now, ..Schedule::default() };
+        Self { resolve, pending: HashMap::new(), sender, results, schedule }
     }
 
     /// Returns the lookups that have ended, and starts those that are due. It never blocks.
     pub fn poll_lookups(&mut self, now: Time, endpoints: &[Request], priorities: Priorities) -> Vec<Lookup> {
-        let lookups = self.lookups.try_recv().unwrap_or_default();
-        self.is_busy &= lookups.is_empty();
-        if !self.is_busy {
-            let requests = self.schedule.select_requests(now, endpoints, priorities);
-            self.is_busy = !requests.is_empty() && self.requests.try_send(requests).is_ok();
+        let mut lookups = Vec::from_iter(self.results.try_iter().filter_map(|(endpoint, candidates)| {
+            let (request, _) = self.pending.extract_if(|request, _| request.1 == endpoint).next()?;
+            Some(Lookup { request, candidates })
+        }));
+        lookups.extend(self.pending.extract_if(|_, deadline| *deadline <= now).map(|(request, _)| Lookup {
+            request,
+            candidates: Err(anyhow!("the lookup has not ended within {LOOKUP_TIMEOUT:?}")),
+        }));
+        let mut requests = self.schedule.select_requests(now, endpoints, priorities);
+        requests.retain(|request| !self.pending.contains_key(request));
+        requests.truncate(MAX_RESOLVER_THREAD_COUNT - self.pending.len());
+        if !requests.is_empty() && self.spawn_round(&requests).is_ok() {
+            self.pending.extend(requests.into_iter().map(|request| (request, now + LOOKUP_TIMEOUT)));
         }
         lookups
+    }
+
+    fn spawn_round(&self, requests: &[Request]) -> io::Result<()> {
+        let endpoints = Vec::from_iter(requests.iter().map(|(_, endpoint)| endpoint.clone()));
+        let (sender, resolve) = (self.sender.clone(), self.resolve);
+        let send_result = move |endpoint: &Endpoint| {
+            _ = sender.send((endpoint.clone(), resolve(endpoint)));
+            Ok(Vec::new())
+        };
+        let run_round = move || run_lookups(&Vec::from_iter(&endpoints), LOOKUP_TIMEOUT, LOOKUP_TIMEOUT, send_result);
+        thread::Builder::new().name("resolver".to_owned()).spawn(run_round).map(drop)
     }
 }
 
@@ -153,5 +165,30 @@ mod tests {
     #[test]
     fn active_daemon_resolves_one_name_per_interval() {
         assert_eq!(BTreeSet::from_iter(list_lookups(&[], 100)).len(), 20);
+    }
+
+    #[test]
+    fn lookup_that_never_ends_delays_no_other_name_and_is_repeated_only_after_its_timeout() {
+        let mut resolver = Resolver::new(Time(0), |endpoint| match endpoint {
+            Endpoint::Dns { host_name, .. } if host_name == "slow" => loop {
+                thread::park();
+            },
+            _ => Ok(Vec::new()),
+        });
+        let endpoints = ["fast", "slow"].map(|name| (name.to_owned(), Endpoint::parse(name, 1).unwrap()));
+        let priorities = Priorities { urgent_names: &["fast"], unresolved_names: &["slow"] };
+        let mut wait_for_lookups = |now, count| {
+            let (started_at, mut names) = (std::time::Instant::now(), Vec::new());
+            while names.len() < count {
+                assert!(started_at.elapsed() < LOOKUP_TIMEOUT / 2, "only the lookups of {names:?} have ended");
+                names.extend(resolver.poll_lookups(now, &endpoints, priorities).into_iter().map(|each| each.request.0));
+                thread::sleep(Duration::from_millis(1));
+            }
+            names
+        };
+        for round_number in 1..=3 {
+            assert_eq!(wait_for_lookups(Time(0) + round_number * INTERVAL, 1), ["fast"]);
+        }
+        assert_eq!(wait_for_lookups(Time(0) + INTERVAL + LOOKUP_TIMEOUT, 2), ["slow", "fast"]);
     }
 }

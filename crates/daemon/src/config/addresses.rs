@@ -12,11 +12,11 @@ use nix::sys::signal::SigSet;
 pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
 /// While names wait for a thread, the number of threads doubles at this interval, because each lookup can take seconds.
 const THREAD_GROWTH_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_RESOLVER_THREAD_COUNT: usize = 256;
+pub(crate) const MAX_RESOLVER_THREAD_COUNT: usize = 256;
 /// For all lookups of a start or a round. With a silent name server, a successful lookup can take 5 s for each search domain.
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 
-type LookupResult = anyhow::Result<Vec<SocketAddr>>;
+pub(crate) type LookupResult = anyhow::Result<Vec<SocketAddr>>;
 
 /// An address as the file has it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +73,8 @@ pub(crate) fn resolve_endpoints(
     run_lookups(endpoints, timeout, grace_period, Endpoint::resolve_candidates)
 }
 
-fn run_lookups(
+/// Like [`resolve_endpoints`], with another function for one lookup.
+pub(crate) fn run_lookups(
     endpoints: &[&Endpoint],
     timeout: Duration,
     grace_period: Duration,

@@ -18,7 +18,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub(crate) use addresses::{
-    Endpoint, LOOKUP_TIMEOUT, RESOLVER_THREAD_COUNT, resolve_endpoints, select_address, select_reachable_address,
+    Endpoint, LOOKUP_TIMEOUT, LookupResult, MAX_RESOLVER_THREAD_COUNT, RESOLVER_THREAD_COUNT, run_lookups,
+    select_address, select_reachable_address,
 };
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};

@@ -24,7 +24,6 @@ impl EventLoop {
     pub(super) fn run_maintenance(&mut self, now: Time) {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
         self.refresh_addresses(now);
-        self.apply_timeouts();
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         // After a fault, another daemon may own the socket's path and the files next to it.
@@ -55,8 +54,10 @@ impl EventLoop {
         }
     }
 
-    /// Follows the timeouts of the cluster, which can differ from those of the file.
-    fn apply_timeouts(&mut self) {
+    /// Follows the timeouts of the cluster, which can differ from those of the file. It runs after each poll of the
+    /// node, because a connection keeps the limit that its handshake has stated.
+    #[inline]
+    pub(super) fn apply_timeouts(&mut self) {
         let settings = self.node.get_settings();
         self.max_check_age = settings.suspicion_timeout / CHECK_AGE_DIVISOR;
         self.clients.set_removal_timeout(settings.removal_timeout);

@@ -160,7 +160,7 @@ impl EventLoop {
             config: Config { node: node_config.clone(), ..config.clone() },
             configured_address: node_config.address,
             pending_network: None,
-            resolver: Resolver::spawn_thread(now)?,
+            resolver: Resolver::new(now, crate::config::Endpoint::resolve_candidates),
             restart_keys: Vec::new(),
             maintenance: Maintenance::default(),
             reload_error: None,
@@ -234,6 +234,7 @@ impl EventLoop {
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
         self.update_predecessor_fault();
+        self.apply_timeouts();
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.apply_role();
