@@ -65,7 +65,11 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     ensure!(!status.has_retired_holder, "the replicas have not yet copied the payloads of the retired hosts");
     ensure!(status.is_ring_complete, "the ring is incomplete, with {} members", status.ring.len());
     ensure!(!status.is_ring_uneven, "the ring is not yet spread over the failure domains");
-    if let Some(description) = describe_host_change(&status).or_else(|| describe_settings_change(&status)) {
+    if let Some(description) = describe_host_change(&status) {
+        ensure!(report.absent_hosts.is_empty(), "{description}; absent hosts: {}", join_names(&report.absent_hosts));
+        bail!(description);
+    }
+    if let Some(description) = describe_settings_change(&status) {
         bail!(description);
     }
     Ok(Duration::from_millis(status.voter_wait_ms))

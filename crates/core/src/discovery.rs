@@ -61,6 +61,7 @@ struct FoundingVote {
 
 /// Times are `None` until the first event. Indexes refer to the configured hosts, sorted by name.
 pub(crate) struct Discovery {
+    pub started_at: Time,
     /// When each host last answered that it is searching too.
     answered_at: Box<[Option<Time>]>,
     /// Each host's last founding vote.
@@ -134,6 +135,7 @@ fn find_host_at(context: &Context, name: &str, address: SocketAddr) -> Option<us
 impl Discovery {
     pub fn new(now: Time, host_count: usize) -> Self {
         Self {
+            started_at: now,
             answered_at: vec![None; host_count].into(),
             founding_votes: vec![None; host_count].into(),
             previous_founding_votes: BTreeMap::new(),

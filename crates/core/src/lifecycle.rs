@@ -24,7 +24,7 @@ use crate::version::decode_versioned;
 pub const MAX_BIND_WAIT: Duration = Duration::from_secs(9);
 
 pub(crate) enum Phase {
-    Searching(Discovery),
+    Searching(Box<Discovery>),
     Participating(Box<Participant>),
     Stopped,
 }
@@ -55,7 +55,7 @@ pub(crate) struct Lifecycle {
 
 impl Lifecycle {
     pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
-        let phase = Phase::Searching(Discovery::new(now, hosts.len()));
+        let phase = Phase::Searching(Box::new(Discovery::new(now, hosts.len())));
         let host_change = HostChange::new(&hosts);
         Self {
             phase,
@@ -216,7 +216,7 @@ impl Lifecycle {
 
     /// Clients stay connected if the generation has seen none of their requests.
     pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
-        let searching = Phase::Searching(Discovery::new(context.now, self.hosts.len()));
+        let searching = Phase::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
         let Phase::Participating(participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
             let (generation, was_removed) = (participant.generation, participant.is_removed);

@@ -331,7 +331,7 @@ impl Node {
         self.lifecycle.hosts = HostList::new(&hosts);
         self.lifecycle.admission.set_hosts(&hosts, &previous_hosts);
         if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
-            *discovery = Discovery::new(Time(0), hosts.len());
+            discovery.started_at = std::mem::replace(&mut **discovery, Discovery::new(Time(0), hosts.len())).started_at;
         }
         (self.config.hosts, self.config.previous_hosts) = (hosts, previous_hosts);
         Ok(())
@@ -345,6 +345,14 @@ impl Node {
     /// Decides whether [`Node::set_settings`] accepts `config`. A refused one can become acceptable when the cluster
     /// has completed a change.
     pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
+        // No ring counts a daemon that has searched for its longest lease, so a restart would accept any value too.
+        let Lifecycle { phase, host_change, clients, .. } = &self.lifecycle;
+        if let Phase::Searching(discovery) = phase
+            && !host_change.has_seen_quorum()
+            && discovery.started_at + self.paused + self.get_lease_limit() < clients.caller_time
+        {
+            return Ok(());
+        }
         self.lifecycle.check_settings(config)
     }
 
@@ -445,10 +453,12 @@ impl Node {
         let active_host_count = daemons.iter().filter(|daemon| !daemon.is_suspended && is_listed(&daemon.name)).count();
         let upstream_address = participant.and_then(|participant| participant.get_upstream_address());
         let host_count = quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count);
-        let voter_wait = participant.filter(|_| is_listed(&self.config.name)).map(|participant| {
+        let voter_wait = participant.and_then(|participant| {
+            let admitted_at = is_listed(&self.config.name).then_some(participant.started_at);
+            let started_at = admitted_at.max(participant.delivery.host_added_at)?;
             let (settings, max_timeout) = (&self.config.settings, participant.identity.proposal.max_suspicion_timeout);
             let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
-            participant.started_at + self.paused + duration - self.lifecycle.clients.caller_time
+            Some(started_at + self.paused + duration - self.lifecycle.clients.caller_time)
         });
         let readiness = delivery.map(|delivery| delivery.readiness).unwrap_or_default();
         let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
@@ -547,12 +557,12 @@ impl Node {
         self.lifecycle.hosts.digest
     }
 
-    /// Returns the names and addresses of the non-voters, which only a ring member knows.
+    /// Returns the names and addresses of the daemons that some host list in use omits. Only a ring member knows them.
     pub fn list_non_voters(&self) -> Vec<(String, SocketAddr)> {
         let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
-        let daemons = member.into_iter().flat_map(|member| member.upstream.replicated.sequencer.iterate_daemons());
-        let non_voters = daemons.filter(|(_, daemon)| !daemon.is_configured);
-        non_voters.map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address)).collect()
+        let daemons =
+            member.into_iter().flat_map(|member| member.upstream.replicated.sequencer.iterate_unlisted_daemons());
+        daemons.map(|daemon| (daemon.identity.name.clone(), daemon.identity.address)).collect()
     }
 
     /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use nix::sys::stat::Mode;
 use ordercast_daemon::admin::State;
-use ordercast_daemon::config::LogLevel;
+use ordercast_daemon::config::{HostEntry, LogLevel};
 
 use crate::support::{Outcome, TIMEOUT, TestCluster, build_command, run_command, wait_until};
 
@@ -175,4 +175,63 @@ fn daemon_that_has_missed_a_change_of_hosts_and_of_the_key_accepts_the_current_f
     [0, 1].into_iter().for_each(|index| cluster.restart_daemon(index).unwrap());
     cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
     cluster.run_command(2, &["reload"], b"");
+}
+
+#[test]
+fn wait_names_the_added_hosts_that_have_not_started() {
+    let cluster = TestCluster::start(2, &[]);
+    let build_host = |number| HostEntry {
+        name: Some(format!("added-{number}")),
+        address: format!("127.2.0.{number}"),
+        ..cluster.read_config(0).hosts[0].clone()
+    };
+    let added_hosts = Vec::from_iter((1..=3).map(build_host));
+    for index in 0..2 {
+        cluster.edit_config(index, |config| {
+            config.previous_hosts = config.hosts.clone();
+            config.hosts.extend(added_hosts.clone());
+        });
+        cluster.run_command(index, &["reload"], b"");
+    }
+    run_short_wait(&cluster, 0).expect_failure(&["absent hosts", "added-1", "added-3"]);
+}
+
+#[test]
+fn hosts_asks_the_retired_host_that_has_missed_its_reload() {
+    let cluster = TestCluster::start(4, &[]);
+    for index in 0..3 {
+        cluster.edit_config(index, |config| config.hosts.truncate(3));
+        cluster.run_command(index, &["reload"], b"");
+    }
+    wait_until("the report of daemon-4", || {
+        let output = cluster.run_command(0, &["hosts"], b"");
+        output.lines().any(|line| line.contains("daemon-4") && line.contains("other host list"))
+    });
+}
+
+/// Only the last host has the list without it, so it can still be promoted.
+fn begin_retirement_of_labelled_host() -> TestCluster {
+    let cluster = TestCluster::start(4, &[]);
+    cluster.edit_config(3, |config| config.hosts[3].failure_domain = Some("rack-a".into()));
+    cluster.run_command(3, &["reload"], b"");
+    cluster.edit_config(3, |config| config.address = config.hosts.pop().map(|host| host.address));
+    cluster.run_command(3, &["reload"], b"");
+    cluster
+}
+
+#[test]
+fn host_keeps_its_failure_domain_during_its_retirement() {
+    let cluster = begin_retirement_of_labelled_host();
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
+}
+
+/// Bug 1029.
+#[test]
+#[should_panic(expected = "the restarted host has no label")]
+fn host_that_restarts_during_its_retirement_keeps_its_failure_domain() {
+    let mut cluster = begin_retirement_of_labelled_host();
+    cluster.stop_daemon(3);
+    cluster.restart_daemon(3).unwrap();
+    cluster.wait_for_status(3, "the admission", |report| report.status.state == State::Active);
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a", "the restarted host has no label");
 }

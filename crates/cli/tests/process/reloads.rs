@@ -1,8 +1,13 @@
 //! A reload applies wholly or not at all, and its outcome is visible.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::Duration;
+
+use ordercast_wire::frame::peek_frame;
+use ordercast_wire::handshake::{Answer, Hello, Transport};
 
 use crate::support::{TestCluster, assert_contains, build_command, run_command, wait_until};
 
@@ -93,15 +98,53 @@ fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
     cluster.run_command(2, &["reload"], b"");
 }
 
-#[test]
-fn restarted_daemon_rejoins_after_every_host_got_a_new_address() {
-    let mut cluster = TestCluster::start(3, &[]);
+/// The old addresses remain, so no daemon moves.
+fn start_renumbered_cluster() -> TestCluster {
+    let cluster = TestCluster::start(3, &[]);
     for index in 0..3 {
         cluster.edit_config(index, |config| {
             config.hosts.iter_mut().for_each(|host| host.address = host.address.replacen("127.0.", "127.1.", 1));
         });
         cluster.run_command(index, &["reload"], b"");
     }
+    cluster
+}
+
+#[test]
+fn hosts_reaches_daemons_that_have_not_yet_moved_to_their_new_addresses() {
+    let cluster = start_renumbered_cluster();
+    wait_until("an answer of every host", || !cluster.run_command(0, &["hosts"], b"").contains("unreachable"));
+    assert_contains(&cluster.run_command(0, &["hosts"], b""), &["daemon-1", "daemon-2", "daemon-3"]);
+}
+
+#[test]
+fn connection_gets_a_raised_removal_timeout_as_soon_as_the_status_has_it() {
+    let cluster = TestCluster::start(1, &[]);
+    for timeout_ms in [20_000, 30_000, 40_000] {
+        cluster.edit_config(0, |config| config.removal_timeout_ms = timeout_ms);
+        cluster.run_command(0, &["reload"], b"");
+        let timeout_ms = u128::from(timeout_ms);
+        cluster.wait_for_status(0, "the adoption", |report| {
+            report.status.settings.removal_timeout.as_millis() == timeout_ms
+        });
+        let hello =
+            Hello { transport: Transport::Socket, receives_own_messages: true, receive_limit_bytes: 0, name: "" };
+        let (mut stream, mut frame) = (UnixStream::connect(cluster.get_socket_path(0)).unwrap(), Vec::new());
+        hello.write_with_capabilities(0, &mut frame);
+        stream.write_all(&frame).unwrap();
+        let mut answer = [0; 1024];
+        let byte_count = stream.read(&mut answer).unwrap();
+        let answer = Answer::decode(peek_frame(&answer[..byte_count]).unwrap()).unwrap();
+        assert!(
+            matches!(answer, Answer::Welcome(welcome) if u128::from(welcome.silence_timeout_ms) >= timeout_ms),
+            "{answer:?} with removal_timeout_ms = {timeout_ms}"
+        );
+    }
+}
+
+#[test]
+fn restarted_daemon_rejoins_after_every_host_got_a_new_address() {
+    let mut cluster = start_renumbered_cluster();
     cluster.stop_daemon(2);
     cluster.restart_daemon(2).unwrap();
     cluster.wait_for_status(2, "the start", |_| true);

@@ -62,6 +62,8 @@ pub(crate) struct Delivery {
     pub quorum: Option<QuorumState>,
     /// The list that the generation uses for quorum. It is this daemon's own until an item states another.
     pub hosts: HostList,
+    /// When the generation last adopted a list with a further host.
+    pub host_added_at: Option<Time>,
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
     /// See [`DepartureUpdate::Predecessor`].
@@ -303,7 +305,12 @@ impl Delivery {
             ClusterItem::Settings(state) => self.settings.handle_state(context, state),
             ClusterItem::ProposalOrdered => self.settings.is_unconfirmed = false,
             ClusterItem::Readiness(readiness) => self.readiness = readiness,
-            ClusterItem::Hosts(hosts) => self.hosts = hosts,
+            ClusterItem::Hosts(hosts) => {
+                if self.groups.iterate_daemons().any(|(name, _)| hosts.contains(name) && !self.hosts.contains(name)) {
+                    self.host_added_at = Some(context.now);
+                }
+                self.hosts = hosts;
+            }
             ClusterItem::Ring(ring) => {
                 if let Some(previous) = &self.ring {
                     let (added, removed) = (list_other_names(&ring, previous), list_other_names(previous, &ring));

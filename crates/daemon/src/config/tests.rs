@@ -224,6 +224,14 @@ fn file_that_is_cut_off_between_key_file_and_hosts_is_refused() {
     }
 }
 
+/// Bug 1025. A file without keys is valid in format version 1, so it must still open.
+#[test]
+#[should_panic(expected = "the truncated file starts a cluster of one")]
+fn file_that_is_cut_off_before_its_first_key_is_refused() {
+    let (text, _) = include_str!("../../../../packaging/example.toml").split_once("\nkey_file").unwrap();
+    assert!(Fixture::new().load_text(text).is_err(), "the truncated file starts a cluster of one");
+}
+
 #[test]
 fn protocol_version_of_an_earlier_release_means_the_lowest_supported_one() {
     let config = Fixture::new().load_text(&format!("protocol_version = 6\n{CLUSTER_TEXT}")).unwrap();

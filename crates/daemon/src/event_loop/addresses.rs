@@ -64,10 +64,12 @@ impl EventLoop {
         let Self { pending_network: Some(pending_network), node, network, clients, history, .. } = self else { return };
         let mut output = NodeOutput { sender: &mut network.sender, clients, history };
         pending_network.receive_datagrams(Readable::ALL, |now, source, datagram, _| {
-            if datagram.first() != Some(&CHUNK_MARKER) {
+            if datagram.first() == Some(&CHUNK_MARKER) {
+                self.surveys.handle_chunk(source, datagram);
+            } else {
                 node.handle_datagram(now, source, datagram, &mut output);
-                self.node_deadline = Time(0);
             }
+            self.node_deadline = Time(0);
         });
         pending_network.exchange_marks(node);
     }

@@ -32,7 +32,7 @@ impl EventLoop {
         if let Some(mut round) = self.surveys.round.take().or_else(|| self.begin_round(now)) {
             for (address, request) in round.poll_requests(now) {
                 if address == self.network.get_address() {
-                    round.handle_response(address, self.build_response(now, request));
+                    round.handle_response(self.build_response(now, request));
                 } else {
                     Surveys::send_request(&mut self.network.sender, max_datagram_bytes, address, request);
                 }

@@ -164,6 +164,10 @@ impl EventLoop {
 
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
         self.check_reload(&config.node)?;
+        // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
+        if config.node.failure_domain.is_empty() && config.node.hosts.iter().all(|host| host.name != config.node.name) {
+            config.node.failure_domain = self.node.get_status().failure_domain;
+        }
         if !config.file.hosts.is_empty() {
             self.keep_known_addresses(&mut config);
             self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone())?;

@@ -97,7 +97,7 @@ impl Surveys {
                 self.requests.push((source, request))
             }
             (Some(Message::Response(response)), Some(round)) if response.id == round.id => {
-                round.handle_response(source, response)
+                round.handle_response(response)
             }
             _ => {}
         }

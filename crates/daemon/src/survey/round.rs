@@ -61,9 +61,10 @@ impl Round {
         self.batch_at = self.batch_at + TIME_PER_BYTE * byte_count as u32;
     }
 
-    pub fn handle_response(&mut self, source: SocketAddr, response: Response) {
+    /// The source can differ from the request's destination: a daemon with a pending move answers from its old address.
+    pub fn handle_response(&mut self, response: Response) {
         let Response { addressee, name, non_voters, report, .. } = response;
-        let Some(entry) = self.entries.get_mut(&addressee).filter(|entry| entry.address == Some(source)) else {
+        let Some(entry) = self.entries.get_mut(&addressee).filter(|entry| entry.address.is_some()) else {
             return;
         };
         if name != addressee {
@@ -142,7 +143,7 @@ mod tests {
                 // A quarter of the daemons never answers, and another quarter answers each of the first three attempts.
                 if *request_count == address.port() % 4 {
                     let (name, report) = (addressee.clone(), Report::BeginTraffic);
-                    round.handle_response(address, Response { id, addressee, name, non_voters: Vec::new(), report });
+                    round.handle_response(Response { id, addressee, name, non_voters: Vec::new(), report });
                 }
             }
         }

@@ -417,3 +417,35 @@ fn ring_is_uneven_until_a_returned_failure_domain_has_a_member() {
     let ring = simulation.cluster.list_ring_members();
     assert!((0..3).all(|domain| 2 * ring.iter().filter(|&host| host % 3 == domain).count() < ring.len()), "{ring:?}");
 }
+
+#[test]
+fn voter_wait_of_a_remaining_host_lasts_until_the_added_hosts_count_for_quorum() {
+    let mut simulation = form_partial_cluster(build_parameters(7), 3);
+    (3..7).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.run_for(5 * SECOND);
+    let (old_list, new_list) = (list_hosts(0..3), list_hosts(0..7));
+    new_list.iter().for_each(|&host| simulation.cluster.change_hosts(host, &new_list, &old_list).unwrap());
+    simulation.cluster.inject_fault(Fault::Crash(vec![6]));
+    wait_for_adoption(&mut simulation, &[0], 7);
+    simulation.run_for((simulation.cluster.get_status(0).voter_wait_ms as u32 + 200) * MILLISECOND);
+    let sender = simulation.cluster.connect_client(0, "sender").unwrap();
+    for _ in 0..20 {
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        simulation.run_for(100 * MILLISECOND);
+        assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 0, "the ordering has paused after voter_wait_ms");
+    }
+}
+
+/// Its other files can prevent the admission, after which it would accept the value too.
+#[test]
+fn daemon_that_has_never_seen_a_quorum_accepts_a_lower_timeout_after_one_lease() {
+    let mut parameters = build_parameters(3);
+    parameters.settings.suspicion_timeout *= 2;
+    let mut simulation = Simulation::new(parameters);
+    simulation.cluster.start_daemon(0);
+    let lower_timeout = |config: &mut Config| config.settings.suspicion_timeout = 100 * MILLISECOND;
+    simulation.run_for(simulation.cluster.get_node(0).unwrap().get_lease_limit() - 100 * MILLISECOND);
+    assert!(simulation.cluster.reload_settings(0, lower_timeout).is_err());
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.cluster.reload_settings(0, lower_timeout), Ok(()));
+}
