@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, WorkloadParameters};
+use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, WorkloadParameters};
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_entry_loss, build_member_loss, build_parameters,
@@ -181,4 +181,16 @@ fn broken_links_never_leave_a_ring_of_one() {
         assert_eq!(get_min_ring_size(&outcome, 5), 2);
         outcome.assert_no_disconnect();
     }
+}
+
+/// Bug 1027. One domain has `commit_copies` members, and each of the other six members has its own.
+#[test]
+fn ring_outlasts_a_minority_domain_beside_small_ones() {
+    let mut simulation = Simulation::new(build_ring_parameters(11, 11));
+    (0..11).for_each(|host| simulation.cluster.get_config_mut(host).failure_domain = format!("rack{:02}", host.max(4)));
+    simulation.start_cluster(11);
+    let mut loaded = LoadedCluster::load_simulation(simulation, WorkloadParameters::new(22));
+    loaded.run_fault(Fault::Crash(Vec::from_iter(0..5)), 12 * SECOND);
+    let disconnected_hosts = loaded.finish_run().list_disconnected_hosts();
+    assert!(disconnected_hosts.iter().all(|&host| host < 5), "disconnected_hosts = {disconnected_hosts:?}");
 }
