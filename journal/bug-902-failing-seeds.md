@@ -31,12 +31,18 @@ It now excuses the notice only after a crash, if no process has the payload and 
 
 ## Later seeds
 
-Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e, and neither has a fix. The delayed notices of the first have [an expected failure](bug-902-late-token-hop-postpones-notices.md).
+Of 1,500 seeds from 92,500,000 on cced322, two failed. Both pass on 246f59e. The delayed notices of the first are [fixed](bug-902-late-token-hop-postpones-notices.md).
 
 | Seed | Report | From the trace |
 | --- | --- | --- |
 | 92500043 | `no_quorum` up to 1.9 s after the last fault, with a `removal_timeout` of 1 s | Two members of a lost ring of four make offers and answer joins again after the faults end, probably because a late hop of the token counts as progress. That delays the founding, and their own notices |
 | 92500382 | A paused leaf is removed as `payload_lost` after the crash of four hosts | The wrong assertion of 91001502. With its correction, the seed passes on cced322: no process had the payload, and its origin was not running |
 
-Of 5,000 seeds from 96,000,000 on 0998031, three failed: 96000895, 96001515 and 96002559. Each gives a notice although its daemon returned within `removal_timeout`. None was traced.
-Their expected failure is `seeds::daemon_that_returns_in_time_keeps_its_clients`.
+Of 5,000 seeds from 96,000,000 on 0998031, three failed: 96000895, 96001515 and 96002559. Each gives a notice although its daemon returned within `removal_timeout`.
+All three have `commit_copies = 1`, with which a ring tolerates no failure, and a `removal_timeout` below the recommended 20 × `suspicion_timeout`.
+
+| Seed | From the trace | Result |
+| --- | --- | --- |
+| 96002559 | A partition stalled a promotion for longer than `removal_timeout`, after which the learner had discarded its snapshot. The members give up about 0.5 s later, so they completed the promotion, and lost the ring | Fixed. A learner keeps its snapshot twice as long, which costs that memory for another 10 s after an abandoned transfer. `ring_loss::learner_keeps_its_snapshot_while_a_stalled_ring_can_promote_it` fails without the fix |
+| 96001515 | A follower crashed with the only copy of a payload, so the removals as `payload_lost` were correct. The simulator checks each request for such a removal after the upstream's poll. A ring of one requests and applies it within one poll, so two requests were neither checked nor excused | The simulator was wrong. An upstream now also reports the requests that its last poll has applied. The excuse has the same conditions, and the seed is a regression seed |
+| 96000895 | A member crashed, which lost the ring, so the notice was correct. It came 4.6 s after a pause of the other members had ended, with a `removal_timeout` of 0.97 s. Members count as working for five token timeouts after the last hop, and followers for two more. Earlier faults had raised that timeout to 0.5 s | Open, with the expected failure `seeds::daemon_that_returns_in_time_keeps_its_clients`. A shorter period was not tried, because it would also disconnect the clients of an overloaded ring sooner. With the default `removal_timeout`, the same 3.6 s stay within the documented bound |

@@ -1,6 +1,6 @@
-# 902: a late hop of the token in a lost ring postpones `no_quorum`
+# 902: a late hop of the token in a lost ring postponed `no_quorum`
 
-**Open.** No fix was tried, and it was not shown on real processes.
+It was not shown on real processes.
 
 **Found by** the simulator, as the seed 92500043 among the [failing seeds](bug-902-failing-seeds.md#later-seeds).
 
@@ -10,4 +10,8 @@ With the default of 10 s, a hop after 2, 5 or 8 s gives the notice after 12.6, 1
 **Cause.** By reading, `Member::is_working` depends on `ring.progress_at`, which a single hop renews although the ring cannot commit. That renews `heard_at` and `available_at`.
 The seed's trace has such a hop, 11 ms after a loss of all datagrams ends. Whether it explains the seed's whole delay was not checked.
 
-**Test.** `ring_loss::late_token_hop_in_a_lost_ring_does_not_postpone_the_notices` is an expected failure. It passes if the token is not delayed. It does not cover the delayed founding.
+**Fix.** Once a member has ceased to count as working, it does so again only after two visits of the token, which prove a complete rotation, or in the next epoch.
+
+**Cost.** After a stall of over five token timeouts that ends without a reformation, the streams resume up to two rotations later.
+
+**Test.** `ring_loss::late_token_hop_in_a_lost_ring_does_not_postpone_the_notices` fails without the fix. It does not cover the delayed founding.

@@ -52,7 +52,7 @@ pub(super) fn assess_payload_wait(
     match wait {
         _ if is_silent => suspend(SuspensionReason::Silent),
         Some(wait) if wait.is_lost || is_expired => {
-            stream.abandoned_payload = Some(wait);
+            stream.abandoned_payload = Some((sequencer.get_daemon(slot).identity.name.clone(), wait));
             Some(LeafVerdict::Due(StateChange::Remove(RemovalReason::PayloadLost)))
         }
         None if is_stalled || stream.are_records_lost => suspend(SuspensionReason::Lagging),

@@ -35,6 +35,8 @@ pub(crate) struct Member {
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
     visit_count: u64,
+    /// The `visit_count` that proves a complete rotation since the last stall. A lost ring can still pass the token once.
+    min_working_visit_count: u64,
     /// When the token last stated that a learner's snapshot is advancing.
     pub(super) transfer_progress_at: Time,
     /// The highest position of this epoch that a daemon has reported as delivered, while the ring did not work.
@@ -53,6 +55,7 @@ impl Member {
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
+            min_working_visit_count: 0,
             transfer_progress_at: Time(0),
             delivered_position: 0,
             ring,
@@ -65,7 +68,7 @@ impl Member {
         self.circulation = Circulation::new(context.now, &self.ring, index, Some(&self.circulation));
         self.reformation = Reformation::new(context, index);
         self.forwarding = Forwarding::default();
-        self.delivered_position = 0;
+        (self.delivered_position, self.min_working_visit_count) = (0, 0);
         self.planner.begin_epoch();
         self.lease.begin_epoch();
         self.upstream.replicated.sequencer.end_export();
@@ -73,7 +76,8 @@ impl Member {
 
     /// Whether the token has moved recently enough for this member to offer its services.
     pub fn is_working(&self, context: &Context) -> bool {
-        context.now - self.ring.progress_at < 5 * self.circulation.get_token_timeout(context)
+        self.visit_count >= self.min_working_visit_count
+            && context.now - self.ring.progress_at < 5 * self.circulation.get_token_timeout(context)
     }
 
     /// Whether this incarnation has passed a token, or sent an item, that this process has not. Its log and its votes
@@ -166,6 +170,8 @@ impl Member {
         // A member without a working ring stays silent, so that its leaves look for another.
         if self.is_working(context) {
             self.upstream.serve_daemons(context, &self.ring, &conditions, self.visit_count);
+        } else if self.visit_count >= self.min_working_visit_count {
+            self.min_working_visit_count = self.visit_count + 2;
         }
         self.upstream.exchange.send_messages(context);
         if self.ring.index == Some(0) && !self.reformation.is_in_progress() {

@@ -555,8 +555,9 @@ impl Replica {
         let has_ended = match &mut self.stage {
             Stage::None => false,
             Stage::Learner(learner) => {
-                learner.poll_output(context).is_err()
-                    || context.check_deadline(learner.channel.heard_at.unwrap_or_default() + removal_timeout)
+                // A stalled ring can complete the promotion until its members give up, which is after one such limit.
+                let expires_at = learner.channel.heard_at.unwrap_or_default() + 2 * context.get_absence_limit();
+                learner.poll_output(context).is_err() || context.check_deadline(expires_at)
             }
             Stage::Follower(follower) => match follower.poll_output(context) {
                 Ok(None) => follower.has_ended(),

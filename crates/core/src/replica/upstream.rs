@@ -48,6 +48,8 @@ pub(crate) struct Upstream {
     deliverable_times: VecDeque<(u64, Time)>,
     /// When the leader next requests [`ControlRecord::ContinueDepartures`].
     departure_step_at: Time,
+    /// The [`DaemonStream::abandoned_payload`] of each stream that the last poll has closed. That poll can have set it.
+    applied_abandonments: Vec<(String, AwaitedPayload)>,
 }
 
 impl Upstream {
@@ -72,6 +74,7 @@ impl Upstream {
             streams: Streams::default(),
             leaf_detector: LeafFailureDetector::new(context.now, progress_tracker),
             has_ack_of_unsent_data: false,
+            applied_abandonments: Vec::new(),
             deliverable_times: VecDeque::new(),
             departure_step_at: context.now,
         };
@@ -116,10 +119,8 @@ impl Upstream {
 
     /// See [`DaemonStream::abandoned_payload`].
     pub fn iterate_abandoned_payloads(&self) -> impl Iterator<Item = (&str, AwaitedPayload)> {
-        self.streams.as_slice().iter().filter_map(|stream| {
-            let payload = stream.abandoned_payload?;
-            Some((self.replicated.sequencer.get_daemon(stream.attachment.slot).identity.name.as_str(), payload))
-        })
+        let pending = self.streams.as_slice().iter().filter_map(|stream| stream.abandoned_payload.as_ref());
+        pending.chain(&self.applied_abandonments).map(|(name, payload)| (name.as_str(), *payload))
     }
 
     pub fn count_payloads(&self) -> usize {
@@ -173,6 +174,7 @@ impl Upstream {
         }
         self.streams.is_loaded_founder = is_loaded_founder(context, ring.config.epoch);
         let changes = std::mem::take(&mut self.replicated.sequencer.effects.changes);
+        self.applied_abandonments.clear();
         changes.iter().for_each(|change| self.apply_change(context, change));
         if changes.iter().any(|change| matches!(change, Change::ReplicasChanged)) {
             self.leaf_detector.repeat_acks(now, &self.replicated.sequencer, &mut self.streams);
@@ -196,6 +198,10 @@ impl Upstream {
 
     fn apply_change(&mut self, context: &mut Context, change: &Change) {
         let sequencer = &self.replicated.sequencer;
+        if let Change::Removed { slot, .. } = *change {
+            let stream = self.streams.find_stream(slot);
+            self.applied_abandonments.extend(stream.and_then(|stream| stream.abandoned_payload.take()));
+        }
         match *change {
             Change::Attached(slot)
                 if sequencer.find_daemon(slot).is_some_and(|daemon| daemon.upstream == self.incarnation) =>

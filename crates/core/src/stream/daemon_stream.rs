@@ -105,7 +105,7 @@ pub(crate) struct DaemonStream {
     /// Whether, at the last token visit, its records had long been requested without an answer.
     pub are_records_lost: bool,
     /// The payload for which this upstream has requested the daemon's removal.
-    pub abandoned_payload: Option<AwaitedPayload>,
+    pub abandoned_payload: Option<(String, AwaitedPayload)>,
 }
 
 impl DaemonStream {

@@ -169,9 +169,8 @@ fn crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client()
     simulation.finish_run();
 }
 
-/// Bug 902, seed 92500043. One hop of the token between the two survivors restarts their `removal_timeout` of 10 s.
+/// Bug 902, seed 92500043. One hop of the token between the two survivors must not restart their `removal_timeout` of 10 s.
 #[test]
-#[should_panic(expected = "a client has no notice")]
 fn late_token_hop_in_a_lost_ring_does_not_postpone_the_notices() {
     for (index, hop_delay) in [8 * SECOND, 5 * SECOND].into_iter().enumerate() {
         let mut parameters = build_parameters(6);
@@ -194,4 +193,24 @@ fn late_token_hop_in_a_lost_ring_does_not_postpone_the_notices() {
         let has_open_client = clients.iter().any(|&client| simulation.cluster.is_open(client));
         assert!(!has_open_client, "a client has no notice after 12 s, with hop_delay = {hop_delay:?}");
     }
+}
+
+/// Bug 902, seed 96002559. The promotion completes after `removal_timeout`, just before the members would give up.
+#[test]
+fn learner_keeps_its_snapshot_while_a_stalled_ring_can_promote_it() {
+    let mut parameters = build_parameters(3);
+    parameters.settings.commit_copies = 1;
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_cluster(2);
+    let client = simulation.cluster.connect_client(0, "member").unwrap();
+    simulation.cluster.join_group(client, "g0");
+    simulation.run_for(2 * SECOND);
+    let rule = LinkRule::impair_all(Filter::Kind("Accepted"), BLOCKED);
+    let stall = simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    simulation.cluster.start_daemon(2);
+    simulation.run_for(10_250 * MILLISECOND);
+    simulation.cluster.heal_fault(stall);
+    simulation.run_for(12 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the promotion has ended the generation");
+    simulation.finish_run();
 }
