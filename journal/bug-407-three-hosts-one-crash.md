@@ -10,7 +10,7 @@
 
 **Cost.** In a small cluster, a host that keeps failing is promoted more often.
 
-**Test.** `ring_handover::three_hosts_*` and `ring_loss::crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client`. They were not run against the code without the fix.
+**Test.** `ring_handover::three_hosts_*` and `ring_loss::crash_of_the_founder_before_the_first_promotion_disconnects_no_other_client`. Each of the three parts of the fix has one of these tests that fails without it.
 
 **Script runs.** On ccc3240 it held in 3 of 3 after pauses, and with a broken link. At the founding it failed in 3 of 3, because it sends its message before the other client has joined: in a traced run the message had position 19, and that join 21.
 A copy that waits for both join views held in 3 of 3.

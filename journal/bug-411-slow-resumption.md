@@ -11,6 +11,9 @@ That last change was first left out, because `majority_keeps_ordering_through_12
 
 **Cost.** One flag per daemon in the replicated state, and a control record.
 
-**Test.** `stalled_recovery::backoff_before_a_resumption_decays` fails without the decay. `leaf_that_has_often_paused_resumes_under_load_and_loss` failed without the last change with 1 of 12 seeds, and with none after it. No test shows the change of the threshold.
+**Test.** `stalled_recovery::backoff_before_a_resumption_decays` fails without the decay. `leaf_that_has_often_paused_need_not_be_more_punctual_than_an_active_one` fails without the change of the threshold.
+
+No test fails without the last change. `leaf_that_has_often_paused_resumes_under_load_and_loss` did so with 1 of 12 seeds at the time, but with none of 25 on 76124ec.
+Nor did 18 directed schedules that lose or delay pushes distinguish the two versions.
 
 **Script runs.** It held in 3 of 3 on ccc3240, with resumptions after 0.75 to 1.41 s.

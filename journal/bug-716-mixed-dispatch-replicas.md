@@ -13,3 +13,4 @@
 **Cost.** About ten lines in each example. An earlier replica that has the most updates still recovers by its own rule, with bug 307.
 
 **Test.** `test_recovery_counts_a_replica_that_only_sends_requests` imitates the earlier example, because the tests have no copy of it. As an expected failure it sent one request. It now requires that one is not enough, and that the second is.
+In both languages it fails without the fix, and also if one request counts.

@@ -10,4 +10,4 @@
 
 **Cost.** `wait` lasts as long as the copying.
 
-**Test.** `replicas::handover::status_waits_for_retired_holders_that_are_no_longer_replicas` in the simulator.
+**Test.** `replicas::handover::status_waits_for_retired_holders_that_are_no_longer_replicas` in the simulator fails without the sequencer's report. It does not run the command, so `cluster_with_a_retired_holder_is_not_ready` was added, which fails without the check in `wait`.

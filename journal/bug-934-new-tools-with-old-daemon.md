@@ -10,4 +10,4 @@
 
 **Not changed.** `groups --cluster` needs a query that old daemons lack. It fails with an error, and the changelog says so.
 
-**Test.** `fixtures::stored_status_counts_its_active_host` decodes a reply of 1f108d6. The former field was 0 for it.
+**Test.** `fixtures::stored_status_counts_its_active_host` decodes a reply of 1f108d6, and `daemon_of_the_previous_release_is_ready` gives it to `wait`. Both fail if the missing field yields 0 active hosts, as it did before the fix.

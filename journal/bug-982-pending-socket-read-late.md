@@ -8,4 +8,4 @@
 
 **Fix.** The event loop waits for that socket too.
 
-**Test.** That of [983](bug-983-veto-from-previous-address.md), whose veto must also precede the founding.
+**Test.** That of [983](bug-983-veto-from-previous-address.md), whose veto must also precede the founding. With the socket read only every 500 ms, it failed in 6 of 6 runs. That depends on timing, and no test restarts leaves as the script does.

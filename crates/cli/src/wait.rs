@@ -74,3 +74,43 @@ fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     }
     Ok(Duration::from_millis(status.voter_wait_ms))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixListener;
+
+    use ordercast::wire::handshake::Answer;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The reply of a daemon of 1f108d6 that is the only host of its cluster.
+    fn read_stored_status() -> Value {
+        serde_json::from_str(include_str!("../../daemon/fixtures/status.json")).unwrap()
+    }
+
+    fn check_status(status: Value) -> anyhow::Result<Duration> {
+        let directory = tempfile::tempdir().unwrap();
+        let socket = directory.path().join("daemon.sock");
+        let listener = UnixListener::bind(&socket).unwrap();
+        let _daemon = thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            stream.write_all(&Answer::Reply(json!({ "status": status }).to_string().as_bytes()).encode()).unwrap();
+            stream
+        });
+        check_readiness(&WaitArgs { daemon: SocketArgs { socket }, daemons: 1, timeout: Duration::ZERO })
+    }
+
+    #[test]
+    fn daemon_of_the_previous_release_is_ready() {
+        check_status(read_stored_status()).unwrap();
+    }
+
+    #[test]
+    fn cluster_with_a_retired_holder_is_not_ready() {
+        let mut status = read_stored_status();
+        status["has_retired_holder"] = true.into();
+        assert!(check_status(status).unwrap_err().to_string().contains("payloads of the retired hosts"));
+    }
+}

@@ -36,6 +36,18 @@ fn leaf_that_has_often_paused_resumes_under_load_and_loss() {
     loaded.finish_run().assert_no_disconnect();
 }
 
+/// The delay is below the threshold for an active leaf, and above three quarters of it.
+#[test]
+fn leaf_that_has_often_paused_need_not_be_more_punctual_than_an_active_one() {
+    let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 3));
+    let leaf = loaded.leaves[0];
+    (0..5).for_each(|_| _ = pause_until_resumed(&mut loaded, leaf));
+    let delay = Impairment::Delay { probability: 1.0, min: 22 * MILLISECOND, max: 22 * MILLISECOND };
+    loaded.simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_inbound(&[leaf], Filter::All, delay)]));
+    pause_until_resumed(&mut loaded, leaf);
+    loaded.finish_run().assert_no_disconnect();
+}
+
 #[test]
 fn backoff_before_a_resumption_decays() {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 3));
