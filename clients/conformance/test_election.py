@@ -313,3 +313,23 @@ def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_
         candidate.join_election("dispatch")
         events = iter(lambda: candidate.receive(TIMEOUT), None)
         assert next(event.token for event in events if type(event) is ordercast.Elected) > FUTURE_TOKEN
+
+
+@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
+def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+    path = Path(f"{socket_path}.tokens")
+
+    def has_token():
+        return path.is_file() and str(FUTURE_TOKEN) in path.read_text()
+
+    path.mkdir()
+    with ordercast.connect(socket_path) as holder:
+        holder.join(GROUP)
+        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
+        holder.flush(TIMEOUT)
+    path.rmdir()
+    path.touch()
+    wait_until(has_token)
+    path.unlink()
+    wait_until(has_token)

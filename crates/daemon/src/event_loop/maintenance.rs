@@ -30,6 +30,7 @@ impl EventLoop {
         if listener_fault.is_none() {
             self.lease_file.restore_file();
             self.presence_file.restore_file();
+            self.token_file.restore_file();
         }
         let predecessor_fault = self.node.has_departing_predecessor().then(|| PREDECESSOR_FAULT.to_owned());
         let faults: Vec<_> = listener_fault.into_iter().chain(self.check_ordering()).chain(predecessor_fault).collect();
