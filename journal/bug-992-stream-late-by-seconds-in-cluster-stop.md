@@ -1,7 +1,6 @@
-# 992: a stream that is late by 1 to 3 s breaks a cluster stop
+# 992: a stream that is late by 1 to 3 s broke a cluster stop
 
-**Open.** No fix was tried. It is what remains of [910](bug-910-late-stream-leaves-cluster-stop.md) and [912](bug-912-late-stream-ends-quorum.md), whose tests stall a stream for only 450 and 700 ms.
-The operations guide claimed since cced322 that a stop tolerates any delay below `removal_timeout`, and now links to the known issues.
+It was what remained of [910](bug-910-late-stream-leaves-cluster-stop.md) and [912](bug-912-late-stream-ends-quorum.md), whose tests stall a stream for only 450 and 700 ms.
 
 **Found by** an independent test of the ring (a model), with real processes on fe9ee39. The causes are from reading.
 
@@ -12,9 +11,27 @@ The operations guide claimed since cced322 that a stop tolerates any delay below
 | Held | With 20 Mbit/s, and with a gap of 0.5 s | With a gap of 1.5 s |
 | Cause, in `advance_stop` | The leaf is suspended after 0.8 s, which ends the quorum for 0.1 s. `!participant.has_quorum()` ends its stop at once, so it cannot resume. `has_stalled` would end it after 2 s without a complete item | A drained daemon that no other one needs exits 2 s after `available_at` |
 
-**Possible fix.** Wait for `removal_timeout` in those places. That would delay the exit of every daemon whose ring has already ended.
+**Common cause.** Five rules inferred from silence or a lost quorum that the other daemons had left. A late stream has the same symptoms. The fixes of 910 and 912 had each lengthened one such wait.
+A test of every role found two more cases. Ring members exited while a late daemon's suspension interrupted the quorum. A late replica reported its stop only to itself, so no other daemon waited for it.
 
-**Tests.** Two expected failures in `graceful_stop.rs`, which both pass without the stall:
+**Fix.** An exit before `removal_timeout` needs a statement of the sequencer:
+
+| Statement | Exit |
+| --- | --- |
+| The daemon is removed | As before |
+| The new stage `Departing`: a daemon that the quorum needs was granted its removal. Or the generation has ended | By the former short waits |
+| Every daemon is stopping, and has acknowledged the last message | After 100 ms |
+| Every daemon is stopping, and this one has the last message | After 2 s of its upstream's silence, unless it is a ring member |
+
+A daemon whose upstream is silent also sends its report to a random replica and two random hosts. The stop's timeouts now have the minimum of 5 × `suspicion_timeout` that a running daemon has.
+
+**Cost.** A daemon that stops while it is cut off, or after its cluster has lost the quorum or the ring, exits `removal_timeout` after that loss instead of 2 s. One more stage in protocol version 7.
+
+**First version.** It emitted the stage only with the next control record, which an idle cluster lacks. `ring_handover::restart_of_a_majority_waits_for_a_long_transfer` found that.
+
+**Tests,** in `graceful_stop.rs`. All fail without the fix, the last two in 54 of their 120 schedules:
 
 - `stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop`
 - `leaf_that_receives_nothing_for_seconds_gets_the_messages_of_a_cluster_stop`
+- `fast_cluster_stop_tolerates_a_stall_of_any_daemon`
+- `slow_cluster_stop_tolerates_a_stall_of_any_daemon_of_the_last_quorum`

@@ -72,6 +72,8 @@ pub(crate) enum StopStage {
     Delivering,
     /// The stopping daemons may leave.
     Complete,
+    /// The quorum needs them, and the sequencer has granted the removal of one. No loss of the quorum is transient then.
+    Departing,
 }
 
 /// What the sequencer tells the stopping daemons at each change.
@@ -84,6 +86,12 @@ pub(crate) struct StopState {
     pub ends_quorum: bool,
     /// Whether they include a majority of the hosts, if suspended ones count too.
     pub is_minority: bool,
+}
+
+impl StopState {
+    pub fn is_complete(self) -> bool {
+        matches!(self.stage, StopStage::Complete | StopStage::Departing)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,6 +2,9 @@
 //!
 //! The daemon reports its stop to the sequencer, and keeps ordering and delivering until every stopping daemon has
 //! drained its requests. Only then does it ask for its removal.
+//!
+//! Silence or a lost quorum never shows that the other daemons have left, because a late stream has the same symptoms.
+//! An exit before [`Context::get_absence_limit`] therefore needs a statement of the sequencer.
 
 use std::time::Duration;
 
@@ -16,6 +19,9 @@ use crate::participant::Participant;
 use crate::record::StopReport;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
+
+/// The random hosts that get each report while the upstream is silent, in case every known replica has been replaced.
+const REPORT_HOST_COUNT: usize = 2;
 
 pub(crate) struct Stop {
     /// `Clients::discarded_request_count` when the stop began.
@@ -32,10 +38,12 @@ pub(crate) struct Stop {
     removal_request: Option<(usize, Time)>,
     /// Since when the daemon waits only for its removal.
     requested_at: Option<Time>,
+    /// Since when the stream states [`StopStage::Departing`], or the end of the generation.
+    departing_since: Option<Time>,
 }
 
 fn get_short_timeout(context: &Context) -> Duration {
-    context.get_duration(Timeouts::MAX_STOP_WAIT).min(context.config.settings.removal_timeout)
+    context.get_duration(Timeouts::MAX_STOP_WAIT).min(context.get_absence_limit())
 }
 
 impl Stop {
@@ -49,6 +57,7 @@ impl Stop {
             handover: None,
             removal_request: None,
             requested_at: None,
+            departing_since: None,
         }
     }
 
@@ -69,6 +78,15 @@ impl Stop {
         } else if let Some(upstream) = participant.replica.get_upstream_mut() {
             upstream.handle_stop_report(report);
             context.wake_now();
+        }
+        // The upstream may have lost its role. Without the report, the other daemons would not wait for this one.
+        if context.now - participant.heard_at > context.get_duration(Timeouts::UPSTREAM_SILENCE) {
+            let members = participant.delivery.ring.iter().flat_map(|ring| &ring.members);
+            let replicas = members.chain(&participant.delivery.followers).map(|&(_, address)| address);
+            let hosts = context.config.hosts.iter().filter_map(|host| host.address);
+            let mut contacts = context.random.choose_multiple(replicas, 1);
+            contacts.extend(context.random.choose_multiple(hosts, REPORT_HOST_COUNT));
+            context.broadcast_control(&contacts, &Control::Stopping(report));
         }
     }
 
@@ -96,7 +114,7 @@ impl Stop {
         let Some(progress) = participant.get_handover_progress() else { return true };
         self.handover.take_if(|(previous_progress, _)| *previous_progress != progress);
         let (_, progress_at) = *self.handover.get_or_insert((progress, context.now));
-        context.check_deadline(progress_at + context.config.settings.removal_timeout)
+        context.check_deadline(progress_at + context.get_absence_limit())
     }
 
     /// The signals that stop a cluster do not arrive at once, so a daemon leaves only once no further one has begun to
@@ -107,10 +125,10 @@ impl Stop {
         let delay = match (state.ends_quorum, state.is_minority) {
             (false, _) => context.get_duration(Timeouts::MIN_STOP_WAIT),
             // The quorum depends on suspended daemons, which return or are removed within this time.
-            (true, true) => context.config.settings.removal_timeout,
+            (true, true) => context.get_absence_limit(),
             (true, false) => get_short_timeout(context) + context.get_duration(Timeouts::STOP_REPORT_MARGIN),
         };
-        state.stage == StopStage::Complete && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
+        state.is_complete() && (state.running_count == 0 || context.check_deadline(last_stop_at + delay))
     }
 }
 
@@ -134,7 +152,7 @@ impl Lifecycle {
         let Some(stop) = &mut self.stop else { return false };
         let is_drained = self.clients.count_unconfirmed_requests() == 0;
         // A daemon that is not stopping would discard its requests at the same time.
-        let has_lost_quorum = context.check_deadline(self.available_at + context.config.settings.removal_timeout);
+        let has_lost_quorum = context.check_deadline(self.available_at + context.get_absence_limit());
         let participant = match &mut self.phase {
             Phase::Participating(participant) if participant.delivery.has_seen_quorum => participant,
             _ => return is_drained || has_lost_quorum,
@@ -164,7 +182,10 @@ impl Lifecycle {
             stop.requested_at = None;
         }
         let is_last = state.is_some_and(|state| state.running_count == 0);
-        let (position, removal_timeout) = (participant.delivery.position, context.config.settings.removal_timeout);
+        let (position, removal_timeout) = (participant.delivery.position, context.get_absence_limit());
+        let has_ended = participant.delivery.ended_at.is_some();
+        let is_departing = has_ended || state.is_some_and(|state| state.stage == StopStage::Departing);
+        stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
         if let Some(requested_at) = stop.requested_at {
             stop.poll_removal_request(context, &mut self.clients, running_count);
             if let Some(progress_at) = replacement_progress_at {
@@ -176,17 +197,15 @@ impl Lifecycle {
             }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
             if is_last {
-                let timeout = context.get_duration(Timeouts::LAST_ITEM_WAIT);
-                return !self.is_available || context.check_deadline(requested_at + timeout);
+                return context.check_deadline(requested_at + context.get_duration(Timeouts::LAST_ITEM_WAIT));
             }
-            let timeout = get_short_timeout(context);
-            if let Some(progress_at) = handover_progress_at {
-                return context.check_deadline(requested_at.max(progress_at) + timeout);
-            }
+            let progress_at = requested_at.max(handover_progress_at.unwrap_or_default());
             // A late stream can still have the report of a further stop.
-            let has_stalled =
-                stop.check_stall(context, position, timeout) && context.check_deadline(requested_at + timeout);
-            return !participant.has_quorum() || has_stalled || context.check_deadline(requested_at + removal_timeout);
+            let Some(departing_since) = stop.departing_since else {
+                return context.check_deadline(progress_at + removal_timeout);
+            };
+            return (handover_progress_at.is_none() && !participant.has_quorum())
+                || context.check_deadline(progress_at.max(departing_since) + get_short_timeout(context));
         }
         stop.send_report(context, participant, is_drained);
         if is_drained && can_depart && (is_last || stop.check_payload_handover(context, participant)) {
@@ -197,9 +216,14 @@ impl Lifecycle {
         }
         // The daemons that are still draining detect their own stalls.
         let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, position, removal_timeout);
-        let is_needed = !is_drained
-            || replacement_progress_at.is_some()
-            || state.is_some_and(|state| state.stage == StopStage::Draining);
-        has_stalled || (!is_needed && context.check_deadline(self.available_at + get_short_timeout(context)))
+        let has_last_message = is_last && state.is_some_and(|state| state.stage != StopStage::Draining);
+        let idle_since = match () {
+            _ if !is_drained || replacement_progress_at.is_some() => None,
+            _ if is_departing => Some(self.available_at),
+            // The ring can exit before `StopStage::Complete` has reached every daemon.
+            _ if has_last_message && participant.replica.get_member().is_none() => Some(participant.heard_at),
+            _ => None,
+        };
+        has_stalled || idle_since.is_some_and(|since| context.check_deadline(since + get_short_timeout(context)))
     }
 }

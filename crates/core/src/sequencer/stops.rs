@@ -71,17 +71,23 @@ impl Sequencer {
     pub(super) fn request_removal(&mut self, slot: Slot, known_running_count: usize) {
         if self.stops.state.is_none_or(|(state, _)| state.running_count >= known_running_count) {
             self.begin_stop(slot);
+            self.emit_stop_state(true);
         }
     }
 
     pub(super) fn update_stop_state(&mut self) {
+        self.emit_stop_state(false);
+    }
+
+    /// Emits the state if it has changed.
+    fn emit_stop_state(&mut self, has_granted_removal: bool) {
         if self.stops.stopping.is_empty() {
             self.stops.state = None;
             return;
         }
         let iterate_running = || self.all_daemons.iterate_slots().filter(|&slot| !self.stops.stopping.contains(slot));
         let ends_quorum = !self.hosts.is_majority(iterate_running().filter(|&slot| self.is_voter(slot)).count());
-        let stage = self.compute_stop_stage(ends_quorum);
+        let stage = self.compute_stop_stage(ends_quorum, has_granted_removal);
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
         let state = StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority };
@@ -98,7 +104,7 @@ impl Sequencer {
     }
 
     /// While a quorum remains, a suspended daemon can finish later, and the ring keeps serving every stream.
-    fn compute_stop_stage(&self, ends_quorum: bool) -> StopStage {
+    fn compute_stop_stage(&self, ends_quorum: bool, has_granted_removal: bool) -> StopStage {
         let Stops { stopping, drained, state } = &self.stops;
         let mut awaited =
             stopping.iterate_slots().filter(|&slot| ends_quorum || !self.suspended_daemons.contains(slot));
@@ -111,7 +117,10 @@ impl Sequencer {
         };
         match *state {
             _ if !ends_quorum => StopStage::Complete,
-            Some((StopState { stage: StopStage::Complete, ends_quorum: true, .. }, _)) => StopStage::Complete,
+            Some((StopState { stage: StopStage::Complete, ends_quorum: true, .. }, _)) if has_granted_removal => {
+                StopStage::Departing
+            }
+            Some((state, _)) if state.ends_quorum && state.is_complete() => state.stage,
             Some((StopState { stage: StopStage::Delivering, .. }, position)) if is_acked(position) => {
                 StopStage::Complete
             }

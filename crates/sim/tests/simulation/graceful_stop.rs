@@ -282,18 +282,16 @@ fn cluster_stop_with_gaps_of_2_s_orders_every_send() {
     assert_slow_cluster_stop_orders_every_send(2 * SECOND, Duration::ZERO);
 }
 
-/// Bug 992. The suspension of the late leaf interrupts the quorum, which ends that leaf's stop.
+/// Bug 992. The suspension of the late leaf interrupts the quorum, which must not end that leaf's stop.
 #[test]
-#[should_panic(expected = "the stop was not lossless")]
 fn stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop() {
     for stall_ms in [3000, 2000, 1200] {
         assert_slow_cluster_stop_orders_every_send(1600 * MILLISECOND, stall_ms * MILLISECOND);
     }
 }
 
-/// Bug 992. The leaf exits after 2 s without a quorum, although its stream resumes within `removal_timeout`.
+/// Bug 992. The leaf has no contact for longer than `MAX_STOP_WAIT`, but for less than `removal_timeout`.
 #[test]
-#[should_panic(expected = "the stop was not lossless")]
 fn leaf_that_receives_nothing_for_seconds_gets_the_messages_of_a_cluster_stop() {
     for stall in [6 * SECOND, 3 * SECOND] {
         let mut members = Members::connect_clients(build_parameters(12));
@@ -311,4 +309,87 @@ fn leaf_that_receives_nothing_for_seconds_gets_the_messages_of_a_cluster_stop() 
         members.wait_for_exits(&hosts, 30 * SECOND);
         members.assert_lossless_stop(&[leaf]);
     }
+}
+
+/// Signals 7 daemons `gap` apart, each just after it has accepted sends. From 10 ms before the signal `stall_index`, the
+/// daemon of the signal `late_index` receives no datagram for `stall`.
+fn assert_stop_tolerates_stall(are_members_first: bool, gap: Duration, stall: Duration, indices: (usize, usize)) {
+    let (late_index, stall_index) = indices;
+    println!("are_members_first={are_members_first} gap={gap:?} stall={stall:?} indices={indices:?}");
+    let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+    let mut hosts = [&members.leaves[..], &members.ring].concat();
+    hosts.rotate_right(if are_members_first { 3 } else { 0 });
+    let (gap_ms, stall_ms) = (gap.as_millis() as usize, stall.as_millis() as usize);
+    let mut fault = None;
+    for time_ms in 0..=7 * gap_ms + stall_ms {
+        if time_ms == stall_index * gap_ms {
+            let rule = LinkRule::impair_inbound(&[hosts[late_index]], Filter::All, BLOCKED);
+            fault = Some(members.simulation.cluster.inject_fault(Fault::Links(vec![rule])));
+        } else if time_ms == stall_index * gap_ms + stall_ms {
+            members.simulation.cluster.heal_fault(fault.unwrap());
+        }
+        if let Some(&host) = hosts.get(time_ms / gap_ms).filter(|_| time_ms % gap_ms == 10) {
+            members.send_messages(host, 2, 100);
+            members.stop_daemons(&[host]);
+        }
+        members.simulation.run_for(MILLISECOND);
+    }
+    members.wait_for_exits(&hosts, 3 * SECOND);
+    // With longer gaps, the daemons that the quorum does not need exit before the later sends.
+    members.assert_lossless_stop(&hosts[if gap < 100 * MILLISECOND { 0 } else { 3 }..]);
+}
+
+/// Bug 992, for each role and each index in the order of the signals.
+#[test]
+fn fast_cluster_stop_tolerates_a_stall_of_any_daemon() {
+    for are_members_first in [false, true] {
+        for (late_index, stall) in (0..7).flat_map(|index| [(index, SECOND), (index, 7 * SECOND)]) {
+            for stall_index in [0, 6] {
+                assert_stop_tolerates_stall(are_members_first, 30 * MILLISECOND, stall, (late_index, stall_index));
+            }
+        }
+    }
+}
+
+/// Bug 992, for each daemon that the quorum needs, before and after its own signal.
+#[test]
+fn slow_cluster_stop_tolerates_a_stall_of_any_daemon_of_the_last_quorum() {
+    for are_members_first in [false, true] {
+        for (late_index, stall) in (3..7).flat_map(|index| [(index, SECOND), (index, 7 * SECOND)]) {
+            for stall_index in 3..7 {
+                assert_stop_tolerates_stall(are_members_first, 1600 * MILLISECOND, stall, (late_index, stall_index));
+            }
+        }
+    }
+}
+
+/// The first removal ends the quorum, so the other daemons' requests for theirs are never ordered.
+#[test]
+fn stop_of_a_majority_does_not_last_until_removal_timeout() {
+    for (member_count, leaf_count) in [(0, 4), (1, 4), (2, 4), (3, 1), (3, 3)] {
+        let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+        let hosts = [&members.ring[..member_count], &members.leaves[..leaf_count]].concat();
+        for &host in &hosts {
+            members.send_messages(host, 2, 100);
+        }
+        members.stop_daemons(&hosts);
+        members.wait_for_exits(&hosts, 5 * SECOND);
+        members.assert_lossless_stop(&hosts);
+    }
+}
+
+/// A running daemon tolerates an absence of 5 suspicion timeouts, however short `removal_timeout` is.
+#[test]
+fn stop_with_a_short_removal_timeout_outlasts_a_partition_of_300_ms() {
+    let mut parameters = disable_followers(build_ring_parameters(5, 3));
+    parameters.settings.removal_timeout = 200 * MILLISECOND;
+    let mut members = Members::connect_clients(parameters);
+    let host = members.leaves[0];
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![host]));
+    members.send_messages(host, 2, 100);
+    members.stop_daemons(&[host]);
+    members.simulation.run_for(300 * MILLISECOND);
+    members.simulation.cluster.heal_fault(partition);
+    members.wait_for_exits(&[host], 3 * SECOND);
+    members.assert_lossless_stop(&[host]);
 }
