@@ -35,3 +35,5 @@ A daemon whose upstream is silent also sends its report to a random replica and 
 - `leaf_that_receives_nothing_for_seconds_gets_the_messages_of_a_cluster_stop`
 - `fast_cluster_stop_tolerates_a_stall_of_any_daemon`
 - `slow_cluster_stop_tolerates_a_stall_of_any_daemon_of_the_last_quorum`
+
+`stop_of_a_majority_does_not_last_until_removal_timeout` bounds the cost, and `stop_with_a_short_removal_timeout_outlasts_a_partition_of_300_ms` covers the minimum.

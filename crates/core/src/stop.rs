@@ -17,6 +17,7 @@ use crate::item::{StopStage, StopState};
 use crate::lifecycle::{Lifecycle, Phase};
 use crate::participant::Participant;
 use crate::record::StopReport;
+use crate::replica::compute_lease_limit;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 
@@ -44,6 +45,12 @@ pub(crate) struct Stop {
 
 fn get_short_timeout(context: &Context) -> Duration {
     context.get_duration(Timeouts::MAX_STOP_WAIT).min(context.get_absence_limit())
+}
+
+/// How long to wait for a ring that has a quorum to order a request. It orders none during the wait for a new voter.
+fn get_ordering_timeout(context: &Context, participant: &Participant) -> Duration {
+    let lease_limit = compute_lease_limit(context.config, participant.delivery.settings.sent_proposal, 0);
+    context.get_absence_limit().max(2 * lease_limit)
 }
 
 impl Stop {
@@ -182,18 +189,18 @@ impl Lifecycle {
             stop.requested_at = None;
         }
         let is_last = state.is_some_and(|state| state.running_count == 0);
-        let (position, removal_timeout) = (participant.delivery.position, context.get_absence_limit());
+        let (position, ordering_timeout) = (participant.delivery.position, get_ordering_timeout(context, participant));
         let has_ended = participant.delivery.ended_at.is_some();
         let is_departing = has_ended || state.is_some_and(|state| state.stage == StopStage::Departing);
         stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
         if let Some(requested_at) = stop.requested_at {
             stop.poll_removal_request(context, &mut self.clients, running_count);
             if let Some(progress_at) = replacement_progress_at {
-                return context.check_deadline(requested_at.max(progress_at) + removal_timeout);
+                return context.check_deadline(requested_at.max(progress_at) + ordering_timeout);
             }
             // The other daemons report a failure unless the request is ordered.
             if state.is_some_and(|state| !state.ends_quorum) {
-                return context.check_deadline(requested_at + removal_timeout);
+                return context.check_deadline(requested_at + ordering_timeout);
             }
             // If every daemon stops, no ring remains that could remove its last members. They only send the last items.
             if is_last {
@@ -202,7 +209,7 @@ impl Lifecycle {
             let progress_at = requested_at.max(handover_progress_at.unwrap_or_default());
             // A late stream can still have the report of a further stop.
             let Some(departing_since) = stop.departing_since else {
-                return context.check_deadline(progress_at + removal_timeout);
+                return context.check_deadline(progress_at + ordering_timeout);
             };
             return (handover_progress_at.is_none() && !participant.has_quorum())
                 || context.check_deadline(progress_at.max(departing_since) + get_short_timeout(context));
@@ -215,7 +222,7 @@ impl Lifecycle {
             return false;
         }
         // The daemons that are still draining detect their own stalls.
-        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, position, removal_timeout);
+        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, position, ordering_timeout);
         let has_last_message = is_last && state.is_some_and(|state| state.stage != StopStage::Draining);
         let idle_since = match () {
             _ if !is_drained || replacement_progress_at.is_some() => None,

@@ -393,3 +393,23 @@ fn stop_with_a_short_removal_timeout_outlasts_a_partition_of_300_ms() {
     members.wait_for_exits(&[host], 3 * SECOND);
     members.assert_lossless_stop(&[host]);
 }
+
+/// Bug 1020. The ring orders nothing for one lease after the hosts are added, which exceeds `removal_timeout` here.
+#[test]
+fn stop_outlasts_the_wait_for_new_voters() {
+    let mut parameters = Parameters { configured_host_count: 3, ..build_ring_parameters(9, 3) };
+    parameters.settings.suspicion_timeout = SECOND;
+    let mut members = Members::connect_clients(parameters);
+    members.simulation.cluster.inject_fault(Fault::Crash(vec![8]));
+    members.simulation.run_for(20 * SECOND);
+    let hosts = Vec::from_iter(0..9);
+    (0..8).for_each(|host| members.simulation.cluster.change_hosts(host, &hosts, &hosts[..3]).unwrap());
+    members.simulation.wait_until("the cluster adopts the list", 10 * SECOND, |cluster| {
+        cluster.get_status(0).configured_daemon_count == hosts.len()
+    });
+    members.send_messages(7, 2, 100);
+    members.stop_daemons(&[7]);
+    let duration = members.wait_for_exits(&[7], 30 * SECOND);
+    members.assert_lossless_stop(&[7]);
+    assert!(duration > 10 * SECOND, "the stop took {duration:?}, which is below removal_timeout");
+}
