@@ -12,3 +12,5 @@
 
 **Tests.** `ring_redundancy::ring_outlasts_a_minority_domain_beside_small_ones` fails without the fix. Its first version passed, because the label `rack10` sorts before `rack4` and split the run.
 `failure_domains::tests` checks that the longest run is minimal for 7,775 combinations of sizes.
+
+**Script runs.** It held in 3 of 3.

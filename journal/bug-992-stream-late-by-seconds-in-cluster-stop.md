@@ -37,3 +37,5 @@ A daemon whose upstream is silent also sends its report to a random replica and 
 - `slow_cluster_stop_tolerates_a_stall_of_any_daemon_of_the_last_quorum`
 
 `stop_of_a_majority_does_not_last_until_removal_timeout` bounds the cost, and `stop_with_a_short_removal_timeout_outlasts_a_partition_of_300_ms` covers the minimum.
+
+**Script runs.** Both held in 3 of 3. The first also held once with 2 Mbit/s, and once with a drop of 3 s. A partition in both directions remains open as [1035](bug-1035-cut-off-daemon-in-cluster-stop.md).

@@ -413,3 +413,18 @@ fn stop_outlasts_the_wait_for_new_voters() {
     members.assert_lossless_stop(&[7]);
     assert!(duration > 10 * SECOND, "the stop took {duration:?}, which is below removal_timeout");
 }
+
+/// Bug 1035. The other daemons get no report of the leaf's stop, and exit before it returns.
+#[test]
+#[should_panic(expected = "the stop was not lossless")]
+fn cluster_stop_waits_for_a_daemon_that_is_cut_off_at_its_signal() {
+    let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+    let (leaf, hosts) = (members.leaves[0], Vec::from_iter(0..7));
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![leaf]));
+    members.send_messages(leaf, 2, 100);
+    members.stop_daemons(&hosts);
+    members.simulation.run_for(7 * SECOND);
+    members.simulation.cluster.heal_fault(partition);
+    members.wait_for_exits(&hosts, 10 * SECOND);
+    members.assert_lossless_stop(&hosts);
+}
