@@ -17,3 +17,5 @@ If it has none, its clients miss the other daemons' last messages before `daemon
 **Possible fix.** A flag in `StopState` that raises the wait in `check_departure` to `removal_timeout` would bound the second point. Any fix has the first cost.
 
 **Test.** `graceful_stop::cluster_stop_waits_for_a_daemon_that_is_cut_off_at_its_signal` is an expected failure.
+
+The script `fuzz_majority_restarts` showed a related case in 1 of 4 seeds. The only running daemon was paused for 6 s, the others exited without a successor, and its client got `no_quorum`.

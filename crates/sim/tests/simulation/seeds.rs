@@ -36,11 +36,11 @@ fn slow_seeds_that_once_failed_pass() {
     std::thread::scope(|scope| list_regression_seeds(true).for_each(|seed| _ = scope.spawn(move || run_seeds([seed]))));
 }
 
-/// The notice is late: see `journal/bug-902-failing-seeds.md`. A change of timing can give the seed another course.
+/// See `journal/bug-902-failing-seeds.md`. A change of timing can give the seeds other courses.
 #[test]
-#[should_panic(expected = "but its daemon returned within removal_timeout")]
+#[should_panic(expected = "ended with Notice(NoQuorum)")]
 fn daemon_that_returns_in_time_keeps_its_clients() {
-    run_seeds([96_000_895]);
+    run_seeds([96_000_895, 97_000_784]);
 }
 
 #[test]
