@@ -8,7 +8,10 @@
 
 **Fix.** While the median replica has a queue, a member that sends at least 95% of the median has the same allowance. A member with a slower link sends less, and is still replaced.
 
-**Left open.** 1 of the 18 seeds still replaces a member, whose queue stays above 25 ms for over 2 s. No client is disconnected. This is part of bug 419.
+**Second fix.** After the reports of [924](bug-924-lossy-origin-evicts-reader.md) had changed its timing, `bursts::long_overload_is_refused_before_it_fills_the_send_buffers` replaced the member that sent most, at a delay of 38 ms and a median of 12 ms.
+The allowance of 25 ms ignored the queue that all replicas had, and was below the ordinary threshold there. It now adds to twice the median.
+
+**Left open.** Some seeds of `bursts::burst_replaces_no_member_with_any_seed` still replace a member. No client is disconnected. This is part of bug 419.
 
 **Cost.** During an overload, a member that lacks CPU time but keeps its rate is replaced up to 2 s later.
 

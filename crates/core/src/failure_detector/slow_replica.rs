@@ -85,15 +85,16 @@ impl Report {
         }
     }
 
-    /// A burst explains any queue, and a lasting load a short one. Neither explains a loss without a queue.
-    fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration) -> bool {
+    /// A burst explains any queue, and a lasting load a short one beyond `common_delay`, which every replica may have.
+    /// Neither explains a loss without a queue.
+    fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration, common_delay: Duration) -> bool {
         let delay = Duration::from_micros(self.lateness.sustained.delay_us.into());
         let is_burst = context.now - self.load_period.start < context.get_duration(Timeouts::MAX_LOAD_BURST);
         // A load that has caused no queue explains none, until it rises by a quarter.
         self.load_period.contains(&context.now)
             && self.steady_rates.is_none_or(|(steady_rate, peak_rate)| peak_rate - steady_rate > steady_rate / 4)
             && delay > tolerated_delay / 2
-            && (is_burst || delay < context.get_duration(Timeouts::LOADED_LATENESS))
+            && (is_burst || delay < common_delay + context.get_duration(Timeouts::LOADED_LATENESS))
     }
 }
 
@@ -158,7 +159,10 @@ impl SlowReplicaDetector {
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
-                let is_excessive = score > threshold && !report.does_load_explain_delay(context, tolerated_delay);
+                let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
+                let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
+                let is_excessive =
+                    score > threshold && !report.does_load_explain_delay(context, tolerated_delay, common_delay);
                 report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
                 let is_bottleneck = is_ring_busy && score > 3 * median_score;
                 let is_marginal = !is_follower && !is_bottleneck && !is_lossy && score < 2 * threshold;
