@@ -141,6 +141,11 @@ pub(crate) enum ClusterItem {
         connection_id: u64,
         body: Vec<u8>,
     },
+    /// After each [`RecordType::SendDelay`](crate::record::RecordType::SendDelay), and after an admission during a delay.
+    SendDelay {
+        daemon: String,
+        is_delayed: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

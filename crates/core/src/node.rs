@@ -166,6 +166,11 @@ impl Node {
         clients.traffic.take_if(|traffic| traffic.has_expired(now));
     }
 
+    /// Reports that the following requests may have waited for `delay`, because the caller was paused.
+    pub fn record_send_delay(&mut self, now: Time, delay: Duration) {
+        self.lifecycle.clients.record_send_delay(now, delay);
+    }
+
     /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
     pub fn record_read_delay(&mut self, delay: Duration) {
         self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;

@@ -63,6 +63,10 @@ pub trait Output {
     /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.
     fn record_delivery_latency(&mut self, _latency: Duration) {}
 
+    /// Reports whether the following messages from the clients of `daemon_name` are delayed, and may thus arrive in a
+    /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
+    fn report_send_delay(&mut self, _daemon_name: &str, _is_delayed: bool) {}
+
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
 

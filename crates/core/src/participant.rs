@@ -398,6 +398,7 @@ impl Participant {
         }
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
+        clients.record_send_delay(context.now, delay);
         clients.buffer_limit.is_congested = delay > context.get_duration(Timeouts::MAX_BACKLOG_AGE);
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.

@@ -51,6 +51,8 @@ pub(crate) enum RecordType {
     SettingsProposal,
     /// Like `Message`, for a safe claim that the connection's later requests may overtake.
     Claim,
+    /// One byte: whether the origin's following messages are delayed.
+    SendDelay,
 }
 
 impl RecordType {

@@ -1,6 +1,6 @@
 //! The client side of every connection. It records the history for the checker.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
 use ordercast_checker::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
@@ -54,6 +54,8 @@ pub(crate) struct Clients {
     pub safe_payloads: SafePayloads,
     /// Connections that have exceeded their receive limit, and that their node does not yet know of.
     pub overflowed: Vec<ConnectionIndex>,
+    /// By recipient and origin, the last value of `Output::report_send_delay`.
+    pub send_delay_reports: BTreeMap<[HostIndex; 2], bool>,
     /// By host and `ClientKey`. Keys are reused as soon as the node's interface permits.
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
@@ -71,6 +73,7 @@ impl Clients {
             recorder: Recorder::new(),
             safe_payloads: SafePayloads::default(),
             overflowed: Vec::new(),
+            send_delay_reports: BTreeMap::new(),
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
             ordering_intervals: OrderingIntervals::default(),

@@ -120,6 +120,11 @@ impl Cluster {
         self.clients.send_counts
     }
 
+    /// Whether the last report of `origin` that `host` has delivered states that its sends are delayed.
+    pub fn is_send_delay_reported(&self, host: HostIndex, origin: HostIndex) -> bool {
+        self.clients.send_delay_reports.get(&[host, origin]) == Some(&true)
+    }
+
     /// Returns the configuration that the host's next process starts with.
     pub fn get_config_mut(&mut self, host: HostIndex) -> &mut Config {
         &mut self.hosts[host].config

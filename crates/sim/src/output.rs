@@ -11,7 +11,7 @@ use crate::clients::Clients;
 use crate::network::{HostIndex, MULTICAST_ADDRESS, find_host};
 use crate::trace::trace;
 use crate::transport::{Datagram, Transport};
-use crate::{ReportedEvent, TraceLevel, Trigger};
+use crate::{ReportedEvent, TraceLevel, Trigger, parse_host_name};
 
 /// The [`Output`] for one iteration of one daemon's event loop.
 pub(crate) struct HostOutput<'a> {
@@ -69,6 +69,11 @@ impl Output for HostOutput<'_> {
 
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
         self.clients.confirm_request(self.now, self.host, client, cost_bytes);
+    }
+
+    fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {
+        trace!(self.trace_level, Events, self.now, "d{} {daemon_name} reports is_delayed = {is_delayed}", self.host);
+        self.clients.send_delay_reports.insert([self.host, parse_host_name(daemon_name)], is_delayed);
     }
 
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {

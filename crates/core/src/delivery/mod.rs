@@ -345,6 +345,7 @@ impl Delivery {
             }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::PositionSum(_) => {}
+            ClusterItem::SendDelay { daemon, is_delayed } => context.output.report_send_delay(&daemon, is_delayed),
             ClusterItem::Departure(DepartureUpdate::Incomplete(ids)) => clients.begin_departures(&ids),
             ClusterItem::Departure(DepartureUpdate::Complete(ids)) => clients.end_departures(&ids),
             ClusterItem::Departure(DepartureUpdate::Predecessor { is_departing }) => {

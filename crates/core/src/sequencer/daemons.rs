@@ -72,6 +72,8 @@ pub(crate) struct Daemon {
     pub(super) partial_start: Option<(u64, u32)>,
     /// The last host list that this daemon proposed, while the cluster uses another.
     pub(super) proposed_hosts: Option<HostList>,
+    /// The value of its last [`RecordType::SendDelay`](crate::record::RecordType::SendDelay).
+    pub(super) has_send_delay: bool,
 }
 
 impl Daemon {
@@ -205,6 +207,7 @@ impl Sequencer {
             partial_body: Vec::new(),
             partial_start: None,
             proposed_hosts: None,
+            has_send_delay: false,
             identity,
         });
         self.attach_new_daemon(slot);
@@ -220,6 +223,7 @@ impl Sequencer {
             self.emit_cluster_item(self.describe_followers(), Some(slot));
         }
         self.send_large_groups(slot);
+        self.repeat_send_delays(slot);
         self.exchange_tokens(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);

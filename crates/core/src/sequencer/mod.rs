@@ -27,6 +27,7 @@ mod quorum;
 mod readiness;
 mod replicas;
 mod safe;
+mod send_delays;
 mod settings;
 mod snapshot;
 mod stops;
@@ -263,6 +264,7 @@ impl Sequencer {
             RecordType::Stop => self.request_removal(origin, postcard::from_bytes(&body)?),
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
+            RecordType::SendDelay => self.set_send_delay(origin, postcard::from_bytes(&body)?),
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),
             _ => self.apply_client_record(origin, record_type, body)?,
         }

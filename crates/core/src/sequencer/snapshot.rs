@@ -94,6 +94,7 @@ struct DaemonFormat {
     partial_body: Vec<u8>,
     partial_start: Option<(u64, u32)>,
     proposed_hosts: Option<HostList>,
+    has_send_delay: bool,
 }
 
 macro_rules! use_format {

@@ -1,6 +1,7 @@
 //! The local connections and their unordered requests.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use ordercast_wire::event::{Member, NoticeReason, ViewCause};
@@ -9,6 +10,7 @@ use ordercast_wire::request::{Request, Service};
 use ordercast_wire::session::{JoinRefusal, write_join_refusal};
 use smallvec::SmallVec;
 
+use super::delay_reporter::DelayReporter;
 use super::fair_share::{Demand, compute_fair_share};
 use super::group_windows::{Charge, GroupWindows};
 use super::origin::Origin;
@@ -155,6 +157,7 @@ pub(crate) struct Clients {
     pub first_id: u64,
     id_count: u64,
     windows: SharedWindows,
+    delay_reporter: DelayReporter,
     /// The ordered requests that are safe messages, or follow one of their connection: the position that every active daemon
     /// must first acknowledge, the connection's id and the cost. Each connection's send window bounds its share.
     withheld_confirmations: VecDeque<(u64, u64, u32)>,
@@ -188,6 +191,7 @@ impl Clients {
             first_id,
             id_count: 0,
             windows: SharedWindows::default(),
+            delay_reporter: DelayReporter::default(),
             withheld_confirmations: VecDeque::new(),
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
@@ -352,7 +356,21 @@ impl Clients {
         self.pending_bytes += request.get_cost_bytes();
         self.buffer_limit.add_request(request.get_cost_bytes());
         self.pending_request_count += 1;
+        self.submit_delay_report_if_due();
         Ok(())
+    }
+
+    /// Notes that the oldest unordered request has waited for `delay`.
+    pub fn record_send_delay(&mut self, now: Time, delay: Duration) {
+        self.delay_reporter.record_delay(now, delay, self.pending_bytes);
+        self.submit_delay_report_if_due();
+    }
+
+    #[inline]
+    fn submit_delay_report_if_due(&mut self) {
+        if let Some(is_delayed) = self.delay_reporter.take_report(self.pending_bytes) {
+            self.origin.push_record(RecordType::SendDelay, &[&[is_delayed.into()]]);
+        }
     }
 
     /// Submits the connection's held requests, up to the next one whose window is full.

@@ -1,6 +1,7 @@
 //! The start of a message's path: it admits the local clients' requests, and holds them as records until they are ordered.
 
 mod clients;
+mod delay_reporter;
 mod fair_share;
 mod group_windows;
 mod origin;

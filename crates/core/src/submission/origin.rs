@@ -49,7 +49,8 @@ pub(crate) struct Origin {
 }
 
 fn is_request_end(record_type: RecordType) -> bool {
-    !record_type.is_fragment() && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal)
+    !record_type.is_fragment()
+        && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal | RecordType::SendDelay)
 }
 
 /// Appends the body of `record` to the `body` of its fragments, and returns the result if that is an agreed message.

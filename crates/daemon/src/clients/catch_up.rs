@@ -1,12 +1,12 @@
 //! Keeps the daemon's own delay from counting against a client's receive limit.
 //!
 //! After a pause or a partition, the missed events arrive at the speed of the link, which no reader has to match.
-//! So do the sends that another daemon has accepted during its own.
+//! So do the sends that another daemon has accepted during its own, or that it reports as delayed.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 use ordercast_wire::event::{MESSAGE_FRAME, Message};
@@ -50,6 +50,17 @@ pub struct CatchUp {
     delayed_origins: HashMap<String, DelayedOrigin>,
     /// The latest `delayed_until` of these.
     origins_delayed_until: Time,
+    /// The names of the generation's daemons that have reported a delay of their sends, and not yet its end.
+    reporting_origins: HashSet<String>,
+}
+
+/// Why a frame does not count against a receive limit.
+#[derive(Clone, Copy)]
+pub enum DelayCause {
+    /// A fault of this daemon or of the sender's.
+    Fault,
+    /// The report of the sender's daemon. An overload can prolong that indefinitely.
+    ReportedDelay,
 }
 
 /// A daemon whose clients' sends have waited for a suspension. They arrive within the same time after its resumption.
@@ -62,18 +73,24 @@ struct DelayedOrigin {
 }
 
 impl CatchUp {
-    /// Whether a fault of this daemon or of the sender's can have delayed `frame`.
+    /// Returns what can have delayed `frame`.
     #[inline]
-    pub fn is_frame_delayed(&self, now: Time, frame: &[u8]) -> bool {
-        self.is_active || (now < self.origins_delayed_until && self.has_delayed_origin(now, frame))
+    pub fn find_delay_cause(&self, now: Time, frame: &[u8]) -> Option<DelayCause> {
+        match () {
+            _ if self.is_active => Some(DelayCause::Fault),
+            _ if now >= self.origins_delayed_until && self.reporting_origins.is_empty() => None,
+            _ => self.find_origin_delay(now, frame),
+        }
     }
 
     #[cold]
-    fn has_delayed_origin(&self, now: Time, frame: &[u8]) -> bool {
-        let Ok((MESSAGE_FRAME, body)) = split_frame(frame) else { return false };
-        let names = Message::decode(body).ok().and_then(|message| message.sender.name.split_once('@'));
-        let origin = names.and_then(|(_, daemon_name)| self.delayed_origins.get(daemon_name));
-        origin.is_some_and(|origin| now < origin.delayed_until)
+    fn find_origin_delay(&self, now: Time, frame: &[u8]) -> Option<DelayCause> {
+        let Ok((MESSAGE_FRAME, body)) = split_frame(frame) else { return None };
+        let (_, daemon_name) = Message::decode(body).ok()?.sender.name.split_once('@')?;
+        if self.delayed_origins.get(daemon_name).is_some_and(|origin| now < origin.delayed_until) {
+            return Some(DelayCause::Fault);
+        }
+        self.reporting_origins.contains(daemon_name).then_some(DelayCause::ReportedDelay)
     }
 
     /// Follows the `record_fault` for a suspension or resumption of `daemon_name`.
@@ -107,9 +124,25 @@ impl CatchUp {
 }
 
 impl Clients {
+    /// Returns for how long the process was paused, if it was. Precedes [`Self::update_catch_up`].
+    pub fn measure_pause(&self, now: Time, deadline: Time) -> Option<Duration> {
+        let lateness = now - deadline.max(self.catch_up.updated_at);
+        (self.catch_up.has_been_active && lateness >= MIN_PAUSE).then_some(lateness)
+    }
+
+    /// Implements `Output::report_send_delay`.
+    pub fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {
+        if is_delayed {
+            self.catch_up.reporting_origins.insert(daemon_name.into());
+        } else {
+            self.catch_up.reporting_origins.remove(daemon_name);
+        }
+    }
+
     /// Precedes each `Node::poll_output`. `deadline` is when the event loop was due to run.
     pub fn update_catch_up(&mut self, now: Time, deadline: Time, state: State) {
         self.now = now;
+        let was_paused = self.measure_pause(now, deadline).is_some();
         let (catch_up, removal_timeout) = (&mut self.catch_up, self.options.removal_timeout);
         let previous_time = std::mem::replace(&mut catch_up.updated_at, now);
         if std::mem::replace(&mut catch_up.delivered_count, self.counters.delivered_count) != catch_up.delivered_count {
@@ -118,7 +151,7 @@ impl Clients {
                 catch_up.stall = stall_start..previous_time + removal_timeout.min(previous_time - stall_start);
             }
         }
-        if catch_up.has_been_active && (state == State::NoQuorum || now - deadline.max(previous_time) >= MIN_PAUSE) {
+        if was_paused || (catch_up.has_been_active && state == State::NoQuorum) {
             catch_up.record_fault(now, removal_timeout);
         }
         catch_up.has_been_active |= state == State::Active;
@@ -127,7 +160,12 @@ impl Clients {
 
     /// Takes the cluster's events at their positions in the stream.
     pub fn handle_cluster_event(&mut self, event: &Event) {
-        let (Event::Suspension { daemon, .. } | Event::Resumption { daemon }) = event else { return };
+        let daemon = match event {
+            Event::Suspension { daemon, .. } | Event::Resumption { daemon } => daemon,
+            Event::Removal { daemon, .. } => return self.report_send_delay(daemon, false),
+            Event::Admission { .. } => return self.catch_up.reporting_origins.clear(),
+            _ => return,
+        };
         let catch_up = &mut self.catch_up;
         catch_up.record_fault(self.now, self.options.removal_timeout);
         let is_suspended = matches!(event, Event::Suspension { .. });
@@ -150,13 +188,19 @@ pub struct BacklogAllowance {
     pub copy_delay_bytes: usize,
     /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
     lowest_backlog: Option<(usize, Duration)>,
+    /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
+    has_reported_delay: bool,
 }
 
 impl BacklogAllowance {
-    /// No backlog is expected to shrink while the catch-up lasts.
-    pub fn add_catch_up_frame(&mut self, frame_bytes: usize) {
+    /// No backlog is expected to shrink while the catch-up after a fault lasts. During a reported delay, it must shrink
+    /// from one heartbeat to the next within `SHRINK_TIMEOUT`.
+    pub fn add_catch_up_frame(&mut self, frame_bytes: usize, cause: DelayCause) {
         self.catch_up_bytes += frame_bytes;
-        self.lowest_backlog = None;
+        match cause {
+            DelayCause::Fault => self.lowest_backlog = None,
+            DelayCause::ReportedDelay => self.has_reported_delay = true,
+        }
     }
 
     /// Covers the frames that were still in the daemon when the reader had emptied its queue.
@@ -181,9 +225,12 @@ impl Connection {
         self.update_allowance(queued_bytes);
         // One event may exceed the limit.
         let is_over_limit = queued_bytes > self.receive_limit_bytes && self.deferred.get_frame_count() > 1;
+        let has_reported_delay = std::mem::take(&mut self.allowance.has_reported_delay);
         self.allowance.lowest_backlog = match self.allowance.lowest_backlog {
             _ if !is_over_limit || !self.deferred.is_blocked() => None,
-            Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes => Some((lowest_bytes, age + interval)),
+            Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes => {
+                Some((if has_reported_delay { queued_bytes } else { lowest_bytes }, age + interval))
+            }
             _ => Some((queued_bytes, Duration::ZERO)),
         };
         self.allowance.lowest_backlog.is_some_and(|(_, age)| age >= SHRINK_TIMEOUT)

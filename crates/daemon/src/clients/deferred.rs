@@ -55,7 +55,8 @@ impl Clients {
     /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
     #[inline]
     pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
-        let prefers_shared_frames = self.prefers_shared_frames() || self.catch_up.is_frame_delayed(self.now, frame);
+        let prefers_shared_frames =
+            self.prefers_shared_frames() || self.catch_up.find_delay_cause(self.now, frame).is_some();
         let is_large = frame.len() > SMALL_FRAME_BYTES;
         let connection = &mut self.connections[key];
         if connection.output.is_closed() {
@@ -110,8 +111,8 @@ impl Clients {
         if is_queue && output_bytes > 0 && output_bytes + frame.len() > limit_bytes {
             connection.deferred.set_blocked(true);
         }
-        if self.catch_up.is_frame_delayed(self.now, frame) {
-            connection.allowance.add_catch_up_frame(frame.len());
+        if let Some(cause) = self.catch_up.find_delay_cause(self.now, frame) {
+            connection.allowance.add_catch_up_frame(frame.len(), cause);
         } else if !connection.deferred.is_blocked() {
             connection.allowance.copy_delay_bytes += frame.len();
         } else if queued_bytes > 0 && queued_bytes + frame.len() > limit_bytes + allowance_bytes {

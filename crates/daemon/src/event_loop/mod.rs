@@ -220,6 +220,10 @@ impl EventLoop {
             // The datagrams were rejected, or the shaper delays them.
             return Ok(());
         }
+        let deadline = self.node_deadline.min(self.clients_deadline);
+        if let Some(pause) = self.clients.measure_pause(now, deadline) {
+            self.node.record_send_delay(now, pause);
+        }
         if has_requests || deferral.requests_until > wait_start {
             self.node.set_time(now);
             // The id of a new connection depends on the result.
@@ -228,7 +232,7 @@ impl EventLoop {
         }
         let Self { node, network, clients, history, restore_guard, .. } = self;
         restore_guard.check_clocks(now, node);
-        clients.update_catch_up(now, self.node_deadline.min(self.clients_deadline), node.get_state());
+        clients.update_catch_up(now, deadline, node.get_state());
         self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
         self.token_file.store_tokens(node.get_tokens());
         network.sender.flush_datagrams();

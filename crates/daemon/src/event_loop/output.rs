@@ -60,6 +60,10 @@ impl Output for NodeOutput<'_> {
         self.history.delivery_latency.record_sample(latency);
     }
 
+    fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {
+        self.clients.report_send_delay(daemon_name, is_delayed);
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.end_client(client, reason);
     }

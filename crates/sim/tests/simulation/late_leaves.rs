@@ -148,33 +148,3 @@ fn leaf_that_receives_a_flood_stays_active() {
     assert!(simulation.cluster.get_send_counts().refused > 0, "the flood caused no backpressure");
     assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::Suspension { .. })), 0);
 }
-
-/// The other daemons exempt a burst of delayed sends from their clients' receive limits only after a suspension.
-#[test]
-#[should_panic(expected = "without a suspension")]
-fn leaf_whose_sends_wait_for_seconds_is_suspended() {
-    for loss_probability in [0.7, 0.72, 0.75, 0.78] {
-        let mut parameters = build_ring_parameters(6, 3);
-        parameters.network.delay = MILLISECOND / 10;
-        let workload = WorkloadParameters {
-            min_payload_bytes: 3000,
-            max_payload_bytes: 3000,
-            safe_probability: 0.0,
-            ..WorkloadParameters::new(12)
-        };
-        let mut loaded = LoadedCluster::start_workload(parameters, workload);
-        let cluster = &mut loaded.simulation.cluster;
-        let leaves = &cluster.list_hosts_with_role(Role::Leaf)[..1];
-        let fault = cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(
-            leaves,
-            Filter::All,
-            Impairment::Loss(loss_probability),
-        )]));
-        loaded.simulation.run_for(6 * SECOND);
-        loaded.simulation.cluster.heal_fault(fault);
-        loaded.simulation.run_for(2 * SECOND);
-        let outcome = loaded.finish_run();
-        let (max_wait, suspension_count) = (outcome.get_max_wait(&[]), outcome.count_suspensions());
-        assert!(max_wait < SECOND || suspension_count > 0, "a send waited {max_wait:?} without a suspension");
-    }
-}

@@ -39,6 +39,7 @@ mod ring_handover;
 mod ring_loss;
 mod ring_redundancy;
 mod seeds;
+mod send_delays;
 mod slow_catch_up;
 mod slow_links;
 mod slow_members;

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use ordercast::{Error, NoticeReason, Transport};
 use ordercast_core::CopyBacklog;
-use ordercast_core::status::{Event, State, SuspensionReason};
+use ordercast_core::status::{Event, RemovalReason, State, SuspensionReason};
 
 use super::fixture::*;
 use crate::clients::ClientLimits;
@@ -277,6 +277,50 @@ fn burst_is_a_catch_up_only_just_after_the_resumption_of_its_origin() {
                 fixture.drain_reader(&mut readers[0]);
             }
         }
+    });
+}
+
+#[test]
+fn burst_is_a_catch_up_while_its_origin_reports_a_delay() {
+    let removal = Event::Removal { daemon: ORIGIN_NAME.into(), reason: RemovalReason::Restart };
+    for_each_variant(|transport, payload_bytes| {
+        for (reports, event, is_catch_up) in [
+            (&[(ORIGIN_NAME, true), ("other", false)][..], None, true),
+            (&[("other", true)], None, false),
+            (&[(ORIGIN_NAME, true), (ORIGIN_NAME, false)], None, false),
+            (&[(ORIGIN_NAME, true)], Some(&removal), false),
+            (&[(ORIGIN_NAME, true)], Some(&Event::Admission { generation: 1 }), false),
+        ] {
+            let mut fixture = create_fixture(MIB, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 1);
+            reports.iter().for_each(|&(daemon, is_delayed)| fixture.clients.report_send_delay(daemon, is_delayed));
+            event.into_iter().for_each(|event| fixture.clients.handle_cluster_event(event));
+            fixture.run_iterations(60 * SECOND);
+            fixture.deliver_messages(&mut readers, payload_bytes, 4 * MIB);
+            assert_eq!(fixture.is_connected(&readers[0]), is_catch_up, "reports = {reports:?}, event = {event:?}");
+            if is_catch_up {
+                fixture.drain_reader(&mut readers[0]);
+            }
+        }
+    });
+}
+
+#[test]
+fn lasting_delay_of_an_origin_exempts_only_the_readers_that_shrink_their_backlog() {
+    for_each_variant(|transport, payload_bytes| {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 3);
+        fixture.clients.report_send_delay(ORIGIN_NAME, true);
+        // The group has 400 kB/s, and ten times that in the first 2 s. The readers take 800 kB/s, 200 kB/s and nothing.
+        let step_count = (40_000 / payload_bytes) as u64;
+        for index in 0..90 {
+            fixture.deliver_messages(&mut readers, payload_bytes, if index < 20 { 400_000 } else { 40_000 });
+            fixture.run_iterations(SECOND / 10);
+            readers[0].receive_messages(2 * step_count).unwrap();
+            _ = readers[1].receive_messages(step_count * (index % 2));
+        }
+        assert_eq!(Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))), [true, false, false]);
+        fixture.drain_reader(&mut readers[0]);
     });
 }
 
