@@ -14,6 +14,8 @@ use ordercast_wire::frame::split_frame;
 
 use super::Clients;
 use super::connection::Connection;
+use super::output::Output;
+use super::socket_buffer::ENLARGED_BUFFER_BYTES;
 
 /// The shortest time without a delivery that a catch-up can follow.
 const MIN_STALL: Duration = Duration::from_millis(250);
@@ -25,6 +27,8 @@ const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CATCH_UP_FACTOR: u32 = 3;
 /// A reader above its limit is disconnected once its backlog has not shrunk for this long.
 const SHRINK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The socket's buffer, the last write beyond it, and one read of the library.
+const USUAL_READ_AHEAD_BYTES: usize = ENLARGED_BUFFER_BYTES + (128 << 10);
 
 /// Decides whether the stream is delivering events that a fault has delayed.
 ///
@@ -190,6 +194,11 @@ pub struct BacklogAllowance {
     lowest_backlog: Option<(usize, Duration)>,
     /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
     has_reported_delay: bool,
+    /// The unreceived bytes of an application that is exactly as fast as its groups, including those in the socket and
+    /// in the library. Each frame with a [`DelayCause::Fault`] raises it, and it is at least the actual backlog.
+    pub steady_backlog_bytes: usize,
+    /// The total of the bytes that had left the backlog at the last heartbeat.
+    taken_bytes: u64,
 }
 
 impl BacklogAllowance {
@@ -218,6 +227,19 @@ impl Connection {
         *catch_up_bytes + *copy_delay_bytes
     }
 
+    /// Returns whether a socket client has read since the last heartbeat, and has been faster than its groups over the
+    /// whole backlog. A send or a flush reads up to the receive limit ahead, after which the library reads only a little.
+    fn check_read_ahead(&mut self, queued_bytes: usize) -> bool {
+        let BacklogAllowance { steady_backlog_bytes, taken_bytes, .. } = &mut self.allowance;
+        let previous_taken_bytes =
+            std::mem::replace(taken_bytes, self.delivered_bytes.saturating_sub(queued_bytes as u64));
+        *steady_backlog_bytes = (*steady_backlog_bytes)
+            .clamp(queued_bytes, queued_bytes + USUAL_READ_AHEAD_BYTES + self.receive_limit_bytes);
+        matches!(self.output, Output::Socket(_))
+            && *taken_bytes > previous_taken_bytes
+            && *steady_backlog_bytes > queued_bytes + USUAL_READ_AHEAD_BYTES
+    }
+
     /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking. It adds up the
     /// heartbeats' `interval`, so that a pause of the daemon counts as one.
     pub fn check_backlog_timeout(&mut self, interval: Duration) -> bool {
@@ -226,9 +248,10 @@ impl Connection {
         // One event may exceed the limit.
         let is_over_limit = queued_bytes > self.receive_limit_bytes && self.deferred.get_frame_count() > 1;
         let has_reported_delay = std::mem::take(&mut self.allowance.has_reported_delay);
+        let has_read_ahead = self.check_read_ahead(queued_bytes);
         self.allowance.lowest_backlog = match self.allowance.lowest_backlog {
             _ if !is_over_limit || !self.deferred.is_blocked() => None,
-            Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes => {
+            Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes && !has_read_ahead => {
                 Some((if has_reported_delay { queued_bytes } else { lowest_bytes }, age + interval))
             }
             _ => Some((queued_bytes, Duration::ZERO)),

@@ -13,6 +13,7 @@ use ordercast_core::{ClientKey, CopyBacklog};
 use ordercast_shm::queue::QueueError;
 use ordercast_wire::session::FRAGMENT_BYTES;
 
+use super::catch_up::DelayCause;
 use super::connection::{Connection, Phase};
 use super::output::{MAX_BACKLOG_BYTES, Output};
 use super::{ClientLimits, Clients};
@@ -54,9 +55,13 @@ impl Clients {
 
     /// Appends `frame` to a connection's output, unless it must wait. Returns whether it did.
     #[inline]
-    pub(super) fn copy_frame_now(&mut self, key: ClientKey, frame: &[u8]) -> Result<bool, QueueError> {
-        let prefers_shared_frames =
-            self.prefers_shared_frames() || self.catch_up.find_delay_cause(self.now, frame).is_some();
+    pub(super) fn copy_frame_now(
+        &mut self,
+        key: ClientKey,
+        frame: &[u8],
+        is_delayed: bool,
+    ) -> Result<bool, QueueError> {
+        let prefers_shared_frames = self.prefers_shared_frames() || is_delayed;
         let is_large = frame.len() > SMALL_FRAME_BYTES;
         let connection = &mut self.connections[key];
         if connection.output.is_closed() {
@@ -75,7 +80,7 @@ impl Clients {
                 if output.has_backlog() && output.get_backlog_bytes() + frame.len() > limit_bytes.min(MAX_BACKLOG_BYTES)
                 {
                     self.write_socket(key).unwrap_or_else(|error| self.handle_socket_error(key, error));
-                    return self.copy_frame_now(key, frame);
+                    return self.copy_frame_now(key, frame, is_delayed);
                 }
                 output.push_event_part(frame, 0);
             }
@@ -102,7 +107,12 @@ impl Clients {
     }
 
     /// Appends `frame` to a connection's deferred frames, unless its client has too many unread bytes.
-    pub(super) fn defer_frame(&mut self, key: ClientKey, frame: &[u8]) -> Result<(), QueueError> {
+    pub(super) fn defer_frame(
+        &mut self,
+        key: ClientKey,
+        frame: &[u8],
+        delay_cause: Option<DelayCause>,
+    ) -> Result<(), QueueError> {
         let connection = &mut self.connections[key];
         let (output_bytes, limit_bytes) = (connection.output.get_queued_bytes(), connection.receive_limit_bytes);
         let queued_bytes = output_bytes + connection.deferred.get_byte_count();
@@ -111,7 +121,7 @@ impl Clients {
         if is_queue && output_bytes > 0 && output_bytes + frame.len() > limit_bytes {
             connection.deferred.set_blocked(true);
         }
-        if let Some(cause) = self.catch_up.find_delay_cause(self.now, frame) {
+        if let Some(cause) = delay_cause {
             connection.allowance.add_catch_up_frame(frame.len(), cause);
         } else if !connection.deferred.is_blocked() {
             connection.allowance.copy_delay_bytes += frame.len();

@@ -9,6 +9,7 @@ use ordercast_shm::queue::QueueError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
 use super::Clients;
+use super::catch_up::DelayCause;
 use super::connection::Phase;
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
@@ -47,8 +48,12 @@ impl Clients {
         if self.connections[key].output.is_closed() {
             return;
         }
-        let result = match self.copy_frame_now(key, frame) {
-            Ok(false) => self.defer_frame(key, frame),
+        let delay_cause = self.catch_up.find_delay_cause(self.now, frame);
+        if let Some(DelayCause::Fault) = delay_cause {
+            self.connections[key].allowance.steady_backlog_bytes += frame.len();
+        }
+        let result = match self.copy_frame_now(key, frame, delay_cause.is_some()) {
+            Ok(false) => self.defer_frame(key, frame, delay_cause),
             result => result.map(drop),
         };
         if let Err(error) = result {

@@ -219,6 +219,34 @@ fn catch_up_is_stored_once_and_evicts_only_the_readers_that_do_not_shrink_it() {
     });
 }
 
+/// The daemon sees only the reads from the socket, so the readers imitate those of a library that reads ahead for a send.
+#[test]
+fn socket_reader_that_has_read_ahead_may_read_slowly_until_its_group_has_caught_up() {
+    for payload_bytes in PAYLOAD_SIZES {
+        for (read_ahead_index, read_ahead_steps) in [(0, 45), (25, 45), (25, 5)] {
+            let mut fixture = create_fixture(2 * MIB, 512 * MIB);
+            let mut readers = fixture.connect_readers(Transport::Socket, 2);
+            (0..2).for_each(|_| deliver_catch_up(&mut fixture, &mut readers, payload_bytes));
+            // The group has 200 kB/s. Besides their read-ahead, the readers take 80 kB/s and nothing.
+            let step_count = (40_000 / payload_bytes) as u64;
+            for index in 0..read_ahead_index + 100 {
+                fixture.deliver_messages(&mut readers, payload_bytes, 40_000 * (index % 2));
+                for _ in 0..read_ahead_steps * usize::from(index == read_ahead_index) {
+                    readers.iter_mut().for_each(|reader| reader.receive_messages(step_count).unwrap());
+                    fixture.run_iterations(Duration::ZERO);
+                }
+                fixture.run_iterations(SECOND / 10);
+                _ = readers[0].receive_messages(step_count * u64::from(index % 5 == 0));
+            }
+            assert_eq!(
+                Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))),
+                [read_ahead_steps == 45, false],
+                "payload_bytes = {payload_bytes}, read_ahead_index = {read_ahead_index}"
+            );
+        }
+    }
+}
+
 #[test]
 fn stalled_reader_is_evicted_after_a_catch_up_without_further_events() {
     for_each_variant(|transport, payload_bytes| {
