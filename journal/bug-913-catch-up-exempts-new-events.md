@@ -1,4 +1,4 @@
-# 913: after a stall, new events are exempt from the receive limit too (open)
+# 913: after a stall, new events are exempt from the receive limit too
 
 **Found by** an independent test of the core (a model), on 246f59e, with the script `new_reader_exceeds_limit`. It is a cost of the fix of 203, and explains one `slow_reader` report of the record check.
 
@@ -6,7 +6,13 @@
 
 **Cause.** A frame does not say how long it has waited. The daemon therefore exempts every frame for as long again as the stall.
 
-**Rejected, from reading.** The exemption could be limited to connections that existed during the stall. But the sends that other daemons accepted during a stall of the ring can be ordered after a later connection's join, and would evict it. That is the harm of 203, and worse than this one.
-An exact rule needs each message's waiting time, as does [924](bug-924-lossy-origin-evicts-reader.md).
+**Fix.** Since [924](bug-924-lossy-origin-evicts-reader.md), origins report the sends that a stall or their own pause has delayed, and a daemon whose stream lags is suspended. The exemption after a stall therefore only has to cover the events before that report or suspension.
+It lasts 1 s, or 10 × `suspicion_timeout`, and that of a resumed origin at most 2 s. A daemon's own resumption explains no later stall.
 
-**Test.** The expected failure `receiving::reader_that_connects_after_a_catch_up_is_evicted_at_its_limit`.
+Limiting the exemption to connections that existed during the stall was rejected on paper. Delayed sends can be ordered after a later connection's join, and would evict it.
+
+**Limit.** New events within those times, and within an origin's report, are still exempt. The guarantees state both. An exact rule needs each message's waiting time.
+
+**Not reproduced.** A record check found a shared-memory reader with 3.6 MB unread at a limit of 2 MiB (seed 96717), and its history is lost. That check allows no catch-up at all, so the report can be this bug or a correct exemption.
+
+**Tests.** `reader_that_connects_after_a_catch_up_is_evicted_at_its_limit`, which was the expected failure, and `catch_up_after_a_long_stall_is_short_unless_the_origin_reports_a_delay`. The script held in 3 of 3 runs.

@@ -23,6 +23,8 @@ const MIN_STALL: Duration = Duration::from_millis(250);
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 /// A fault explains a stall that starts up to this long after it.
 const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
+/// A daemon whose stream lags by this many times `suspicion_timeout` has been suspended.
+const MAX_ACTIVE_LAG_FACTOR: u32 = 10;
 /// A fault explains a catch-up for at most this many times `removal_timeout`. A late leaf can stay suspended indefinitely.
 const MAX_CATCH_UP_FACTOR: u32 = 3;
 /// A reader above its limit is disconnected once its backlog has not shrunk for this long.
@@ -32,13 +34,16 @@ const USUAL_READ_AHEAD_BYTES: usize = ENLARGED_BUFFER_BYTES + (128 << 10);
 
 /// Decides whether the stream is delivering events that a fault has delayed.
 ///
-/// That is so from the daemon's suspension to its resumption. A daemon is not suspended if the ring stalls too, or if it
-/// waits for a payload. A stall of the deliveries that coincides with a fault is therefore followed by a catch-up of the
-/// same length. Any other stall means that the senders were idle.
+/// That is so from the daemon's suspension to its resumption, and for the sends of an origin that reports a delay. But
+/// the first delayed events precede that suspension or report. A stall of the deliveries that coincides with a fault is
+/// therefore followed by a short catch-up. Any other stall means that the senders were idle.
 #[derive(Default)]
 pub struct CatchUp {
     pub is_active: bool,
+    pub suspicion_timeout: Duration,
     suspended_until: Time,
+    /// Until then, the last fault explains a reported delay.
+    recovery_end: Time,
     /// The end of the catch-up after a stall.
     active_until: Time,
     /// The last sign of a fault, and until when it explains a stall.
@@ -67,7 +72,7 @@ pub enum DelayCause {
     ReportedDelay,
 }
 
-/// A daemon whose clients' sends have waited for a suspension. They arrive within the same time after its resumption.
+/// A daemon whose clients' sends have waited for a suspension. Those before its report arrive just after its resumption.
 #[derive(Default)]
 struct DelayedOrigin {
     suspended_at: Option<Time>,
@@ -94,7 +99,13 @@ impl CatchUp {
         if self.delayed_origins.get(daemon_name).is_some_and(|origin| now < origin.delayed_until) {
             return Some(DelayCause::Fault);
         }
-        self.reporting_origins.contains(daemon_name).then_some(DelayCause::ReportedDelay)
+        let cause = if now < self.recovery_end { DelayCause::Fault } else { DelayCause::ReportedDelay };
+        self.reporting_origins.contains(daemon_name).then_some(cause)
+    }
+
+    /// Returns the part of `delay` whose events can precede the suspension or the report.
+    fn limit_catch_up(&self, delay: Duration) -> Duration {
+        delay.min(MAX_STALL_DELAY.max(MAX_ACTIVE_LAG_FACTOR * self.suspicion_timeout))
     }
 
     /// Follows the `record_fault` for a suspension or resumption of `daemon_name`.
@@ -104,7 +115,7 @@ impl CatchUp {
             (origin.suspended_at, origin.delayed_until) = (Some(now), self.fault.end);
         } else {
             // The fault began before the suspension.
-            let delay = now - origin.suspended_at.take().unwrap_or(now) + MAX_STALL_DELAY;
+            let delay = MAX_STALL_DELAY.min(now - origin.suspended_at.take().unwrap_or(now)) + MAX_STALL_DELAY;
             origin.catch_up_until = origin.catch_up_until.max(now + delay.min(removal_timeout));
             origin.delayed_until = origin.catch_up_until;
         }
@@ -115,6 +126,7 @@ impl CatchUp {
 
     fn record_fault(&mut self, now: Time, removal_timeout: Duration) {
         self.fault = now..now + MAX_CATCH_UP_FACTOR * removal_timeout;
+        self.recovery_end = now + removal_timeout;
     }
 
     fn update_activity(&mut self, now: Time) {
@@ -152,7 +164,8 @@ impl Clients {
         if std::mem::replace(&mut catch_up.delivered_count, self.counters.delivered_count) != catch_up.delivered_count {
             let stall_start = std::mem::replace(&mut catch_up.delivered_at, previous_time);
             if previous_time - stall_start >= MIN_STALL {
-                catch_up.stall = stall_start..previous_time + removal_timeout.min(previous_time - stall_start);
+                catch_up.stall = stall_start
+                    ..previous_time + catch_up.limit_catch_up(removal_timeout.min(previous_time - stall_start));
             }
         }
         if was_paused || (catch_up.has_been_active && state == State::NoQuorum) {
@@ -175,7 +188,12 @@ impl Clients {
         let is_suspended = matches!(event, Event::Suspension { .. });
         catch_up.update_origin(self.now, daemon, is_suspended, self.options.removal_timeout);
         if *daemon == self.options.daemon_name {
-            catch_up.suspended_until = if is_suspended { catch_up.fault.end } else { self.now };
+            if !is_suspended {
+                // The stream is current at this position, so the fault explains no later stall.
+                catch_up.update_activity(self.now);
+                catch_up.fault.end = self.now;
+            }
+            catch_up.suspended_until = catch_up.fault.end;
         }
         catch_up.update_activity(self.now);
     }

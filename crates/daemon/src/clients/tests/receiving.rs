@@ -171,7 +171,6 @@ fn deliver_catch_up(fixture: &mut Fixture, readers: &mut [Reader], payload_bytes
 }
 
 #[test]
-#[should_panic(expected = "new events are exempt from receive_limit_bytes")]
 fn reader_that_connects_after_a_catch_up_is_evicted_at_its_limit() {
     let mut fixture = create_fixture(MIB, 512 * MIB);
     let mut earlier_readers = fixture.connect_readers(Transport::SharedMemory, 1);
@@ -279,6 +278,31 @@ fn burst_after_a_stall_is_a_catch_up_only_after_a_fault() {
         fixture.state = State::Active;
         fixture.deliver_messages(&mut readers, 1000, 4 * MIB);
         assert_eq!(fixture.is_connected(&readers[0]), index > 0, "fault {index}");
+    }
+}
+
+#[test]
+fn catch_up_after_a_long_stall_is_short_unless_the_origin_reports_a_delay() {
+    for (suspicion_timeout, is_reported, is_catch_up) in
+        [(SECOND / 10, false, false), (SECOND / 10, true, true), (SECOND, false, true)]
+    {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        fixture.clients.set_suspicion_timeout(suspicion_timeout);
+        let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+        fixture.state = State::NoQuorum;
+        fixture.run_iterations(8 * SECOND);
+        fixture.state = State::Active;
+        fixture.clients.report_send_delay(ORIGIN_NAME, is_reported);
+        // The burst begins after 1.2 s, and its backlog grows for longer than `SHRINK_TIMEOUT`.
+        for index in 0..78 {
+            fixture.deliver_messages(&mut readers, 40_000, if index < 12 { 40_000 } else { 400_000 });
+            fixture.run_iterations(SECOND / 10);
+        }
+        assert_eq!(
+            fixture.is_connected(&readers[0]),
+            is_catch_up,
+            "suspicion_timeout = {suspicion_timeout:?}, is_reported = {is_reported}"
+        );
     }
 }
 
