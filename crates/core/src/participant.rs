@@ -185,7 +185,7 @@ impl Participant {
         }
         let mut uplink = Channel::new(Kind::StreamUp, upstream, self.identity.incarnation, number);
         if let Some(previous) = &self.uplink {
-            uplink.sender.inherit_congestion_window(&previous.sender);
+            uplink.inherit_link_state(context, previous);
         }
         self.uplink = Some(uplink);
         (self.is_uplink_local, self.is_reported_suspended) = (is_local, false);
@@ -292,16 +292,31 @@ impl Participant {
                 // On a large ring an admission takes several rotations, and a new attempt would evict this one.
                 (self.is_refused, self.progress_at) = (self.is_refused || is_refused, context.now);
             }
-            (Control::Reattach { generation, incarnation, address, position, is_forwarded, is_repeated }, member)
-                if generation == self.generation =>
-            {
+            (
+                Control::Reattach {
+                    generation,
+                    incarnation,
+                    address,
+                    position,
+                    is_forwarded,
+                    is_repeated,
+                    is_transferring,
+                },
+                member,
+            ) if generation == self.generation => {
                 // Only a request that arrives directly shows a working link.
                 let sequencer = member.map(|member| &member.upstream.replicated.sequencer);
                 let is_member = sequencer.is_some();
                 let is_preferred =
                     !is_forwarded && (is_repeated || sequencer.is_some_and(Sequencer::are_members_upstreams));
                 if is_member || (is_preferred && self.replica.is_working(context)) {
-                    self.replica.handle_reattach(context, (address, incarnation), position, is_preferred);
+                    self.replica.handle_reattach(
+                        context,
+                        (address, incarnation),
+                        position,
+                        is_preferred,
+                        is_transferring,
+                    );
                 } else if let Some(member) = self.find_member_address().filter(|_| !is_forwarded) {
                     let request = Control::Reattach {
                         generation,
@@ -310,6 +325,7 @@ impl Participant {
                         position,
                         is_forwarded: true,
                         is_repeated,
+                        is_transferring,
                     };
                     context.send_control(member, &request);
                 }
@@ -504,10 +520,13 @@ impl Participant {
             uplink.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::MAX_STREAM_GAP_AGE)
         });
         let is_suspended = self.delivery.is_suspended || self.is_reported_suspended;
-        if (!is_suspended || self.record_stall.is_upload_advancing(context))
-            && !is_stalled
-            && !context.check_deadline(self.heard_at + context.get_duration(Timeouts::UPSTREAM_SILENCE))
-        {
+        let is_transferring = self.uplink.as_ref().is_some_and(|uplink| uplink.is_transferring_slowly(context));
+        let is_uploading = self.record_stall.is_upload_advancing(context);
+        // An upstream holds its acknowledgement while a batch is arriving, and a move would repeat seconds of a slow upload.
+        let silence_limit =
+            if is_transferring && is_uploading { Timeouts::MAX_SILENCE_LIMIT } else { Timeouts::UPSTREAM_SILENCE };
+        let silent_at = self.heard_at + context.get_duration(silence_limit);
+        if (!is_suspended || is_uploading) && !is_stalled && !context.check_deadline(silent_at) {
             self.reattachment_request_count = 0;
             return;
         }
@@ -532,6 +551,7 @@ impl Participant {
                 position: self.delivery.position,
                 is_forwarded: false,
                 is_repeated,
+                is_transferring: is_transferring && context.now < silent_at,
             };
             context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }

@@ -214,6 +214,10 @@ impl Timeouts {
     /// One that is less late than this enlarges the window. It ends once no probe has renewed it for its lifetime.
     pub const SHORT_QUEUE_DELAY: Timeout = Timeout::from_millis(20);
     pub const RETRANSMISSION_WINDOW_LIFETIME: Timeout = Timeout::from_millis(5000);
+    /// How long a stream treats its link as slow after the last sign of that.
+    pub const SLOW_LINK_LIFETIME: Timeout = Timeout::from_millis(5000);
+    /// How often its receiver tells the sender of such signs.
+    pub const SLOW_LINK_REPORT_INTERVAL: Timeout = Timeout::from_millis(500);
 }
 
 /// Streams and delivery.

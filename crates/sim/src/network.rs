@@ -103,6 +103,8 @@ pub enum Impairment {
     Delay { probability: f64, min: Duration, max: Duration },
     /// Delivers a second copy with `probability`, up to `max_delay` later.
     Duplication { probability: f64, max_delay: Duration },
+    /// Passes all matching datagrams through one tail-drop queue of `queue_bytes`, which drains at `kilobits_per_second`.
+    RateLimit { kilobits_per_second: u64, queue_bytes: u64 },
 }
 
 /// Impairs the datagrams from `sources` to `destinations` that match `filter`.
@@ -172,6 +174,8 @@ struct ActiveRule {
     fault_id: usize,
     rule: LinkRule,
     burst_end: Time,
+    /// When the queue of an [`Impairment::RateLimit`] is empty.
+    queue_end: Time,
 }
 
 pub(crate) struct Network {
@@ -196,7 +200,7 @@ impl Network {
     }
 
     pub fn add_rule(&mut self, fault_id: usize, rule: LinkRule) {
-        self.rules.push(ActiveRule { fault_id, rule, burst_end: Time(0) });
+        self.rules.push(ActiveRule { fault_id, rule, burst_end: Time(0), queue_end: Time(0) });
     }
 
     pub fn remove_rules(&mut self, fault_id: usize) {
@@ -234,7 +238,7 @@ impl Network {
     }
 
     /// Returns the arrival times of the datagram and of its duplicate. Both are `None` if it is lost.
-    pub fn draw_arrivals(&mut self, departure: Time, route: &Route) -> [Option<Time>; 2] {
+    pub fn draw_arrivals(&mut self, mut departure: Time, route: &Route) -> [Option<Time>; 2] {
         let rng = &mut self.rng;
         let (mut extra_delay, mut duplicate_delay) = (Duration::ZERO, None);
         for active in self.rules.iter_mut().filter(|active| active.rule.matches(route)) {
@@ -253,6 +257,14 @@ impl Network {
                 }
                 Impairment::Duplication { probability, max_delay } if draw_chance(rng, probability) => {
                     duplicate_delay = Some(draw_duration(rng, Duration::ZERO, max_delay));
+                }
+                Impairment::RateLimit { kilobits_per_second, queue_bytes } => {
+                    let compute_delay = |byte_count| Duration::from_nanos(byte_count * 8_000_000 / kilobits_per_second);
+                    if active.queue_end > departure + compute_delay(queue_bytes) {
+                        return [None; 2];
+                    }
+                    departure = active.queue_end.max(departure) + compute_delay(route.byte_count as u64);
+                    active.queue_end = departure;
                 }
                 _ => {}
             }

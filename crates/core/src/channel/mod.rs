@@ -6,6 +6,7 @@
 mod message;
 mod receiver;
 mod sender;
+mod slow_link;
 #[cfg(test)]
 mod tests;
 
@@ -19,9 +20,11 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, Malformed, MissingRange};
 use crate::rollback::Watermark;
+use crate::timeouts::Timeouts;
 pub(crate) use message::{decode_message, write_message};
 use receiver::Receiver;
 use sender::Sender;
+use slow_link::SlowLinkDetector;
 
 /// The unconsumed bytes at which an upstream stops appending items, or a leader stops appending to a transfer.
 const DOWN_WINDOW_BYTES: usize = 4 << 20;
@@ -59,6 +62,10 @@ pub(crate) struct Channel {
     pub receiver: Receiver,
     /// The kind of the datagrams that this end sends.
     kind: Kind,
+    slow_link: SlowLinkDetector,
+    /// Until when the link from the peer counts as slow. Only a stream sets it.
+    inbound_slow_until: Time,
+    slow_link_report_at: Time,
     ack_at: Time,
     /// The consumed offset that the peer was last told.
     advertised_offset: u64,
@@ -84,10 +91,26 @@ impl Channel {
             sender: Sender::new(window_bytes, kind),
             receiver: Receiver::default(),
             kind,
+            slow_link: SlowLinkDetector::default(),
+            inbound_slow_until: Time(0),
+            slow_link_report_at: Time(0),
             ack_at: Time::NEVER,
             advertised_offset: 0,
             acked_offset: 0,
         }
+    }
+
+    /// Takes over what a leaf's `previous` uplink has measured of the link.
+    pub fn inherit_link_state(&mut self, context: &Context, previous: &Self) {
+        self.sender.inherit_link_state(context, &previous.sender);
+        self.inbound_slow_until = previous.inbound_slow_until;
+    }
+
+    /// Whether new data has recently passed a slow link, in either direction. The duplicates that precede the detection of
+    /// that link can interrupt it for over a second.
+    pub fn is_transferring_slowly(&self, context: &Context) -> bool {
+        let slow_until = self.inbound_slow_until.max(self.sender.slow_until);
+        slow_until - context.now > context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2
     }
 
     pub fn is_addressed_by(&self, header: &ChannelHeader) -> bool {
@@ -130,13 +153,22 @@ impl Channel {
             Kind::StreamDown if !self.sender.round_trip.has_sample() => INITIAL_UPLINK_REORDER_DELAY,
             _ => self.sender.round_trip.get_reorder_delay(),
         };
+        let is_new_stream_data = matches!(self.kind, Kind::StreamDown | Kind::StreamUp)
+            && self.receiver.has_new_bytes(header.offset.get(), data);
         self.receiver.handle_data(now, reorder_delay, header.offset.get(), header.sent_bytes.get().into(), data)?;
+        if is_new_stream_data {
+            self.detect_slow_link(context, header, data.len());
+        }
+        if header.body == ChannelBody::SlowLinkRanges {
+            self.sender.slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
+        }
         match header.body {
             ChannelBody::Data if data.is_empty() => {}
             ChannelBody::Acknowledged => {}
+            ChannelBody::SlowLinkRanges if body.is_empty() => {}
             ChannelBody::Data => self.schedule_ack(now),
             ChannelBody::Heartbeat => self.ack_at = now,
-            ChannelBody::MissingRanges | ChannelBody::ReorderedRanges => {
+            ChannelBody::MissingRanges | ChannelBody::ReorderedRanges | ChannelBody::SlowLinkRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
                 if header.received_offset.get() < self.sender.acked_offset {
@@ -146,6 +178,22 @@ impl Channel {
             }
         }
         Ok(())
+    }
+
+    /// Handles a stream's segment with new data, and reports a slow link to the peer.
+    fn detect_slow_link(&mut self, context: &mut Context, header: &ChannelHeader, byte_count: usize) {
+        let (now, offset) = (context.now, header.offset.get());
+        let (segment, sent_offset) = (offset..offset + byte_count as u64, offset + u64::from(header.sent_bytes.get()));
+        // A suspended leaf can have had the report from its previous upstream.
+        let is_suspected = now < self.inbound_slow_until || self.watermark.is_suspended != 0;
+        if !self.slow_link.record_segment(context, segment, sent_offset, self.receiver.has_gap(), is_suspected) {
+            return;
+        }
+        self.inbound_slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
+        if now >= self.slow_link_report_at {
+            self.slow_link_report_at = now + context.get_duration(Timeouts::SLOW_LINK_REPORT_INTERVAL);
+            self.send_without_data(context, ChannelBody::SlowLinkRanges, &[]);
+        }
     }
 
     fn retransmit_ranges(&mut self, context: &mut Context, ranges: &[MissingRange], is_reordered: bool) {
@@ -226,11 +274,16 @@ impl Channel {
     }
 
     fn handle_timeout(&mut self, context: &mut Context) {
-        let is_from_leaf = self.kind == Kind::StreamDown;
-        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip, is_from_leaf);
+        let is_link_slow = context.now < self.inbound_slow_until;
+        let marks_tail = self.kind == Kind::StreamDown || is_link_slow;
+        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip, marks_tail);
         if !missing_ranges.is_empty() {
             let has_reordering = std::mem::take(&mut self.receiver.has_reordering);
-            let body_kind = if has_reordering { ChannelBody::ReorderedRanges } else { ChannelBody::MissingRanges };
+            let body_kind = match () {
+                _ if has_reordering => ChannelBody::ReorderedRanges,
+                _ if is_link_slow => ChannelBody::SlowLinkRanges,
+                _ => ChannelBody::MissingRanges,
+            };
             self.send_without_data(context, body_kind, missing_ranges.as_bytes());
         }
         match self.sender.take_probe(context, get_segment_bytes(context)) {

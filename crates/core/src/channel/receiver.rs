@@ -79,6 +79,16 @@ impl Receiver {
         &self.queue.get_bytes()[..(self.received_offset - self.consumed_offset) as usize]
     }
 
+    #[inline]
+    pub(super) fn has_gap(&self) -> bool {
+        self.received_offset < self.sent_offset
+    }
+
+    #[inline]
+    pub(super) fn has_new_bytes(&self, offset: u64, data: &[u8]) -> bool {
+        !self.has_received(&(offset.max(self.received_offset)..offset.saturating_add(data.len() as u64)))
+    }
+
     /// Estimates how long the first gap has been requested without an answer.
     pub fn estimate_gap_age(&self, context: &Context) -> Duration {
         context.get_max_retry_interval() * self.retry_count

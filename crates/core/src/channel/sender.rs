@@ -13,6 +13,8 @@ use crate::delay_estimator::DelayEstimator;
 use crate::timeouts::Timeouts;
 
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
+/// The least window on a slow link, whose queue can be smaller than the usual one.
+const MIN_SLOW_LINK_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_CONGESTION_WINDOW_BYTES: u64 = 1 << 20;
 /// The limit while the path has a long queue. A deep queue drops nothing, but delays others.
@@ -27,7 +29,7 @@ const MAX_REPEATED_TAIL_SEGMENT_COUNT: u64 = 2;
 
 const _: () = {
     assert!(super::MAX_UNACKED_BYTES < MIN_CONGESTION_WINDOW_BYTES, "a full window must cause an acknowledgement");
-    assert!(MIN_WINDOW_OPENING_BYTES <= MIN_CONGESTION_WINDOW_BYTES, "an empty window must admit data");
+    assert!(MIN_WINDOW_OPENING_BYTES <= MIN_SLOW_LINK_WINDOW_BYTES, "an empty window must admit data");
     assert!(MAX_CONGESTION_WINDOW_BYTES <= super::receiver::MAX_AHEAD_BYTES, "the receiver must accept a full window");
 };
 
@@ -49,6 +51,8 @@ pub(crate) struct Sender {
     /// Whether the data is a leaf's records, and includes a request with fragments. On a slow link, repetitions and a long
     /// queue could keep that from ever arriving.
     pub has_large_request: bool,
+    /// Until when the peer's report of a slow link applies.
+    pub slow_until: Time,
     /// The peer has processed everything before this offset.
     pub consumed_offset: u64,
     pub acked_offset: u64,
@@ -73,7 +77,7 @@ pub(crate) struct Sender {
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
     timeout_count: u32,
-    /// With `has_large_request`, `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
+    /// With [`Self::is_queue_limited`], `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
     /// slow, and keeps the backoff.
     probed_offset: Option<u64>,
     /// When the peer last requested missing ranges.
@@ -97,6 +101,7 @@ impl Sender {
             is_inelastic: kind == Kind::FeedDown,
             reports_queue_delay: false,
             has_large_request: false,
+            slow_until: Time(0),
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
@@ -121,11 +126,22 @@ impl Sender {
         }
     }
 
+    /// Whether to keep the link's queue short, and to repeat only data that is known to be lost.
+    fn is_queue_limited(&self, now: Time) -> bool {
+        self.has_large_request || now < self.slow_until
+    }
+
     /// Starts with the least congestion window if a large part of that of `previous` can still be in the link's queue.
-    pub fn inherit_congestion_window(&mut self, previous: &Self) {
-        if previous.has_large_request && previous.sent_offset - previous.acked_offset >= MIN_CONGESTION_WINDOW_BYTES / 2
-        {
-            self.congestion_window_bytes = MIN_CONGESTION_WINDOW_BYTES;
+    pub(super) fn inherit_link_state(&mut self, context: &Context, previous: &Self) {
+        let now = context.now;
+        self.slow_until = previous.slow_until;
+        let min_bytes = self.get_min_window_bytes(now);
+        if previous.is_queue_limited(now) && previous.sent_offset - previous.acked_offset >= min_bytes / 2 {
+            self.congestion_window_bytes = min_bytes;
+            // The new upstream can report the slow link only once that queue has drained.
+            if now < self.slow_until {
+                self.slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
+            }
         }
     }
 
@@ -221,8 +237,8 @@ impl Sender {
             // The leaf's acknowledgements wait in the same queue, and a long one would get it moved.
             let max_delay =
                 self.round_trip.get_min() + self.peer_ack_delay + context.get_duration(Timeouts::NORMAL_LAG);
-            if self.has_large_request && context.now - sent_at > max_delay && was_window_full {
-                self.halve_congestion_window();
+            if self.is_queue_limited(context.now) && context.now - sent_at > max_delay && was_window_full {
+                self.halve_congestion_window(context.now);
             }
             self.is_queueing =
                 context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
@@ -277,10 +293,14 @@ impl Sender {
         }
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
-        self.probed_offset = self.has_large_request.then_some(self.sent_offset);
+        self.probed_offset = self.is_queue_limited(context.now).then_some(self.sent_offset);
         self.restart_timer(context);
         let probe_bytes = match () {
-            _ if self.has_large_request && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) => 1,
+            _ if self.is_queue_limited(context.now)
+                && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) =>
+            {
+                1
+            }
             _ if self.is_queueing => MAX_QUEUEING_PROBE_BYTES.min(segment_bytes as u64),
             _ => segment_bytes as u64,
         };
@@ -299,7 +319,7 @@ impl Sender {
         // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
         let timed_batch = self.timed_batch.take();
         if let Some((batch, sent_at)) =
-            timed_batch.clone().filter(|_| self.round_trip.has_sample() || self.has_large_request)
+            timed_batch.clone().filter(|_| self.round_trip.has_sample() || self.is_queue_limited(context.now))
         {
             let (delay, min_round_trip) = (context.now - sent_at, self.round_trip.get_min());
             if delay > 2 * min_round_trip + context.get_duration(Timeouts::QUEUED_REQUEST_DELAY) {
@@ -311,7 +331,7 @@ impl Sender {
             }
         }
         // With `TAIL_FLAG`, a range includes the bytes that were sent after the request.
-        let end_mask = if self.has_large_request { u64::MAX } else { !TAIL_FLAG };
+        let end_mask = if self.is_queue_limited(context.now) { u64::MAX } else { !TAIL_FLAG };
         let mut selected: Vec<_> = ranges
             .iter()
             .map(|range| range.start.get().max(self.acked_offset)..(range.end.get() & end_mask).min(self.sent_offset))
@@ -322,9 +342,13 @@ impl Sender {
         }
         // Neither reordering nor scattered loss is congestion. A full queue drops a large part of the window.
         let lost_bytes = selected.iter().map(|range| range.end.saturating_sub(range.start.max(self.recovery_offset)));
-        if !is_reordered && lost_bytes.sum::<u64>() > self.congestion_window_bytes / 4 {
+        // A slow link's short queue drops single segments, and their requests prevent every round-trip sample.
+        let has_slow_link_gap =
+            context.now < self.slow_until && ranges.first().is_some_and(|range| range.end.get() < TAIL_FLAG);
+        let max_lost_bytes = if has_slow_link_gap { 0 } else { self.congestion_window_bytes / 4 };
+        if !is_reordered && lost_bytes.sum::<u64>() > max_lost_bytes {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
-            self.halve_congestion_window();
+            self.halve_congestion_window(context.now);
         }
         let has_tail = ranges.last().is_some_and(|range| range.end.get() & end_mask >= TAIL_FLAG);
         let tail =
@@ -367,8 +391,8 @@ impl Sender {
         let interval =
             self.round_trip.get_mean().max(stall_time / 2).min(context.get_duration(Timeouts::MAX_REPETITION_INTERVAL));
         // On a slow uplink, the earlier retransmission is still arriving while the acknowledgements advance.
-        let is_due =
-            context.now - self.retransmitted_at >= interval && (!self.has_large_request || stall_time >= interval);
+        let is_due = context.now - self.retransmitted_at >= interval
+            && (!self.is_queue_limited(context.now) || stall_time >= interval);
         let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
         if is_due {
             self.retransmitted_at = context.now;
@@ -382,13 +406,17 @@ impl Sender {
             // One segment restores progress. A shorter one would hide a path that loses every full segment.
             ranges.insert(0, start..end.min(start + MIN_CONGESTION_WINDOW_BYTES.min(segment_bytes as u64)));
             if stall_time > 2 * (self.round_trip.get_min() + context.get_max_retry_interval()) {
-                self.halve_congestion_window();
+                self.halve_congestion_window(context.now);
             }
         }
     }
 
-    fn halve_congestion_window(&mut self) {
-        self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(MIN_CONGESTION_WINDOW_BYTES);
+    fn halve_congestion_window(&mut self, now: Time) {
+        self.congestion_window_bytes = (self.congestion_window_bytes / 2).max(self.get_min_window_bytes(now));
+    }
+
+    fn get_min_window_bytes(&self, now: Time) -> u64 {
+        if now < self.slow_until { MIN_SLOW_LINK_WINDOW_BYTES } else { MIN_CONGESTION_WINDOW_BYTES }
     }
 
     pub(super) fn move_to_receiver(&mut self, receiver: &mut Receiver) {

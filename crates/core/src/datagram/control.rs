@@ -136,6 +136,8 @@ pub(crate) enum Control {
         is_forwarded: bool,
         /// Whether earlier requests have not helped, so that any replica that hears the leaf is to take it.
         is_repeated: bool,
+        /// Whether the leaf's channel is carrying new data through a slow link, whose queue a move would lengthen.
+        is_transferring: bool,
     },
     /// The receiver's incarnation is no longer in the generation.
     Removed {

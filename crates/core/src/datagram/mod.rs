@@ -129,6 +129,8 @@ pub(crate) enum ChannelBody {
     ReorderedRanges = 3,
     /// Nothing. It answers a request for data that was acknowledged, which is all data before `offset`.
     Acknowledged = 4,
+    /// Like `MissingRanges`, from the receiver of a stream whose datagrams arrive at the rate of a slow link. It can be empty.
+    SlowLinkRanges = 5,
 }
 
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]

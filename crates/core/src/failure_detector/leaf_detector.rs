@@ -124,10 +124,11 @@ impl LeafFailureDetector {
         conditions: &RingConditions,
         slot: Slot,
         upstream: u64,
+        is_transferring: bool,
     ) {
         // An upstream needs a few rotations to open a stream and to order an acknowledgement.
         let timeout = context.get_duration(Timeouts::MIN_SILENCE_LIMIT) + conditions.get_token_timeout();
-        if self.progress_tracker.needs_other_upstream(context, slot, timeout)
+        if self.progress_tracker.needs_other_upstream(context, slot, timeout, is_transferring)
             && !sequencer.waiting_daemons.contains(slot)
             && sequencer.get_daemon(slot).upstream != upstream
             && self.requests.len() < MAX_DAEMON_COUNT

@@ -89,7 +89,13 @@ pub(super) fn assess_active_leaf(
     let has_gap = stream.are_records_lost
         || stream.channel.receiver.estimate_gap_age(context) > late_time / 2
         || (now - stream.progress_at >= late_time && stream.channel.sender.loss_reported_at > Some(stream.progress_at));
-    let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / if is_recurring { 2 } else { 1 }
+    // The late period excuses a brief stall. Behind a full link, the backlog of safe messages only grows meanwhile.
+    let period_divisor = match () {
+        _ if stream.channel.is_transferring_slowly(context) => 3,
+        _ if is_recurring => 2,
+        _ => 1,
+    };
+    let is_late = late_time > context.get_duration(Timeouts::LATE_PERIOD) / period_divisor
         && (is_suspension_useful(sequencer, stream, congestion)
             || stream.are_records_lost
             || (is_recurring && has_gap)

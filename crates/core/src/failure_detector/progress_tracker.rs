@@ -12,6 +12,8 @@ use crate::timeouts::Timeouts;
 
 /// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
 const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
+/// During a transfer, that time doubles with each move, at most this often.
+const MAX_BACKOFF_EXPONENT: u32 = 5;
 
 /// A value of the sequencer, and since when it has been that.
 struct Observation {
@@ -31,7 +33,8 @@ struct Progress {
     incarnation: u64,
     /// A wait for a payload has its own timeout, and does not count toward that of an earlier or later failure.
     is_waiting: bool,
-    first_attachment_number: u64,
+    /// The observed changes of `attachment_number`.
+    move_count: u32,
     attachment_number: Observation,
     /// It also grows while the daemon is current, or receives bytes that do not yet advance `position`.
     ack_count: Observation,
@@ -96,7 +99,7 @@ impl ProgressTracker {
             let progress = self.progress.entry(slot).or_insert_with(|| Progress {
                 incarnation: daemon.identity.incarnation,
                 is_waiting: sequencer.waiting_daemons.contains(slot),
-                first_attachment_number: daemon.attachment_number,
+                move_count: 0,
                 attachment_number: Observation { value: daemon.attachment_number, since: now },
                 ack_count: Observation { value: daemon.ack_count, since: now },
                 position: Observation { value: position, since: now },
@@ -107,6 +110,7 @@ impl ProgressTracker {
             if progress.ack_count.value != daemon.ack_count {
                 (progress.inherited_time, progress.ring_stall_time) = (Duration::ZERO, Duration::ZERO);
             }
+            progress.move_count += u32::from(progress.attachment_number.value != daemon.attachment_number);
             progress.attachment_number.update_value(now, daemon.attachment_number);
             progress.ack_count.update_value(now, daemon.ack_count);
             let previous_since = progress.position.since;
@@ -136,14 +140,24 @@ impl ProgressTracker {
     }
 
     /// Whether the daemon has stalled with its upstream for `timeout`, or has long failed to catch up there.
-    pub fn needs_other_upstream(&self, context: &Context, slot: Slot, timeout: Duration) -> bool {
+    /// `is_transferring` is from its request. Its acknowledgements can then be further apart than `timeout`.
+    pub fn needs_other_upstream(
+        &self,
+        context: &Context,
+        slot: Slot,
+        timeout: Duration,
+        is_transferring: bool,
+    ) -> bool {
         let Some(progress) = self.progress.get(&slot) else { return false };
         let [attachment_age, ack_age, position_age] =
             [&progress.attachment_number, &progress.ack_count, &progress.position].map(|each| context.now - each.since);
         // The path from the first upstream may have caused the suspension, so slow progress does not count there.
-        let is_first = progress.attachment_number.value == progress.first_attachment_number;
-        let is_stalled = attachment_age.min(if is_first { position_age } else { ack_age }) > timeout;
-        let is_slow = attachment_age > SLOW_ATTACHMENT_TIMEOUT_COUNT * timeout;
+        let is_first = progress.move_count == 0;
+        let is_stalled = attachment_age > timeout
+            && if is_first { position_age > timeout } else { ack_age > timeout && !is_transferring };
+        // Each move that has not helped makes it likelier that the slow link is the daemon's own.
+        let backoff_exponent = if is_transferring { progress.move_count.min(MAX_BACKOFF_EXPONENT) } else { 0 };
+        let is_slow = attachment_age > (SLOW_ATTACHMENT_TIMEOUT_COUNT << backoff_exponent) * timeout;
         // A move just after an advance discards little.
         is_stalled || (is_slow && position_age < timeout)
     }

@@ -29,7 +29,7 @@ impl Replica {
         }
         let Some(slot) = replicated.sequencer.find_slot(identity.incarnation) else { return false };
         // The daemon has heard nothing from its upstream, and has exchanged datagrams with this replica.
-        leaf_detector.request_reattachment(context, &replicated.sequencer, &conditions, slot, *incarnation);
+        leaf_detector.request_reattachment(context, &replicated.sequencer, &conditions, slot, *incarnation, false);
         true
     }
 
@@ -41,6 +41,7 @@ impl Replica {
         (address, incarnation): (SocketAddr, u64),
         position: u64,
         is_preferred: bool,
+        is_transferring: bool,
     ) {
         let is_working = self.is_working(context);
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return };
@@ -53,7 +54,14 @@ impl Replica {
                 let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);
                 let next_upstream =
                     other_slot.map_or(upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
-                upstream.leaf_detector.request_reattachment(context, sequencer, &conditions, slot, next_upstream)
+                upstream.leaf_detector.request_reattachment(
+                    context,
+                    sequencer,
+                    &conditions,
+                    slot,
+                    next_upstream,
+                    is_transferring,
+                )
             }
             // A replica that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {

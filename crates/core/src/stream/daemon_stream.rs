@@ -140,13 +140,18 @@ impl DaemonStream {
         }
     }
 
+    /// Returns the position of the daemon's last item. One above `last_position` is either ahead of this replica's log, or
+    /// that of `Watermark::invalidate_incarnation`.
+    #[inline]
+    fn get_consumed_position(&self, last_position: u64) -> Option<u64> {
+        Some(self.channel.watermark.consumed_position.get()).filter(|&position| position <= last_position)
+    }
+
     /// Skips the items that the previous upstream has delivered, whose payloads may be freed or lost. Its last
     /// acknowledgement can follow the move, or never reach the log.
     pub(super) fn skip_acked_items(&mut self, sequencer: &Sequencer) {
+        let consumed_position = self.get_consumed_position(sequencer.position);
         let Some(backlog) = &mut self.backlog else { return };
-        // A higher value is either ahead of this replica's log, or that of `Watermark::invalidate_incarnation`.
-        let consumed_position =
-            Some(self.channel.watermark.consumed_position.get()).filter(|&each| each <= sequencer.position);
         let position = sequencer.acked_positions[usize::from(self.attachment.slot)].max(consumed_position.unwrap_or(0));
         if backlog.position < position {
             (backlog.position, backlog.awaited_payload) = (position, None);
@@ -186,6 +191,10 @@ impl DaemonStream {
             backlog.update_age(now, last_position);
         }
         let sender = &self.channel.sender;
+        // A slow link can need longer than `removal_timeout` to reach the next checkpoint.
+        if now < sender.slow_until {
+            self.acked_position = self.acked_position.max(self.get_consumed_position(last_position).unwrap_or(0));
+        }
         let (offset, position) =
             (sender.get_end_offset(), self.backlog.map_or(last_position, |backlog| backlog.position));
         match self.checkpoints.back_mut() {

@@ -1,5 +1,7 @@
 //! Links that lose nothing, but are long or busy.
 
+use std::time::Duration;
+
 use ordercast_core::status::{Event, ReformationReason, Role, SuspensionReason};
 use ordercast_sim::{
     Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
@@ -173,7 +175,7 @@ fn leaves_follow_a_follower_in_their_failure_domain() {
 
 #[test]
 fn leaves_back_off_from_an_upstream_that_does_not_answer() {
-    let count_datagrams = |pause: std::time::Duration| {
+    let count_datagrams = |pause: Duration| {
         let mut parameters = build_ring_parameters(21, 1);
         parameters.settings.commit_copies = 1;
         let mut loaded = LoadedCluster::start_default(parameters);
@@ -322,9 +324,8 @@ fn form_cluster_with_slow_uplink(seed: u64, time_divisor: u32) -> (Simulation, H
     (simulation, leaf)
 }
 
-/// Bug 994. At 1 Mbit/s, the backlog takes over twice `removal_timeout`, while a member sends 20 safe messages per second.
+/// At 1 Mbit/s, the backlog takes over twice `removal_timeout`, while a member sends 20 safe messages per second.
 #[test]
-#[should_panic(expected = "the sender was disconnected")]
 fn leaf_with_a_slow_uplink_sends_a_backlog_of_small_messages() {
     let time_divisor = 8;
     for (seed, payload_bytes) in [2000, 16_000, 2000, 16_000].into_iter().enumerate() {
@@ -360,10 +361,9 @@ fn stop_waits_for_a_slow_upload_that_advances() {
     }
 }
 
-/// Bug 993. The simulator limits only what a host sends, so a leaf that reads one datagram per `datagram_time` from a
-/// buffer of 128 kB stands for a downlink of about 2 or 4 Mbit/s with such a queue.
+/// A leaf that reads one datagram per `datagram_time` from a buffer of 128 kB acts as one with a downlink of about 2 or
+/// 4 Mbit/s.
 #[test]
-#[should_panic(expected = "the recipient was disconnected")]
 fn leaf_with_a_slow_downlink_receives_a_burst() {
     for (datagram_time, message_count) in [(3 * MILLISECOND, 1000), (5 * MILLISECOND, 1000), (3 * MILLISECOND, 2)] {
         let (mut simulation, leaf) = (Simulation::new(Parameters { read_budget: 1, ..build_ring_parameters(7, 3) }), 6);
@@ -383,4 +383,61 @@ fn leaf_with_a_slow_downlink_receives_a_burst() {
         assert!(simulation.cluster.is_open(recipient), "the recipient was disconnected at {datagram_time:?}");
         simulation.finish_run();
     }
+}
+
+/// Sends 2 MB through a leaf's `limit`, beside 20 safe messages per second for the leaf. It must have all of them, or have
+/// had all ordered, within `timeout`, and with few changes of its upstream.
+fn assert_burst_passes_limit(seed: u64, limit: Impairment, is_inbound: bool, timeout: Duration) {
+    let (replica_count, payload_bytes) = [(3, 2000), (6, 2000), (3, 1_000_000), (6, 1_000_000)][seed as usize % 4];
+    let mut parameters = Parameters { seed, ..build_ring_parameters(7, 3) };
+    parameters.tuning.replica_count = Some(replica_count);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until_replicated(replica_count);
+    let cluster = &mut simulation.cluster;
+    let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
+    let [member_client, leaf_client] = [member, leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+    cluster.join_group(leaf_client, "g0");
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, limit);
+    cluster.inject_fault(Fault::Links(vec![if is_inbound { rule } else { rule.reverse_direction() }]));
+    simulation.run_for(2 * SECOND);
+    let (sender, group) = if is_inbound { (member_client, "g0") } else { (leaf_client, "empty") };
+    for _ in 0..2_000_000 / payload_bytes {
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &[group], payload_bytes));
+    }
+    let mut upstreams = Vec::new();
+    for _ in 0..timeout.as_millis() / 50 {
+        assert!(simulation.cluster.send_message(member_client, Service::Safe, &["g0"], 200));
+        simulation.run_for(50 * MILLISECOND);
+        upstreams.push(simulation.cluster.get_upstream(leaf));
+    }
+    upstreams.dedup();
+    let (cluster, case) = (&simulation.cluster, format!("seed = {seed}, limit = {limit:?}"));
+    assert!(cluster.is_open(leaf_client), "the leaf's client was disconnected with {case}");
+    assert_eq!(cluster.get_unconfirmed_count(sender), 0, "{case}");
+    assert_eq!(cluster.get_status(member).active_daemon_count, 7, "the leaf has not caught up with {case}");
+    assert!(upstreams.len() <= 6, "upstreams = {upstreams:?} with {case}");
+    simulation.finish_run();
+}
+
+fn assert_bursts_pass_slow_links(is_inbound: bool) {
+    for (kilobits_per_second, timeout) in [(1000, 60 * SECOND), (4000, 15 * SECOND), (8000, 8 * SECOND)] {
+        for (seed, queue_bytes) in (0..12).zip([16_000, 128_000, 512_000].into_iter().cycle()) {
+            assert_burst_passes_limit(
+                seed,
+                Impairment::RateLimit { kilobits_per_second, queue_bytes },
+                is_inbound,
+                timeout,
+            );
+        }
+    }
+}
+
+#[test]
+fn burst_through_a_slow_downlink_causes_few_moves() {
+    assert_bursts_pass_slow_links(true);
+}
+
+#[test]
+fn burst_through_a_slow_uplink_causes_few_moves() {
+    assert_bursts_pass_slow_links(false);
 }

@@ -1,0 +1,66 @@
+//! Detects a slow link by the spacing of a stream's datagrams. See `journal/bug-993-slow-downlink-removes-leaf.md`.
+//!
+//! A receiver repeats its requests faster than such a link drains its queue, so full answers would fill it with duplicates.
+
+use std::ops::Range;
+
+use super::get_segment_bytes;
+use crate::Time;
+use crate::context::Context;
+
+/// A segment is *spaced* if it follows the previous one at less than this rate, 16 Mbit/s.
+const MAX_BYTES_PER_MICROSECOND: u64 = 2;
+/// A *run* is a series of spaced segments that each continue a batch. One with this weight shows a slow link.
+const MIN_RUN_WEIGHT: u32 = 16;
+/// Random loss rarely takes so many further segments of a batch, so a segment before them has [`LONG_TAIL_WEIGHT`].
+const LONG_TAIL_SEGMENT_COUNT: u64 = 8;
+/// Any other has the weight 1. One does not suffice, because a pause of either end causes that.
+const LONG_TAIL_WEIGHT: u32 = MIN_RUN_WEIGHT / 2;
+/// The limit of `SlowLinkDetector::spaced_surplus`.
+const MAX_SPACED_SURPLUS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct SlowLinkDetector {
+    /// From the end of the highest segment to the end of its batch.
+    tail: Range<u64>,
+    /// When the last new segment arrived, if further data was then outstanding.
+    waiting_since: Option<Time>,
+    run_weight: u32,
+    /// By how many the recent spaced segments outnumber the others.
+    spaced_surplus: u32,
+}
+
+impl SlowLinkDetector {
+    /// Returns whether the new `segment`, of a batch that ends at `sent_offset`, shows a slow link. `has_gap` is whether
+    /// any data is still outstanding. With `is_suspected`, the peer may send only short batches, so it suffices that most
+    /// segments are spaced.
+    pub fn record_segment(
+        &mut self,
+        context: &Context,
+        segment: Range<u64>,
+        sent_offset: u64,
+        has_gap: bool,
+        is_suspected: bool,
+    ) -> bool {
+        let (now, byte_count) = (context.now, segment.end - segment.start);
+        let continues_batch = segment.start == self.tail.start && !self.tail.is_empty();
+        let weight =
+            if self.tail.end >= segment.end + LONG_TAIL_SEGMENT_COUNT * byte_count { LONG_TAIL_WEIGHT } else { 1 };
+        if segment.end > self.tail.start {
+            self.tail = segment.end..sent_offset;
+        }
+        let Some(since) = std::mem::replace(&mut self.waiting_since, has_gap.then_some(now)) else { return false };
+        // The delay of one read would make a short segment seem spaced.
+        if 2 * byte_count < get_segment_bytes(context) as u64 {
+            return false;
+        }
+        let is_spaced = byte_count < MAX_BYTES_PER_MICROSECOND * (now - since).as_micros() as u64;
+        self.run_weight = if is_spaced && continues_batch { self.run_weight.saturating_add(weight) } else { 0 };
+        self.spaced_surplus = if is_spaced {
+            (self.spaced_surplus + 1).min(MAX_SPACED_SURPLUS)
+        } else {
+            self.spaced_surplus.saturating_sub(1)
+        };
+        self.run_weight >= MIN_RUN_WEIGHT || (is_suspected && self.spaced_surplus == MAX_SPACED_SURPLUS)
+    }
+}
