@@ -11,7 +11,7 @@
 2. The leaf's acknowledgements waited in that queue, so it was suspended and moved. Each new upstream got the message from its start, in a new burst of 64 KiB, which caused the next move.
 3. `RecordStallDetector` counted only accepted records, and with followers none is accepted before the whole message has arrived.
 
-**Fix.** It applies only to a leaf's uplink, while that has a request of over 16 KiB.
+**Fix.** It applies only to a leaf's uplink, while that has a request of over 16 KiB. [993](bug-993-slow-downlink-removes-leaf.md) later extended it to every slow link.
 
 | Rule | Cause |
 | --- | --- |

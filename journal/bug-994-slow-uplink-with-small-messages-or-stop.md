@@ -1,6 +1,6 @@
-# 994: a leaf with an uplink of about 1 Mbit/s loses small messages, or an upload during its stop
+# 994: a leaf with an uplink of about 1 Mbit/s lost small messages, or an upload during its stop
 
-**Open.** No fix was tried. It is what remains of [802](bug-802-slow-uplink-removes-leaf.md).
+It was the rest of [802](bug-802-slow-uplink-removes-leaf.md).
 
 **Found by** an independent test of the ring (a model), with real processes. The causes are from reading.
 
@@ -8,9 +8,10 @@
 | --- | --- | --- |
 | Trigger | At 1 Mbit/s, the leaf accepts 800 messages of 2,000 bytes, or 100 of 16,000, while other daemons send 20 safe messages per second | At 0.9 Mbit/s, the leaf accepts a message of 1 MiB, and gets SIGTERM |
 | Symptom | It is removed after 12.6 s, and 90% of its accepted sends are lost. The same happens on 1f108d6. It held without the safe messages, and with 2 Mbit/s | Its client gets `no_quorum` after 10 s, and it exits with 1, although the upload advances |
-| Cause | Since cfd4a48, the rules that keep a slowly uploading leaf apply only to large requests | `Stop::check_stall` counts only ordered items as progress |
+| Cause | Since cfd4a48, the rules that keep a slowly uploading leaf applied only to large requests | `Stop::check_stall` counted only ordered items as progress |
+| Fix | They apply to any link that is measured as slow. See [993](bug-993-slow-downlink-removes-leaf.md) | Bytes of the oldest request that no upstream had acknowledged before count too. They are finite, so the stop still ends |
 
-**Tests.** Two expected failures in `slow_links.rs`. The simulator's slowest link has 8 Mbit/s, so they shorten the timeouts instead.
+**Tests.** Two former expected failures in `slow_links.rs`. The simulator's slowest link has 8 Mbit/s, so they shorten the timeouts instead.
 
 - `leaf_with_a_slow_uplink_sends_a_backlog_of_small_messages` passes without the safe messages.
 - `stop_waits_for_a_slow_upload_that_advances` passes if the stop follows the upload.

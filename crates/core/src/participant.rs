@@ -154,6 +154,11 @@ impl Participant {
         }
     }
 
+    /// Returns a value that grows with each item, and with each further part of a large request that an upstream receives.
+    pub fn get_progress_count(&self) -> u64 {
+        self.delivery.position + self.record_stall.upload_advance_count
+    }
+
     pub fn get_upstream_address(&self) -> Option<SocketAddr> {
         self.uplink.as_ref().filter(|_| !self.is_uplink_local).map(|uplink| uplink.peer)
     }

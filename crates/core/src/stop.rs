@@ -29,7 +29,7 @@ pub(crate) struct Stop {
     initial_discarded_count: usize,
     last_report: Option<StopReport>,
     report_at: Time,
-    /// The position of the last item, and when it arrived.
+    /// The last result of [`Participant::get_progress_count`], and since when it has been that.
     progress: Option<(u64, Time)>,
     /// The lowest `StopState::running_count`, and when it was reached.
     last_stop: Option<(usize, Time)>,
@@ -97,10 +97,10 @@ impl Stop {
         }
     }
 
-    /// Returns whether no item has arrived for `timeout`.
-    fn check_stall(&mut self, context: &mut Context, position: u64, timeout: Duration) -> bool {
-        self.progress.take_if(|(previous_position, _)| *previous_position != position);
-        let (_, progress_at) = *self.progress.get_or_insert((position, context.now));
+    /// Returns whether `progress_count` has been unchanged for `timeout`.
+    fn check_stall(&mut self, context: &mut Context, progress_count: u64, timeout: Duration) -> bool {
+        self.progress.take_if(|(previous_count, _)| *previous_count != progress_count);
+        let (_, progress_at) = *self.progress.get_or_insert((progress_count, context.now));
         context.check_deadline(progress_at + timeout)
     }
 
@@ -189,7 +189,8 @@ impl Lifecycle {
             stop.requested_at = None;
         }
         let is_last = state.is_some_and(|state| state.running_count == 0);
-        let (position, ordering_timeout) = (participant.delivery.position, get_ordering_timeout(context, participant));
+        let (progress_count, ordering_timeout) =
+            (participant.get_progress_count(), get_ordering_timeout(context, participant));
         let has_ended = participant.delivery.ended_at.is_some();
         let is_departing = has_ended || state.is_some_and(|state| state.stage == StopStage::Departing);
         stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
@@ -222,7 +223,8 @@ impl Lifecycle {
             return false;
         }
         // The daemons that are still draining detect their own stalls.
-        let has_stalled = (!is_drained || state.is_none()) && stop.check_stall(context, position, ordering_timeout);
+        let has_stalled =
+            (!is_drained || state.is_none()) && stop.check_stall(context, progress_count, ordering_timeout);
         let has_last_message = is_last && state.is_some_and(|state| state.stage != StopStage::Draining);
         let idle_since = match () {
             _ if !is_drained || replacement_progress_at.is_some() => None,

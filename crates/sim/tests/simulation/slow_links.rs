@@ -347,9 +347,8 @@ fn leaf_with_a_slow_uplink_sends_a_backlog_of_small_messages() {
     }
 }
 
-/// Bug 994. At 0.5 Mbit/s, the upload takes almost twice `removal_timeout`.
+/// At 0.5 Mbit/s, the upload takes almost twice `removal_timeout`.
 #[test]
-#[should_panic(expected = "the stop has abandoned the upload")]
 fn stop_waits_for_a_slow_upload_that_advances() {
     for seed in 0..4 {
         let (mut simulation, leaf) = form_cluster_with_slow_uplink(seed, 16);
