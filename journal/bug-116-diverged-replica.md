@@ -36,6 +36,15 @@ If a corruption falls into that time and half of the older members differ, they 
 
 **Cost,** not measured. Two CRCs for each join and leave on each replica, one for each member in an export and an import, and one for each item that is no message, on each replica and recipient. A snapshot has up to 5 more bytes for each group.
 
+## Retained payloads
+
+A payload can stay in memory for seconds while a recipient is suspended, and nothing detected a change of it. Each copy outside the log now gets a CRC when it is stored, on a replica and at its origin.
+A copy that differs at a read counts as absent, so the existing search replaces it, or ends in `payload_lost`. The simulator's `replicas::corrupt_payloads` tests that.
+
+The checksum in a payload's id could not serve: it continues the origin's earlier records, and depends on the boundaries of the fragments, which a holder does not know.
+
+**Cost,** not measured: one CRC for each stored copy, and one for each read. No entry or datagram grows.
+
 ## Still open
 
 **Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap` is expected to fail.
@@ -44,4 +53,4 @@ No check can prevent that while a daemon delivers on one replica's word. A repli
 So each delivery would have to wait for a second replica's result. That means a second stream for each daemon, or a checkpoint and its reports, about two rotations, before each message.
 The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain, so it was not built.
 
-No checksum covers a payload in a replica's memory. A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.
+No checksum covers a payload in the ring's log or in a channel's buffer. That needs the origin's CRC in every message frame, which clients receive unchanged. A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.

@@ -26,3 +26,10 @@ impl Digest {
         self.add_word(bytes.first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix)));
     }
 }
+
+/// For tests: a corruption of stored bytes that their checksum must detect.
+pub(crate) fn flip_last_bit(bytes: &mut bytes::Bytes) {
+    if let Some((last, rest)) = bytes.split_last() {
+        *bytes = [rest, &[last ^ 1]].concat().into();
+    }
+}

@@ -201,6 +201,16 @@ impl Node {
         }
     }
 
+    /// For tests: changes the payloads that this daemon retains, as a replica and as an origin.
+    pub fn corrupt_payloads(&mut self) {
+        self.lifecycle.clients.origin.retained.corrupt_payloads();
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.exchange.store.corrupt_payloads();
+        }
+    }
+
     /// The result of the last [`Node::poll_output`].
     pub fn get_input_deferral(&self) -> InputDeferral {
         self.deferral

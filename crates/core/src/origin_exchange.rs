@@ -136,6 +136,10 @@ impl Participant {
                 remove_lagging_recipient(upstream, incarnation, position)?
             }
             (OriginMessage::Fetch(chunk @ Chunk { id, .. }), _) if id.incarnation == own_incarnation => {
+                // No download ends without its first chunk.
+                if chunk.offset == 0 {
+                    clients.origin.retained.verify_payload(id);
+                }
                 let Some(payload) = clients.origin.find_ordered_payload(id) else {
                     return Some(OriginMessage::Absent(id));
                 };

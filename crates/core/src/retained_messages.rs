@@ -3,12 +3,14 @@
 //! In a *pass*, the origin asks its upstream page by page which of them still have an item, and frees the others.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 
 use crate::Time;
 use crate::context::Context;
 use crate::descriptor::PayloadId;
+use crate::digest::flip_last_bit;
 use crate::origin_exchange::{NeededPage, OriginMessage};
 use crate::payload::PayloadStore;
 use crate::timeouts::Timeouts;
@@ -24,9 +26,12 @@ struct RetainedMessage {
     origin_seq: u64,
     checksum: u32,
     /// That of the item that has confirmed it: the message itself, or the next item.
-    position: Option<u64>,
+    position: Option<NonZeroU64>,
     /// `None` once it is freed. The end of the pass removes the entry.
     payload: Option<Bytes>,
+    /// The CRC of `payload` alone.
+    payload_checksum: u32,
+    is_corrupt: bool,
     /// Whether `payload` is the allocation of this daemon's [`PayloadStore`].
     is_shared: bool,
 }
@@ -60,8 +65,16 @@ fn get_memory_bytes(payload: &[u8]) -> usize {
 impl RetainedMessages {
     pub fn add_message(&mut self, origin_seq: u64, checksum: u32, payload: Box<[u8]>) {
         self.byte_count += get_memory_bytes(&payload);
-        let payload = Some(payload.into());
-        self.messages.push_back(RetainedMessage { origin_seq, checksum, position: None, payload, is_shared: false });
+        let (payload_checksum, payload) = (crc32fast::hash(&payload), Some(payload.into()));
+        self.messages.push_back(RetainedMessage {
+            origin_seq,
+            checksum,
+            position: None,
+            payload,
+            payload_checksum,
+            is_corrupt: false,
+            is_shared: false,
+        });
     }
 
     pub fn get_unshared_bytes(&self) -> usize {
@@ -83,17 +96,29 @@ impl RetainedMessages {
     #[inline]
     pub fn set_position(&mut self, origin_seq: u64, position: u64) {
         if let Some(index) = self.find_index(origin_seq) {
-            self.messages[index].position = Some(position);
+            self.messages[index].position = NonZeroU64::new(position);
         }
     }
 
     pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
         let message = &self.messages[self.find_index(id.origin_seq)?];
-        message.payload.as_deref().filter(|_| message.checksum == id.checksum)
+        message.payload.as_deref().filter(|_| message.checksum == id.checksum && !message.is_corrupt)
+    }
+
+    /// Makes the copy of `id` count as absent if it has changed since it was added.
+    pub fn verify_payload(&mut self, id: PayloadId) {
+        let Some(message) = self.find_index(id.origin_seq).map(|index| &mut self.messages[index]) else { return };
+        message.is_corrupt =
+            message.payload.as_ref().is_some_and(|payload| crc32fast::hash(payload) != message.payload_checksum);
+    }
+
+    /// For tests: changes every copy.
+    pub fn corrupt_payloads(&mut self) {
+        self.messages.iter_mut().filter_map(|message| message.payload.as_mut()).for_each(flip_last_bit);
     }
 
     fn find_first_position(&self) -> Option<u64> {
-        self.messages.iter().filter_map(|message| message.position).min()
+        self.messages.iter().filter_map(|message| message.position).min().map(NonZeroU64::get)
     }
 
     /// Returns the request for the next page, if it is due.
@@ -124,7 +149,7 @@ impl RetainedMessages {
         let pass = self.pass.as_mut().filter(|pass| pass.start_position == page.start_position)?;
         let needed_seqs = page.list_origin_seqs();
         for message in self.messages.range_mut(pass.index..) {
-            match message.position {
+            match message.position.map(NonZeroU64::get) {
                 Some(position) if position > page.end_position => break,
                 Some(position) if position >= page.start_position => {
                     let RetainedMessage { origin_seq, checksum, payload, is_shared, .. } = message;

@@ -9,9 +9,21 @@ impl Cluster {
     /// Corrupts the replica on `host`. The clients of `host` and of `leaves` may get notices from now on.
     pub fn corrupt_sequencer(&mut self, host: HostIndex, leaves: &[HostIndex], corruption: &Corruption) {
         self.hosts[host].process.as_mut().expect("the host has a process").node.corrupt_sequencer(corruption);
+        self.record_divergence([&[host], leaves].concat());
+    }
+
+    /// Changes the payloads that `hosts` retain. Only the clients of `recipient` may get notices from now on.
+    pub fn corrupt_payloads(&mut self, hosts: &[HostIndex], recipient: Option<HostIndex>) {
+        for &host in hosts {
+            self.hosts[host].process.as_mut().expect("the host has a process").node.corrupt_payloads();
+        }
+        recipient.into_iter().for_each(|host| self.record_divergence(vec![host]));
+    }
+
+    fn record_divergence(&mut self, hosts: Vec<HostIndex>) {
         self.inject_fault(Fault::Noise(Vec::new()));
         let record = self.faults.last_mut().expect("inject_fault has added a record");
-        (record.hosts, record.is_divergence) = ([&[host], leaves].concat(), true);
+        (record.hosts, record.is_divergence) = (hosts, true);
     }
 
     /// Panics if a replica was found to differ although it was not corrupted.

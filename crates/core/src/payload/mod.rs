@@ -320,7 +320,7 @@ impl PayloadSource for PayloadExchange {
     }
 
     fn request_payload(&mut self, payload: &PayloadRef) -> bool {
-        self.store.get_payload(payload.id).is_none() && self.fetcher.request_payload(payload, false)
+        !self.store.has_payload(payload.id) && self.fetcher.request_payload(payload, false)
     }
 
     fn is_lost(&self, id: PayloadId) -> bool {

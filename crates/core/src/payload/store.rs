@@ -1,5 +1,8 @@
 //! The payloads that one replica has. Each stays while an item refers to it, or a later item can.
+//!
+//! A payload that differs from its checksum counts as absent, so a fetch replaces it with another daemon's copy.
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::hint::black_box;
 
@@ -11,6 +14,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadId;
+use crate::digest::flip_last_bit;
 use crate::sequencer::Sequencer;
 
 /// The tables keep this capacity when they are nearly empty.
@@ -18,16 +22,36 @@ const RETAINED_ENTRY_COUNT: usize = 4096;
 /// Recovered payloads take at most `retention_bytes` divided by this.
 const RECOVERED_DIVISOR: usize = 8;
 
+#[derive(Clone, Copy)]
 enum State {
-    /// `recipients` are the replicas that this one has sent the payload, if it is the origin's upstream.
-    Unordered { recipients: Option<Box<DaemonSet>> },
+    Unordered,
     /// `is_duty` is whether the log counts on this replica as a holder.
-    Ordered { is_duty: bool },
+    Ordered {
+        is_duty: bool,
+    },
 }
 
 struct Entry {
     bytes: Bytes,
     state: State,
+    /// While it is unordered: the replicas that this one has sent the payload, if it is the origin's upstream.
+    recipients: Option<Box<DaemonSet>>,
+    /// The CRC of `bytes` when they were stored.
+    checksum: u32,
+    /// Whether the last read has found another CRC.
+    is_corrupt: Cell<bool>,
+}
+
+impl Entry {
+    fn new(bytes: Bytes, state: State) -> Self {
+        Self { checksum: crc32fast::hash(&bytes), bytes, state, recipients: None, is_corrupt: Cell::new(false) }
+    }
+
+    #[inline]
+    fn read_bytes(&self) -> Option<&[u8]> {
+        self.is_corrupt.set(crc32fast::hash(&self.bytes) != self.checksum);
+        (!self.is_corrupt.get()).then_some(&self.bytes)
+    }
 }
 
 #[derive(Default)]
@@ -42,15 +66,26 @@ pub(crate) struct PayloadStore {
     inherited: Vec<(HashMap<PayloadId, Entry>, Time)>,
     /// Payloads from resubmissions, each with the time at which it is freed. This replica cannot tell whether an item
     /// still refers to one, and the replacements of the holders copy it long before that time.
-    recovered: HashMap<PayloadId, (Bytes, Time)>,
+    recovered: HashMap<PayloadId, (Entry, Time)>,
     recovered_bytes: usize,
 }
 
 impl PayloadStore {
     #[inline]
+    fn iterate_copies(&self, id: PayloadId) -> impl Iterator<Item = &Entry> {
+        let tables = std::iter::once(&self.entries).chain(self.inherited.iter().map(|(entries, _)| entries));
+        let recovered = std::iter::once_with(move || self.recovered.get(&id)).flatten().map(|(entry, _)| entry);
+        tables.filter_map(move |entries| entries.get(&id)).chain(recovered)
+    }
+
+    #[inline]
     pub fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
-        let entry = self.entries.get(&id).or_else(|| self.inherited.iter().find_map(|(entries, _)| entries.get(&id)));
-        entry.map(|entry| &entry.bytes[..]).or_else(|| self.recovered.get(&id).map(|(bytes, _)| &bytes[..]))
+        self.iterate_copies(id).find_map(Entry::read_bytes)
+    }
+
+    /// Computes no checksum, so only a copy that an earlier read has rejected counts as absent.
+    pub(super) fn has_payload(&self, id: PayloadId) -> bool {
+        self.iterate_copies(id).any(|entry| !entry.is_corrupt.get())
     }
 
     /// Returns a further reference to the payload's allocation.
@@ -80,54 +115,58 @@ impl PayloadStore {
             let bytes = get_bytes();
             self.unordered.push((id, known_position));
             self.unordered_bytes += bytes.len();
-            Entry { bytes, state: State::Unordered { recipients: None } }
+            Entry::new(bytes, State::Unordered)
         })
     }
 
     /// Stores a payload of one of this upstream's daemons, and returns its `recipients` unless it is ordered.
     pub(super) fn insert_own(&mut self, id: PayloadId, known_position: u64, bytes: &Bytes) -> Option<&mut DaemonSet> {
-        match &mut self.insert_shared(id, known_position, || bytes.clone()).state {
-            State::Unordered { recipients } => Some(recipients.get_or_insert_default()),
-            State::Ordered { .. } => None,
-        }
+        let entry = self.insert_shared(id, known_position, || bytes.clone());
+        matches!(entry.state, State::Unordered).then(|| &mut **entry.recipients.get_or_insert_default())
     }
 
     pub(super) fn insert_ordered(&mut self, id: PayloadId, bytes: &[u8], is_duty: bool) {
-        self.entries.entry(id).or_insert_with(|| Entry {
-            bytes: Bytes::copy_from_slice(bytes),
-            state: State::Ordered { is_duty: false },
-        });
-        self.mark_ordered(id, is_duty);
+        let create_entry = |state| Entry::new(Bytes::copy_from_slice(bytes), state);
+        let entry = self.entries.entry(id).or_insert_with(|| create_entry(State::Ordered { is_duty: false }));
+        if entry.is_corrupt.get() {
+            *entry = create_entry(entry.state);
+        }
+        self.order_entry(id, is_duty);
     }
 
     pub(super) fn insert_recovered(&mut self, context: &Context, id: PayloadId, bytes: Bytes) {
-        if self.get_payload(id).is_none()
+        if !self.has_payload(id)
+            && !self.recovered.contains_key(&id)
             && self.recovered_bytes < context.config.tuning.retention_bytes / RECOVERED_DIVISOR
         {
             self.recovered_bytes += bytes.len();
-            self.recovered.insert(id, (bytes, context.now + context.config.settings.removal_timeout));
+            let entry = Entry::new(bytes, State::Ordered { is_duty: false });
+            self.recovered.insert(id, (entry, context.now + context.config.settings.removal_timeout));
         }
     }
 
     /// Keeps the payload until [`Self::remove_payload`]. Returns its bytes, and its `recipients` at the first call.
     #[inline]
     pub(super) fn mark_ordered(&mut self, id: PayloadId, is_duty: bool) -> Option<(&[u8], Option<Box<DaemonSet>>)> {
+        let (entry, recipients) = self.order_entry(id, is_duty)?;
+        Some((entry.read_bytes()?, recipients))
+    }
+
+    #[inline]
+    fn order_entry(&mut self, id: PayloadId, is_duty: bool) -> Option<(&Entry, Option<Box<DaemonSet>>)> {
         let entry = self.entries.get_mut(&id)?;
         let was_duty = matches!(entry.state, State::Ordered { is_duty: true });
         self.duty_count += usize::from(is_duty && !was_duty);
-        let recipients = match std::mem::replace(&mut entry.state, State::Ordered { is_duty: is_duty || was_duty }) {
-            State::Unordered { recipients } => {
-                self.unordered_bytes -= entry.bytes.len();
-                recipients
-            }
-            State::Ordered { .. } => None,
-        };
-        Some((&entry.bytes, recipients))
+        if let State::Unordered = std::mem::replace(&mut entry.state, State::Ordered { is_duty: is_duty || was_duty }) {
+            self.unordered_bytes -= entry.bytes.len();
+        }
+        let recipients = entry.recipients.take();
+        Some((entry, recipients))
     }
 
     /// Makes this replica a holder of `id`, and returns whether it has the payload.
     pub(super) fn adopt_payload(&mut self, id: PayloadId) -> bool {
-        if self.mark_ordered(id, true).is_some() {
+        if self.order_entry(id, true).is_some_and(|(entry, _)| !entry.is_corrupt.get()) {
             return true;
         }
         let Some(bytes) = self.get_payload(id).map(<[u8]>::to_vec) else { return false };
@@ -165,7 +204,7 @@ impl PayloadStore {
     pub(super) fn sweep_payloads(&mut self, now: Time, sequencer: &Sequencer, is_handing_over: bool) {
         let mut unordered = std::mem::take(&mut self.unordered);
         unordered.retain(|&(id, known_position)| {
-            let is_unordered = matches!(self.entries.get(&id), Some(Entry { state: State::Unordered { .. }, .. }));
+            let is_unordered = matches!(self.entries.get(&id), Some(Entry { state: State::Unordered, .. }));
             let is_kept = is_unordered && sequencer.can_order_payload(id, known_position);
             if is_unordered && !is_kept {
                 self.remove_payload(id);
@@ -175,7 +214,7 @@ impl PayloadStore {
         self.unordered = unordered;
         self.inherited.retain(|&(_, expires_at)| is_handing_over || now < expires_at);
         let expired = self.recovered.extract_if(|_, (_, expires_at)| *expires_at <= now);
-        self.recovered_bytes -= expired.map(|(_, (bytes, _))| bytes.len()).sum::<usize>();
+        self.recovered_bytes -= expired.map(|(_, (entry, _))| entry.bytes.len()).sum::<usize>();
         self.recovered.shrink_to(2 * self.recovered.len());
         if self.entries.capacity() > 8 * self.entries.len() {
             self.entries.shrink_to(RETAINED_ENTRY_COUNT.max(2 * self.entries.len()));
@@ -190,6 +229,11 @@ impl PayloadStore {
         if !former.entries.is_empty() {
             self.inherited.push((former.entries, expires_at));
         }
+    }
+
+    /// For tests: changes every payload of the present term.
+    pub fn corrupt_payloads(&mut self) {
+        self.entries.values_mut().for_each(|entry| flip_last_bit(&mut entry.bytes));
     }
 
     /// Each element frees one payload.

@@ -1,6 +1,7 @@
 //! Clusters with replicas outside the ring, in which the payloads of agreed messages leave the log.
 
 mod backups;
+mod corrupt_payloads;
 mod fetches;
 mod followers;
 mod handover;
