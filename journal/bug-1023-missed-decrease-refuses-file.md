@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [630](bug-630-returning-host-refuses-file.md) accepts the lower value only after an admission, which needed the rest of that file.
 
-**Fix.** A process that has never seen a quorum accepts any value once it has searched for its longest lease. No ring counts it then, and its restart would do the same.
+**Fix.** A process that has never seen a quorum accepts any value once it has searched for its longest lease. No ring counts it then, and its restart would do the same. [1062](bug-1062-paused-host-refuses-file.md) and [1063](bug-1063-searching-host-accepts-decrease.md) have corrected that condition.
 
 **A mistake.** The first version took the search's start from a value that a reload of `hosts` resets to 0, which would have skipped the wait.
 

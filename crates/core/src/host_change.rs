@@ -49,10 +49,6 @@ impl HostChange {
         Self { cluster_hosts: hosts.clone(), is_own_list_newer: false, refuser_digest: None, proposal: None }
     }
 
-    pub fn has_seen_quorum(&self) -> bool {
-        self.proposal.is_some()
-    }
-
     /// Decides whether `hosts` and `previous_hosts` may replace those in `config`.
     pub fn accept_hosts(
         &mut self,
@@ -69,7 +65,7 @@ impl HostChange {
             (self.cluster_hosts, self.is_own_list_newer) = (next_list.clone(), false);
         }
         // `cluster_hosts` is then only this process's first file, and a restart would accept any other.
-        if !self.has_seen_quorum() {
+        if self.proposal.is_none() {
             (self.cluster_hosts, self.is_own_list_newer) = (next_list.clone(), false);
         }
         let check_step = |list: &HostList| {

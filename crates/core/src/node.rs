@@ -360,14 +360,6 @@ impl Node {
     /// Decides whether [`Node::set_settings`] accepts `config`. A refused one can become acceptable when the cluster
     /// has completed a change.
     pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
-        // No ring counts a daemon that has searched for its longest lease, so a restart would accept any value too.
-        let Lifecycle { phase, host_change, clients, .. } = &self.lifecycle;
-        if let Phase::Searching(discovery) = phase
-            && !host_change.has_seen_quorum()
-            && discovery.started_at + self.paused + self.get_lease_limit() < clients.caller_time
-        {
-            return Ok(());
-        }
         self.lifecycle.check_settings(config)
     }
 
@@ -379,6 +371,20 @@ impl Node {
         } else if matches!(self.lifecycle.phase, Phase::Searching(_)) {
             self.lifecycle.admission.request_probes(&mut self.random, &self.config.name, &config.hosts);
         }
+    }
+
+    /// Like [`Node::prepare_reload`], if only the reload's keys or hosts may allow an admission. No ring counts a daemon
+    /// that has searched for its longest lease, so it then accepts any timeouts, as its restart would.
+    pub fn prepare_reload_without_admission(&mut self, config: &Config) {
+        if let Phase::Searching(discovery) = &self.lifecycle.phase
+            && discovery.started_at + self.paused + self.get_lease_limit() < self.lifecycle.clients.caller_time
+            && self.check_settings(config).is_err()
+        {
+            let admission = &mut self.lifecycle.admission;
+            let proposal = std::mem::replace(&mut admission.applicant.proposal, SettingsProposal::from_config(config));
+            admission.withdrawn_proposal.get_or_insert(proposal);
+        }
+        self.prepare_reload(config);
     }
 
     /// Undoes the effect of [`Node::prepare_reload`].

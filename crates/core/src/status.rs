@@ -87,7 +87,7 @@ pub struct Status {
     /// Whether some active daemon proposes other timeouts than the cluster's.
     #[serde(default)]
     pub has_other_proposal: bool,
-    /// An estimate of the time until this daemon, after its admission, and the hosts that a new list has added count for quorum.
+    /// An estimate of the time until the last admitted daemon, and the hosts that a new list has added, count for quorum.
     pub voter_wait_ms: u64,
     pub daemons: Vec<DaemonStatus>,
     /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.

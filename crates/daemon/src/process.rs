@@ -172,9 +172,9 @@ impl RemoteDaemon {
         while started_at.elapsed() < MAX_CATCH_UP_WAIT
             && let Ok((config, _)) = &reload
         {
-            let node_config = config.node.clone();
+            let config = config.clone();
             let (is_acceptable, state) = (self.controller)
-                .run_command(move |event_loop| (event_loop.prepare_reload(&node_config), event_loop.get_state()))?;
+                .run_command(move |event_loop| (event_loop.prepare_reload(&config), event_loop.get_state()))?;
             if is_acceptable || (state == State::Active && started_at.elapsed() >= MIN_CATCH_UP_WAIT) {
                 break;
             }

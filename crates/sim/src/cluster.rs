@@ -259,6 +259,13 @@ impl Cluster {
         process.iter_mut().for_each(|process| process.node.prepare_reload(config));
     }
 
+    /// Likewise, for a file that also has other keys or hosts.
+    pub fn prepare_reload_without_admission(&mut self, host: HostIndex) {
+        self.schedule_wakeup(host, self.now);
+        let HostState { config, process, .. } = &mut self.hosts[host];
+        process.iter_mut().for_each(|process| process.node.prepare_reload_without_admission(config));
+    }
+
     /// Like [`Self::change_hosts`], with any names and addresses.
     pub fn reload_hosts(&mut self, host: HostIndex, hosts: Vec<Host>) -> Result<(), HostChangeError> {
         self.schedule_wakeup(host, self.now);

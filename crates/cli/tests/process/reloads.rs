@@ -98,6 +98,19 @@ fn daemon_that_returns_with_a_higher_timeout_accepts_the_current_file() {
     cluster.run_command(2, &["reload"], b"");
 }
 
+#[test]
+fn searching_daemon_accepts_a_lower_timeout_only_with_a_change_that_its_admission_needs() {
+    let mut cluster = TestCluster::start(2, &["suspicion_timeout_ms=150", "removal_timeout_ms=3000"]);
+    cluster.send_signal(1, nix::sys::signal::Signal::SIGKILL).unwrap();
+    cluster.wait_for_status(0, "the end of the generation", |report| report.status.generation.is_none());
+    cluster.edit_config(0, |config| config.suspicion_timeout_ms = 100);
+    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["previous_suspicion_timeout_ms"]);
+
+    ordercast_daemon::create_key_file(&cluster.directory.path().join("next.key")).unwrap();
+    cluster.edit_config(0, |config| config.key_file = Some("next.key".into()));
+    cluster.run_command(0, &["reload"], b"");
+}
+
 /// The old addresses remain, so no daemon moves.
 fn start_renumbered_cluster() -> TestCluster {
     let cluster = TestCluster::start(3, &[]);

@@ -62,7 +62,7 @@ pub(crate) struct Delivery {
     pub quorum: Option<QuorumState>,
     /// The list that the generation uses for quorum. It is this daemon's own until an item states another.
     pub hosts: HostList,
-    /// When the generation last adopted a list with a further host.
+    /// When the generation last admitted a daemon, or adopted a list with a further host.
     pub host_added_at: Option<Time>,
     /// Until then no record is submitted, so the clients are not yet bound to this generation.
     pub has_seen_quorum: bool,
@@ -260,7 +260,14 @@ impl Delivery {
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
             MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame, true),
-            VIEW_FRAME => return self.groups.deliver_view(context.output, clients, frame),
+            VIEW_FRAME => {
+                let daemon_count = self.groups.count_daemons();
+                let result = self.groups.deliver_view(context.output, clients, frame);
+                if self.groups.count_daemons() > daemon_count {
+                    self.host_added_at = Some(context.now);
+                }
+                return result;
+            }
             SAFE_RELEASE_ITEM | CLAIM_RELEASE_ITEM => {
                 self.safe_payloads.build_message(reader.read_u64()?, position, &mut self.frame_buffer)?;
                 let confirms_request = item_type == SAFE_RELEASE_ITEM;

@@ -153,10 +153,17 @@ impl EventLoop {
     }
 
     /// Returns whether the cluster's present state allows `config`. If not, [`Self::apply_reload`] must follow the last call.
-    pub fn prepare_reload(&mut self, config: &ordercast_core::Config) -> bool {
-        let is_acceptable = self.check_reload(config).is_ok();
+    pub fn prepare_reload(&mut self, config: &Config) -> bool {
+        let is_acceptable = self.check_reload(&config.node).is_ok();
         if !is_acceptable {
-            self.node.prepare_reload(config);
+            let [own_identity, next_identity] = [&self.config, config].map(|config| {
+                let names = std::collections::BTreeSet::from_iter(config.node.hosts.iter().map(|host| &host.name));
+                (names, config.list_key_fingerprints())
+            });
+            match own_identity == next_identity {
+                true => self.node.prepare_reload(&config.node),
+                false => self.node.prepare_reload_without_admission(&config.node),
+            }
             self.node_deadline = Time(0);
         }
         is_acceptable

@@ -446,6 +446,24 @@ fn daemon_that_has_never_seen_a_quorum_accepts_a_lower_timeout_after_one_lease()
     let lower_timeout = |config: &mut Config| config.settings.suspicion_timeout = 100 * MILLISECOND;
     simulation.run_for(simulation.cluster.get_node(0).unwrap().get_lease_limit() - 100 * MILLISECOND);
     assert!(simulation.cluster.reload_settings(0, lower_timeout).is_err());
+    simulation.cluster.prepare_reload_without_admission(0);
+    assert!(simulation.cluster.reload_settings(0, lower_timeout).is_err(), "a lease can remain");
     simulation.run_for(SECOND);
+    simulation.cluster.prepare_reload_without_admission(0);
     assert_eq!(simulation.cluster.reload_settings(0, lower_timeout), Ok(()));
+}
+
+#[test]
+fn voter_wait_covers_an_added_host_that_starts_after_the_adoption() {
+    let mut simulation = form_partial_cluster(build_parameters(6), 5);
+    simulation.cluster.inject_fault(Fault::Crash(vec![4]));
+    [0, 1, 2, 3, 5].into_iter().for_each(|host| simulation.cluster.set_host_list(host, &list_hosts(0..6)));
+    wait_for_adoption(&mut simulation, &[0], 6);
+    simulation.run_for(5 * SECOND);
+    simulation.cluster.start_daemon(5);
+    wait_for_adoption(&mut simulation, &[5], 6);
+    simulation.run_for(10 * MILLISECOND);
+    let [own_wait_ms, other_wait_ms] = [5, 0].map(|host| simulation.cluster.get_status(host).voter_wait_ms);
+    // Each estimate is that of the last poll, which is up to one heartbeat interval old.
+    assert!(own_wait_ms > 1000 && other_wait_ms + 50 >= own_wait_ms, "d0 waits {other_wait_ms} of {own_wait_ms} ms");
 }
