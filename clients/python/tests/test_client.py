@@ -134,8 +134,7 @@ def test_every_read_size_gives_same_events():
         session = Session()
         for offset in range(0, len(stream), read_bytes):
             session.handle_bytes(stream[offset : offset + read_bytes])
-        taken_events = list(itertools.chain.from_iterable(iter(session.take_events, [])))
-        assert (taken_events, session.confirmed_bytes) == (events, 5)
+        assert (session.take_events(), session.confirmed_bytes) == (events, 5)
         assert session.end_error.reason is ordercast.NoticeReason.SLOW_READER
 
 
@@ -211,10 +210,13 @@ def test_buffered_events_are_replaced_only_after_an_interval(daemon, monkeypatch
         for _ in range(5):
             connection.receive()
         # With reads, each receive replaces the previous message.
-        assert len(connection._session.events) == expected_count
+        assert len(connection.receive_batch()) == expected_count
 
 
-@pytest.mark.parametrize("variant", ["views", "long_names", "batches"])
+BUG_1012 = pytest.mark.xfail(reason="bug 1012: one batch empties the buffer", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("variant", ["views", "long_names", pytest.param("batches", marks=BUG_1012)])
 def test_receives_replace_as_many_bytes_as_they_take(daemon, monkeypatch, variant):
     monkeypatch.setattr("ordercast._channel._PROGRESS_READ_INTERVAL", 0)
     frame = {

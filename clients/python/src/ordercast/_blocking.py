@@ -53,7 +53,7 @@ class Connection(Channel, BlockingMixin[Event]):
         return self._scheduler.run_operation(self._receive_events(self._session.take_event, timeout))
 
     def receive_batch(self, timeout: float | None = None) -> list[Event]:
-        """Like `receive`, but returns the events of one read of up to 64 KiB: at least one."""
+        """Like `receive`, but returns all decoded events: at least one."""
         self._socket.require_owner()
         return self._scheduler.run_operation(self._receive_events(self._session.take_events, timeout))
 

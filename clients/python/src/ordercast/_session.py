@@ -110,17 +110,10 @@ class Session:
         return event
 
     def take_events(self) -> list[Event]:
-        """Takes those of the oldest input only, because the daemon sees no progress until the next call."""
         if self._taken_denial_count < self._decoded_denial_count:
             return [self.take_event()]
-        if self.count_buffered_bytes() and len(self._batches) > 1:
-            end_count, input_bytes = self._batches[0]
-            event_count = len(self.events) - (self._decoded_count - end_count)
-            events = cast("list[Event]", [self.events.popleft() for _ in range(event_count)])
-            self.taken_bytes += input_bytes
-        else:
-            events = cast("list[Event]", list(self.events))
-            self.events.clear()
+        events = cast("list[Event]", list(self.events))
+        self.events.clear()
         for view in [event for event in events if type(event) is View]:
             self._apply_view(view)
         return events
