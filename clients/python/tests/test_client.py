@@ -210,7 +210,7 @@ def test_buffered_events_are_replaced_only_after_an_interval(daemon, monkeypatch
         for _ in range(5):
             connection.receive()
         # With reads, each receive replaces the previous message.
-        assert len(connection.receive_batch()) == expected_count
+        assert len(connection._session.events) == expected_count
 
 
 BUG_1012 = pytest.mark.xfail(reason="bug 1012: one batch empties the buffer", raises=AssertionError, strict=True)
