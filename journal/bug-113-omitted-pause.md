@@ -1,4 +1,4 @@
-# 113: a replaced generation confirms sends after a pause that both clocks omit (open)
+# 113: a replaced generation confirms sends after a pause that both clocks omit (partly open)
 
 **Found by** reading, and shown by an independent test of the known bugs (a model), with the script `omitted_pause`.
 
@@ -8,20 +8,48 @@
 
 **Why no local fix exists.** If no clock advances and no datagram arrives, the members' state equals that of a run without the pause, in which they must confirm. Only a round trip to a majority that begins after the request tells the two runs apart: see [the lease](quorum-lease.md#a-pause-that-the-clock-omits).
 
-**The part that is closed.** A safe message makes that round trip, because its release needs a quorum and the acknowledgement of every active daemon. A `flush` after a safe send therefore never succeeds in a replaced generation. This needed no change.
-
 **Periodic lease rounds are too slow for a confirmation.** They are 50 ms apart and two overlap, so by calculation each `flush` would take over 100 ms.
 
-## An attempt with rounds on demand
-
-It was built on 0c3b30b, worked, and was not kept. The old side still delivers the message with it.
+## Fix: rounds on demand
 
 - After an entry with a client's request, the sequencer emits one item to every daemon, unless a round is running. The round ends when a quorum has acknowledged that item, and a second item tells the origins.
 - An origin frees its send buffer and its windows at the position, as before. Only the confirmation waits. A client's own window waits too, because the client protocol has one counter for both.
-- No round is needed if `commit_copies` members are a majority of the hosts, as with up to 9 hosts by default.
+- No round is needed if the members that can commit are always a majority of the hosts, as with up to 9 hosts by default.
 - An upstream reports a round's acknowledgements at once, but for only one round in 12.5 µs per host.
+- A stopping daemon is drained only after its rounds. Without a quorum no round ends, so a client can get a notice for a request that was delivered.
 
-The script `omitted_pause` held in 3 of 3 runs. In the simulator, with a one-way delay of 50 µs and messages of 200 to 600 bytes to small groups, over one second:
+A second reading (a model) found two gaps in the first version:
+
+| Gap | Correction |
+| --- | --- |
+| With 9 hosts and a ring of 7, no round ran, because 5 members commit. But 4 commit too, by a reformation | The exemption counts the smaller of `commit_copies` and a majority of the ring |
+| Every daemon that was suspended for a missing payload counted without an acknowledgement, so one of them could complete a minority | They count only if the active daemons are no quorum |
+
+## What remains
+
+- The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery.
+- If the pause begins while the quorum depends on daemons that wait for a payload, the old side confirms too, also safe messages. Those daemons cannot get the round's item, and without them a `flush` waited 5.7 s for paused holders. An acknowledgement outside the stream would close this, and was not built.
+
+The `stateright` model has no generations, so it does not cover rounds.
+
+## Failures that the rounds caused in the simulation suite
+
+A first attempt on 0c3b30b was dropped because of the late leaf.
+
+| Failure | Handling |
+| --- | --- |
+| A `flush` waited 5.7 s while most daemons lacked a payload | See above. A `flush` still waits 0.5 s for their suspension |
+| A learner with a slow CPU never caught up, probably because of the rounds' further entries | No round is urgent during a transfer |
+| The tests of the lease observe confirmations, and would have passed without a lease | The simulator also observes positions. Its `get_unconfirmed_count` omits the requests that wait only for a round |
+| A sender with a window of 2 MB reached 36.7 MB/s on a path of 16 ms, where its test requires 40 | Not fixed. The test counts positions, so it does not show this cost |
+| A member with 50% loss suspended its healthy leaf. Of 40 other seeds, that happened with 0, and with 1 without rounds | An upstream's own lateness counts for 150 ms longer |
+| A slow leader needed two reformations for its replacement, with 1 of 16 seeds | The wait for the learner includes one rotation |
+| `leaf_with_a_full_link_is_suspended_once`: the backlog after the suspension drained in 227 ms, where 200 are allowed | An older weakness: [bug 1055](bug-1055-late-leaf-throttles-senders.md) |
+| `hosts_found_a_cluster_if_every_path_loses_large_datagrams`: all were active, but the third host did not join the ring in time | The test required by accident that a transfer has at most 1,322 bytes. With the rounds' state and items it had about 1,345. Fixed-width integers in the snapshot saved too little. The test now requires active hosts, and `hosts_complete_their_ring_if_every_path_loses_full_jumbo_datagrams` has the former assertion and limit |
+
+## Cost
+
+In the simulator, for the first attempt, with a one-way delay of 50 µs and messages of 200 to 600 bytes to small groups, over one second:
 
 | Hosts | Other sends per second | Median `flush` in ms, before and after | Datagrams above an idle cluster's, in thousands, before and after | The same without the limit on rounds |
 | --- | --- | --- | --- | --- |
@@ -33,20 +61,19 @@ The script `omitted_pause` held in 3 of 3 runs. In the simulator, with a one-way
 | 400 | 20,000 | 1.1, 8.45 | 1,569, 1,708 | 2,484 |
 | 400 | 20,000, of which 2% are safe | 1.1, 3.05 | 2,004, 2,399 | 2,888 |
 
-`workloads/torvane.toml` was not run with it, so whether that load fits is unknown.
+b5949a3 and the first version ran alternately three times on an idle EPYC VM with 32 vCPUs: `ordercast bench workloads/torvane.toml --set duration_s=15 --daemon-set suspicion_timeout_ms=2000`. No send was refused.
+That version lacked the rule for transfers, the two corrections and the fix of bug 1055. The runs vary more than the builds do.
 
-| Failure in the simulation suite | Handling |
-| --- | --- |
-| A `flush` waited 5.7 s while most daemons lacked a payload | Those daemons count without an acknowledgement, as for a safe message. A `flush` still waits 0.5 s for their suspension |
-| A learner with a slow CPU never caught up, probably because of the rounds' further entries | One round in 10 ms during a transfer |
-| The tests of the lease observe confirmations, and would have passed without a lease | The simulator also observes positions |
-| A sender with a window of 2 MB reached 36.7 MB/s on a path of 16 ms, where its test requires 40 | Not fixed. The test then counted positions |
-| A member with 50% loss suspended its healthy leaf. Of 40 other seeds, that happened with 0, and with 1 without rounds | An upstream's own lateness counts for 150 ms longer |
-| A slow leader needed two reformations for its replacement, with 1 of 16 seeds | The wait for the learner includes one rotation |
-| `late_leaves::leaf_with_a_full_link_is_suspended_once`: the backlog after the suspension drained later, and a message waited 53 ms instead of under 30 | Not fixed. It was the only failure of the last run, and the reason to drop the change |
+| Figure | Before | After |
+| --- | --- | --- |
+| Agreed p99 in ms | 19.3, 55.8, 26.6 | 23.0, 30.0, 18.1 |
+| The same with `--replica-count 75 --set message_rate=60000` | 71.7, 139.3, 72.2 | 294.9, 75.3, 65.5 |
+| Steal time in core seconds | 22, 166, 12 | 95, 42, 5 |
 
 ## Checks
 
-**Tests.** `omitted_pauses::safe_message_after_a_pause_that_every_clock_omits_is_not_ordered`, and the expected failure `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered`.
+**Tests.** In `omitted_pauses`: `request_after_a_pause_that_every_clock_omits_is_not_confirmed`, `confirmation_does_not_wait_for_a_paused_minority` and `safe_message_after_a_pause_that_every_clock_omits_is_not_ordered`. In `payload_loss`: `waiting_minority_does_not_count_for_a_confirmation`.
 
-**Script runs.** On 693cd65 it held in 1 of 3. In the other two, the resumed daemons confirmed 1 of 5 sends.
+**Expected failures.** `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered` and `waiting_majority_does_not_count_for_a_confirmation`.
+
+**Script runs.** On 693cd65 it held in 1 of 3. In the other two, the resumed daemons confirmed 1 of 5 sends. With the rounds it held in 3 of 3.

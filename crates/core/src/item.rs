@@ -43,6 +43,8 @@ pub(crate) struct QuorumState {
     pub hosts_digest: u64,
     /// Whether the quorum also needs a majority of the founder's `previous_hosts`.
     pub is_joint: bool,
+    /// Whether a minority of the hosts can commit. A request is then confirmed only by a [`ClusterItem::RoundEnd`].
+    pub needs_confirmation_round: bool,
     /// The active daemons by host list. Empty if they all have the cluster's list.
     pub host_list_users: Vec<HostListUsers>,
 }
@@ -135,6 +137,10 @@ pub(crate) enum ClusterItem {
     /// After the loss of a replica that has served the daemon: the wrapping sum of [`compute_item_checksum`] over the
     /// daemon's earlier items.
     PositionSum(u64),
+    /// Only causes an acknowledgement. See `sequencer/confirmation_rounds.rs`.
+    RoundStart,
+    /// A quorum has acknowledged the `RoundStart` at this position. Only to the origins of the requests before that.
+    RoundEnd(u64),
     Departure(crate::sequencer::DepartureUpdate),
     /// A rival's lease message for one candidate alone. `body` is that of its message frame, after the position.
     LongerLease {

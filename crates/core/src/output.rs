@@ -57,7 +57,11 @@ pub trait Output {
         CopyBacklog::Low
     }
 
-    /// Reports that the client's oldest unordered request has a position. `cost_bytes` is its `get_cost_bytes`.
+    /// Reports that the client's oldest unordered request has a position. `is_safe` is true for a safe message.
+    fn record_request_position(&mut self, _client: ClientKey, _is_safe: bool) {}
+
+    /// Confirms the client's oldest unconfirmed request, so that a `flush` may return. It has a position, and a quorum has
+    /// been in this generation since its submission. `cost_bytes` is its `get_cost_bytes`.
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize);
 
     /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.

@@ -24,8 +24,10 @@ pub(crate) struct Connection {
     pub host: HostIndex,
     pub is_open: bool,
     pub direct_address: String,
-    /// The cost and submission time of each request without a position.
+    /// The cost and submission time of each request without a confirmation.
     pub unconfirmed: VecDeque<(usize, Time)>,
+    /// For each of those that has a position, whether it is a safe message.
+    pub ordered: VecDeque<bool>,
     /// Set to exceed the receive limit at the next frame.
     pub is_at_limit: bool,
     pub is_slow_reader: bool,
@@ -60,7 +62,9 @@ pub(crate) struct Clients {
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
     generations: Vec<u64>,
-    ordering_intervals: OrderingIntervals,
+    /// By the positions of requests, which the lease protects. `None` with [`Parameters::allows_lease_violation`].
+    ordering_intervals: Option<OrderingIntervals>,
+    confirmation_intervals: OrderingIntervals,
     rng: Rng,
     trace_level: TraceLevel,
 }
@@ -76,7 +80,8 @@ impl Clients {
             send_delay_reports: BTreeMap::new(),
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
-            ordering_intervals: OrderingIntervals::default(),
+            ordering_intervals: (!parameters.allows_lease_violation).then(OrderingIntervals::default),
+            confirmation_intervals: OrderingIntervals::default(),
             rng,
             trace_level: parameters.trace_level,
         }
@@ -112,6 +117,7 @@ impl Clients {
             is_open: true,
             direct_address: member.format_direct_address(),
             unconfirmed: VecDeque::new(),
+            ordered: VecDeque::new(),
             is_at_limit: false,
             is_slow_reader,
             last_sender_id: None,
@@ -223,12 +229,23 @@ impl Clients {
         self.end_connection(now, index, End::Notice(reason));
     }
 
+    pub fn record_request_position(&mut self, now: Time, host: HostIndex, key: ClientKey, is_safe: bool) {
+        let index = self.get_index(host, key);
+        let Connection { unconfirmed, ordered, .. } = &mut self.connections[index];
+        let &(_, submitted_at) = unconfirmed.get(ordered.len()).expect("a position has an unordered request");
+        ordered.push_back(is_safe);
+        if let Some(intervals) = &mut self.ordering_intervals {
+            intervals.record_request(self.generations[host], submitted_at, now);
+        }
+    }
+
     pub fn confirm_request(&mut self, now: Time, host: HostIndex, key: ClientKey, cost_bytes: usize) {
         let index = self.get_index(host, key);
         let request = self.connections[index].unconfirmed.pop_front();
         let (expected_bytes, submitted_at) = request.expect("a confirmation has an unconfirmed request");
         assert_eq!(cost_bytes, expected_bytes, "d{host} confirmed the requests of c{index} out of order");
-        self.ordering_intervals.record_request(self.generations[host], submitted_at, now);
+        self.connections[index].ordered.pop_front().expect("a confirmed request has a position");
+        self.confirmation_intervals.record_request(self.generations[host], submitted_at, now);
     }
 
     pub fn receive_frame(&mut self, now: Time, host: HostIndex, key: ClientKey, frame: &[u8]) {

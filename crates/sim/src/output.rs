@@ -67,6 +67,10 @@ impl Output for HostOutput<'_> {
         self.copy_backlog
     }
 
+    fn record_request_position(&mut self, client: ClientKey, is_safe: bool) {
+        self.clients.record_request_position(self.now, self.host, client, is_safe);
+    }
+
     fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize) {
         self.clients.confirm_request(self.now, self.host, client, cost_bytes);
     }

@@ -40,6 +40,8 @@ pub struct Parameters {
     pub defers_input: bool,
     /// Whether a daemon may reject input, as it must if a restored process completes a message of its lost past.
     pub allows_malformed_input: bool,
+    /// Whether a replaced generation may order requests, as after a pause that every clock omits. It must confirm none.
+    pub allows_lease_violation: bool,
     pub trace_level: TraceLevel,
 }
 
@@ -59,6 +61,7 @@ impl Parameters {
             read_budget: 64,
             defers_input: true,
             allows_malformed_input: false,
+            allows_lease_violation: false,
             trace_level: TraceLevel::Off,
         }
     }

@@ -76,7 +76,8 @@ impl Cluster {
             self.call_node(host, |clients, now, node| clients.send_message(now, sender, node, service, groups, bytes));
         if let Some(node) = self.get_node(host).filter(|_| !is_accepted) {
             let connections = self.clients.list_open_connections(host).into_iter();
-            let requests = connections.flat_map(|index| &self.clients.connections[index].unconfirmed);
+            let connections = connections.map(|index| &self.clients.connections[index]);
+            let requests = connections.flat_map(|connection| connection.unconfirmed.range(connection.ordered.len()..));
             check_refusal(
                 node,
                 &self.hosts[host].config,
@@ -108,8 +109,15 @@ impl Cluster {
         self.get_node(self.get_connection_host(connection)).is_some_and(|node| !node.is_send_buffer_full())
     }
 
-    /// Returns how many of the connection's requests have no position yet.
+    /// Returns how many of the connection's requests have no position yet, or are or follow an unconfirmed safe message.
+    /// It omits those that wait only for a confirmation round, so that tests observe the lease and the intake themselves.
     pub fn get_unconfirmed_count(&self, connection: ConnectionIndex) -> usize {
-        self.clients.connections[connection].unconfirmed.len()
+        let connection = &self.clients.connections[connection];
+        connection.unconfirmed.len() - connection.ordered.iter().take_while(|&&is_safe| !is_safe).count()
+    }
+
+    /// Whether a `flush` of the connection would return.
+    pub fn is_flushed(&self, connection: ConnectionIndex) -> bool {
+        self.clients.connections[connection].unconfirmed.is_empty()
     }
 }

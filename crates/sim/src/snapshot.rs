@@ -26,7 +26,7 @@ impl Simulation {
         let process = copy.cluster.hosts[host].process.take().expect("the host has a process");
         let connections = cluster.clients.list_open_connections(host);
         for &index in &connections {
-            assert_eq!(cluster.get_unconfirmed_count(index), 0, "c{index} has an unconfirmed request");
+            assert!(cluster.is_flushed(index), "c{index} has an unconfirmed request");
             cluster.clients.connections[index].is_unrecorded = true;
         }
         let taken_at = cluster.now;
@@ -77,6 +77,7 @@ impl Simulation {
             let connection = &mut cluster.clients.connections[index];
             connection.is_unrecorded = false;
             connection.unconfirmed.clear();
+            connection.ordered.clear();
         }
         cluster.schedule_wakeup(host, cluster.now);
     }

@@ -307,6 +307,7 @@ impl Delivery {
                     context.output.report_event(Event::HostListChange { host_count: quorum.host_count });
                 }
                 self.has_seen_quorum |= quorum.has_quorum && self.ring.is_some() && self.founding_deadline.is_none();
+                clients.needs_confirmation_round = quorum.needs_confirmation_round;
                 self.quorum = Some(quorum);
             }
             ClusterItem::Settings(state) => self.settings.handle_state(context, state),
@@ -351,8 +352,9 @@ impl Delivery {
                 self.followers = followers;
             }
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
-            ClusterItem::PositionSum(_) => {}
             ClusterItem::SendDelay { daemon, is_delayed } => context.output.report_send_delay(&daemon, is_delayed),
+            ClusterItem::PositionSum(_) | ClusterItem::RoundStart => {}
+            ClusterItem::RoundEnd(position) => clients.end_confirmation_round(context.output, position),
             ClusterItem::Departure(DepartureUpdate::Incomplete(ids)) => clients.begin_departures(&ids),
             ClusterItem::Departure(DepartureUpdate::Complete(ids)) => clients.end_departures(&ids),
             ClusterItem::Departure(DepartureUpdate::Predecessor { is_departing }) => {

@@ -24,8 +24,10 @@ use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
 use crate::timeouts::Timeouts;
 
-/// Acknowledgements that no safe message waits for only free memory, so they are sent this rarely.
+/// Acknowledgements that no safe message or confirmation waits for only free memory, so they are sent this rarely.
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
+/// A confirmation round costs two datagrams for each host, so rounds are urgent only once in this time for each.
+const ROUND_INTERVAL_PER_HOST: Duration = Duration::from_nanos(12_500);
 /// As many as fit one record.
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 
@@ -44,11 +46,17 @@ pub(crate) struct LeafFailureDetector {
     /// Whether the archive has three quarters of that limit.
     is_near_limit: bool,
     ack_at: Time,
+    /// The position of the running confirmation round, once its acknowledgements are urgent.
+    urgent_round_position: Option<u64>,
+    /// The earliest time at which those of the next round are.
+    urgent_round_at: Time,
     visited_at: Time,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
     link_busy_until: Time,
     /// Until when a lag of many daemons explains that of one.
     many_lagging_until: Time,
+    /// Likewise this upstream's own lateness. A lossy link passes a few rounds of pings by chance.
+    link_late_until: Time,
 }
 
 fn is_admission(record: &ControlRecord) -> bool {
@@ -74,9 +82,12 @@ impl LeafFailureDetector {
             was_over_limit: false,
             is_near_limit: false,
             ack_at: now,
+            urgent_round_position: None,
+            urgent_round_at: now,
             visited_at: now,
             link_busy_until: now,
             many_lagging_until: now,
+            link_late_until: now,
         }
     }
 
@@ -149,14 +160,30 @@ impl LeafFailureDetector {
             && (count_due_admissions(sequencer, streams) > 0 || !self.requests.iter().all(is_admission))
     }
 
-    /// Whether a safe message waits for an acknowledgement that this member has.
+    /// Whether a safe message or a confirmation round waits for an acknowledgement that this member has.
     pub fn has_urgent_acks(&self, sequencer: &Sequencer, streams: &Streams) -> bool {
-        let Some(awaited) = sequencer.safe.get_urgent_positions() else { return false };
-        streams.as_slice().iter().any(|stream| {
-            stream.reported_position < *awaited.end()
-                && stream.acked_position >= (stream.reported_position + 1).max(*awaited.start())
-                && is_reportable(stream, sequencer)
+        let round = self.urgent_round_position.map(|position| position..=position);
+        sequencer.safe.get_urgent_positions().into_iter().chain(round).any(|awaited| {
+            streams.as_slice().iter().any(|stream| {
+                stream.reported_position < *awaited.end()
+                    && stream.acked_position >= (stream.reported_position + 1).max(*awaited.start())
+                    && is_reportable(stream, sequencer)
+            })
         })
+    }
+
+    fn poll_confirmation_round(&mut self, context: &mut Context, sequencer: &Sequencer, has_learners: bool) {
+        // A slow learner would not catch up with the further entries.
+        let position = sequencer.confirmation_rounds.get_awaited_position().filter(|_| !has_learners);
+        if position != self.urgent_round_position {
+            let interval = ROUND_INTERVAL_PER_HOST * sequencer.hosts.len() as u32;
+            self.urgent_round_position =
+                position.filter(|_| context.check_interval(&mut self.urgent_round_at, interval));
+            // A follower has already looked for acknowledgements in this poll.
+            if self.urgent_round_position.is_some() {
+                context.wake_now();
+            }
+        }
     }
 
     /// Sends heartbeats, tracks the progress of suspended daemons, and enforces the retention limit.
@@ -170,6 +197,7 @@ impl LeafFailureDetector {
     ) {
         let now = context.now;
         let ReplicatedState { sequencer, store, .. } = replicated;
+        self.poll_confirmation_round(context, sequencer, conditions.has_learners);
         let is_needed =
             streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
         if !is_needed {
@@ -312,9 +340,12 @@ impl LeafFailureDetector {
         if load.are_many_lagging() {
             self.many_lagging_until = now + context.get_duration(Timeouts::CLUSTER_LAG_LIFETIME);
         }
+        if conditions.is_link_late {
+            self.link_late_until = now + context.get_duration(Timeouts::RECENT_PING_PERIOD);
+        }
         let congestion = Congestion {
             is_link_busy: self.is_link_busy(context),
-            is_cause_shared: now < self.many_lagging_until || conditions.is_link_late,
+            is_cause_shared: now < self.many_lagging_until.max(self.link_late_until),
         };
         let cluster_total = (Duration::from_micros(load.total_peak_delay_us.into()), load.daemon_count.into());
         let mut requests = ChangeRequests::default();
@@ -380,8 +411,10 @@ impl LeafFailureDetector {
         active.fold(Load { is_backlog_full, ..Load::default() }, |load, stream| {
             let (lag, normal_lag) = (stream.get_lag(now), get_normal_lag(context, stream));
             // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
+            // Nor must a late one, because the others' requests would pile up and delay them after its suspension too.
             let is_progressing = now - stream.progress_at < context.get_duration(Timeouts::NORMAL_LAG);
             let is_backlog_full = is_progressing
+                && !stream.is_suspension_expected
                 && (lag > context.get_duration(Timeouts::MAX_BACKLOG_LAG) + normal_lag || stream.is_window_full());
             let total_peak_delay_us =
                 stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY)).as_micros() as u32;

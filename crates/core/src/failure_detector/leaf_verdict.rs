@@ -75,6 +75,8 @@ pub(super) fn assess_active_leaf(
 ) -> LeafVerdict {
     let now = context.now;
     let late_time = update_late_period(context, stream, late_threshold);
+    stream.is_suspension_expected = late_time > context.get_duration(Timeouts::LATE_PERIOD) / 3
+        && is_suspension_useful(sequencer, stream, congestion);
     let silence = measure_silence(context, stream, congestion.is_link_busy);
     let daemon = sequencer.get_daemon(stream.attachment.slot);
     let silence_limit = conditions
@@ -158,7 +160,7 @@ pub(super) fn assess_suspended_daemon(
         MAX_BACKOFF_FAILURE_COUNT if daemon.was_late => late_threshold * 3 / 4,
         _ => late_threshold.max(context.get_duration(Timeouts::NORMAL_LAG)),
     };
-    stream.late_period = None;
+    (stream.late_period, stream.is_suspension_expected) = (None, false);
     measure_silence(context, stream, true);
     let is_late = check_lateness(context, stream, threshold);
     let max_silence =

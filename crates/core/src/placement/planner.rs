@@ -247,8 +247,10 @@ impl Planner {
         }
         let sequencer = &upstream.replicated.sequencer;
         let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
-        // One reformation then replaces the slow member, unless the transfer takes long.
-        let is_waiting = |since| context.now - since < context.get_duration(Timeouts::REPLACEMENT_WAIT);
+        // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
+        // checkpoint that follows it, by about one rotation.
+        let max_wait = context.get_duration(Timeouts::REPLACEMENT_WAIT) + circulation.get_rotation_time();
+        let is_waiting = |since| context.now - since < max_wait;
         let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
         let is_waiting_for_check =
             is_checking && is_committing && !is_stop_overdue && self.slow_since.is_none_or(is_waiting);

@@ -182,6 +182,7 @@ impl Replica {
         };
         let mut sequencer = Sequencer::new(generation, counter, hosts);
         sequencer.settings = GenerationSettings::new(identity.proposal.target);
+        sequencer.confirmation_rounds.commit_copies = context.config.settings.commit_copies;
         sequencer.set_previous_hosts(&context.config.previous_hosts);
         sequencer.apply_control(ControlRecord::Admit(identity));
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);

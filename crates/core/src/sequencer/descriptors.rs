@@ -49,6 +49,7 @@ impl Sequencer {
     #[inline]
     pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
         let destinations = self.route_message(Route::from_names(connection_id, names));
+        self.confirmation_rounds.record_request(origin);
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
         if !destinations.is_empty() {

@@ -4,6 +4,7 @@
 //! iterates over a hash map where the order matters.
 
 mod claims;
+mod confirmation_rounds;
 mod continuity;
 mod corruption;
 mod daemons;
@@ -53,6 +54,7 @@ use crate::routing::{Route, split_member};
 use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
 pub use claims::TokenTable;
+use confirmation_rounds::ConfirmationRounds;
 use continuity::Continuity;
 pub use corruption::Corruption;
 use daemons::Removal;
@@ -166,6 +168,7 @@ pub(crate) struct Sequencer {
     export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
+    pub confirmation_rounds: ConfirmationRounds,
     pub stops: Stops,
     /// The caller adds each item that it takes from `effects`.
     pub digest: Digest,
@@ -214,6 +217,7 @@ impl Sequencer {
             export: None,
             large_groups: LargeGroups::default(),
             safe: SafeMessages::default(),
+            confirmation_rounds: ConfirmationRounds::default(),
             stops: Stops::default(),
             digest: Digest::default(),
             checkpoints: Checkpoints::default(),
@@ -223,10 +227,14 @@ impl Sequencer {
 
     /// Applies the record at `offset` in `entry`, and returns its size. Every member skips a malformed one alike.
     pub fn apply_record(&mut self, entry: &Bytes, offset: usize) -> (usize, Result<(), Malformed>) {
-        match peek_frame(&entry[offset..]) {
+        let (byte_count, result) = match peek_frame(&entry[offset..]) {
             Some(record) => (record.len(), self.dispatch_record(entry, record)),
             None => (entry.len() - offset, Err(Malformed)),
+        };
+        if offset + byte_count == entry.len() {
+            self.advance_confirmation_rounds();
         }
+        (byte_count, result)
     }
 
     fn dispatch_record(&mut self, entry: &Bytes, frame: &[u8]) -> Result<(), Malformed> {
@@ -337,6 +345,7 @@ impl Sequencer {
         safe_id: Option<u64>,
     ) -> Result<(), Malformed> {
         let (connection_id, mut reader) = split_member(&body)?;
+        self.confirmation_rounds.record_request(origin);
         let encoded_member = &body[..body.len() - reader.0.len()];
         match record_type {
             RecordType::Message => {

@@ -184,6 +184,7 @@ impl Sequencer {
         self.update_readiness();
         self.host_list_users = self.list_host_list_users();
         self.non_voting_members = self.count_non_voting_members();
+        self.confirmation_rounds.is_needed = !self.is_commit_a_quorum();
         if self.get_quorum_state() != previous_state {
             self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
         }
@@ -196,6 +197,7 @@ impl Sequencer {
             host_count: self.hosts.len(),
             hosts_digest: self.hosts.digest,
             is_joint: self.previous_hosts.is_some(),
+            needs_confirmation_round: self.confirmation_rounds.is_needed,
             host_list_users: self.host_list_users.clone(),
         }
     }

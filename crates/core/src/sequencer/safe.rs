@@ -129,6 +129,7 @@ impl Sequencer {
     /// Confirms the request now, so that the connection's later requests can be ordered and confirmed before the release.
     pub(super) fn defer_claim(&mut self, origin: Slot, connection_id: u64, body: Bytes) {
         self.emit_safe_payload(origin, connection_id, body, true);
+        self.confirmation_rounds.record_request(origin);
         self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
     }
 

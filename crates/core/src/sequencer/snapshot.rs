@@ -58,6 +58,7 @@ struct SequencerFormat {
     export: Option<Export>,
     large_groups: LargeGroups,
     safe: SafeMessages,
+    confirmation_rounds: ConfirmationRounds,
     stops: Stops,
     digest: Digest,
     checkpoints: Checkpoints,

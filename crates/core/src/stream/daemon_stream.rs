@@ -100,6 +100,8 @@ pub(crate) struct DaemonStream {
     pub silence_history: SilenceHistory,
     /// From the first to the last time that the daemon was late, unless that has ended.
     pub late_period: Option<Range<Time>>,
+    /// Whether the daemon is late, and will be suspended at the end of its late period unless it recovers.
+    pub is_suspension_expected: bool,
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested without an answer.
@@ -134,6 +136,7 @@ impl DaemonStream {
             max_delay: Duration::ZERO,
             silence_history: SilenceHistory::default(),
             late_period: None,
+            is_suspension_expected: false,
             healthy_since: None,
             are_records_lost: false,
             abandoned_payload: None,

@@ -60,6 +60,15 @@ struct RequestHeader {
     submitted_at: Time,
 }
 
+/// A request that has a position, and that its client does not yet know of.
+struct OrderedRequest {
+    position: u64,
+    connection_id: u64,
+    cost_bytes: u32,
+    is_safe: bool,
+    needs_round: bool,
+}
+
 /// Exists until the connection's disconnect has a position, and it has left its last group.
 pub(crate) struct Connection {
     /// `None` after the disconnect.
@@ -161,6 +170,12 @@ pub(crate) struct Clients {
     /// The ordered requests that are safe messages, or follow one of their connection: the position that every active daemon
     /// must first acknowledge, the connection's id and the cost. Each connection's send window bounds its share.
     withheld_confirmations: VecDeque<(u64, u64, u32)>,
+    /// See [`QuorumState::needs_confirmation_round`](crate::item::QuorumState::needs_confirmation_round).
+    pub needs_confirmation_round: bool,
+    /// The ordered requests that wait for a confirmation round, oldest first. The send windows bound them too.
+    round_requests: VecDeque<OrderedRequest>,
+    /// Every active daemon has its items up to this position.
+    acked_position: u64,
     /// The ended connections without an unordered request. They share the next disconnect record.
     waiting_disconnects: VecDeque<(u64, ViewCause)>,
     /// The connections in unordered disconnect records.
@@ -193,6 +208,9 @@ impl Clients {
             windows: SharedWindows::default(),
             delay_reporter: DelayReporter::default(),
             withheld_confirmations: VecDeque::new(),
+            needs_confirmation_round: false,
+            round_requests: VecDeque::new(),
+            acked_position: 0,
             waiting_disconnects: VecDeque::new(),
             submitted_disconnect_count: 0,
             pending_bytes: 0,
@@ -504,12 +522,15 @@ impl Clients {
         assert_eq!(self.sender_count == 0, self.pending_request_count == 0);
         connection.work_window.confirm_request(request.work, self.position);
         let paced_until = connection.paced_until;
-        if connection.client.is_some() && (request.is_safe || connection.withheld_count > 0) {
-            connection.withheld_count += 1;
-            let position = if request.is_safe { self.position } else { 0 };
-            self.withheld_confirmations.push_back((position, connection_id, request.cost_bytes));
-        } else if let Some(client) = connection.client {
-            output.confirm_request(client, request.cost_bytes as usize);
+        if let Some(client) = connection.client {
+            output.record_request_position(client, request.is_safe);
+            let (RequestHeader { cost_bytes, is_safe, .. }, needs_round) = (request, self.needs_confirmation_round);
+            let request = OrderedRequest { position: self.position, connection_id, cost_bytes, is_safe, needs_round };
+            if needs_round || !self.round_requests.is_empty() {
+                self.round_requests.push_back(request);
+            } else {
+                self.confirm_to_client(output, request);
+            }
         } else if let Some(cause) = connection.disconnect_cause.filter(|_| !connection.has_unordered_requests()) {
             self.waiting_disconnects.push_back((connection_id, cause));
             self.submit_disconnects_if_due();
@@ -523,13 +544,39 @@ impl Clients {
         }
     }
 
-    /// Counts the unordered requests, and the ordered ones that wait for every active daemon's acknowledgement.
+    /// Confirms `request`, unless it or an earlier one of its connection is a safe message that an active daemon lacks.
+    #[inline]
+    fn confirm_to_client(&mut self, output: &mut dyn Output, request: OrderedRequest) {
+        let Some(connection) = self.connections.get_mut(&request.connection_id) else { return };
+        let Some(client) = connection.client else { return };
+        let position = if request.is_safe { request.position } else { 0 };
+        if position > self.acked_position || connection.withheld_count > 0 {
+            connection.withheld_count += 1;
+            self.withheld_confirmations.push_back((position, request.connection_id, request.cost_bytes));
+        } else {
+            output.confirm_request(client, request.cost_bytes as usize);
+        }
+    }
+
+    /// Confirms the requests before `round_position`, and those that have only waited behind them.
+    pub fn end_confirmation_round(&mut self, output: &mut dyn Output, round_position: u64) {
+        let is_due = |request: &OrderedRequest| request.position < round_position || !request.needs_round;
+        while self.round_requests.front().is_some_and(is_due)
+            && let Some(request) = self.round_requests.pop_front()
+        {
+            self.confirm_to_client(output, request);
+        }
+        shrink_if_sparse(&mut self.round_requests);
+    }
+
+    /// Counts the unordered requests, and the ordered ones that wait for other daemons' acknowledgements.
     pub fn count_unconfirmed_requests(&self) -> usize {
-        self.pending_request_count + self.withheld_confirmations.len()
+        self.pending_request_count + self.round_requests.len() + self.withheld_confirmations.len()
     }
 
     /// Confirms the safe messages up to `acked_position` to their clients, with the requests that follow them.
     pub fn release_confirmations(&mut self, output: &mut dyn Output, acked_position: u64) {
+        self.acked_position = acked_position;
         while let Some(&(position, connection_id, cost_bytes)) = self.withheld_confirmations.front()
             && position <= acked_position
         {

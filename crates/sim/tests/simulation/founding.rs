@@ -72,6 +72,18 @@ fn first_host_that_loses_large_datagrams_does_not_found() {
 fn hosts_found_a_cluster_if_every_path_loses_large_datagrams() {
     let mut simulation = build_simulation(3, 0);
     simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::LargerThan(1390), BLOCKED)]));
+    start_daemons(&mut simulation, &[0, 1, 2]);
+    simulation.wait_until("every host is active", 4 * SECOND, |cluster| {
+        (0..3).all(|host| cluster.get_status(host).state == State::Active)
+    });
+}
+
+/// A learner's transfer has about 1,400 bytes, and arrives only if it does not fill a datagram.
+#[test]
+fn hosts_complete_their_ring_if_every_path_loses_full_jumbo_datagrams() {
+    let mut simulation = build_simulation(3, 0);
+    (0..3).for_each(|host| simulation.cluster.get_config_mut(host).settings.max_datagram_bytes = 8900);
+    simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::LargerThan(8890), BLOCKED)]));
     expect_founding(&mut simulation, &[0, 1, 2]);
 }
 

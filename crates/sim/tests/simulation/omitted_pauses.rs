@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Fault, HostIndex, Simulation};
+use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
 use ordercast_wire::request::Service;
 
-use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{MILLISECOND, SECOND, build_parameters, build_ring_parameters, disable_followers};
 
 const PAUSE: Duration = Duration::from_secs(14);
 
@@ -79,9 +79,56 @@ fn safe_message_after_a_pause_that_every_clock_omits_is_not_ordered() {
     expect_no_ordering_in_partition(Service::Safe);
 }
 
-/// Bug 113.
+/// Bug 113. The replaced generation delivers the message, although it does not confirm it.
 #[test]
 #[should_panic(expected = "the replaced generation has ordered")]
 fn agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered() {
     expect_no_ordering_in_partition(Service::Agreed);
+}
+
+/// Isolates `hosts`, and submits a send and a join on each. Returns whether one of those has got a position.
+fn expect_no_confirmation(simulation: &mut Simulation, hosts: &[HostIndex]) -> bool {
+    let cluster = &mut simulation.cluster;
+    cluster.inject_fault(Fault::Partition(hosts.to_vec()));
+    let mut clients = Vec::new();
+    for &host in hosts {
+        let [sender, member] = ["sender", "member"].map(|name| cluster.connect_client(host, name).unwrap());
+        assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+        cluster.join_group(member, "g1");
+        clients.extend([sender, member]);
+    }
+    simulation.run_for(3 * SECOND);
+    let cluster = &simulation.cluster;
+    assert!(clients.iter().all(|&client| !cluster.is_flushed(client)), "the replaced generation has confirmed");
+    clients.iter().any(|&client| cluster.get_unconfirmed_count(client) == 0)
+}
+
+#[test]
+fn request_after_a_pause_that_every_clock_omits_is_not_confirmed() {
+    // In a ring of 7, 4 members are too few for the commit rule, but their reformation commits.
+    let mut reforming = build_parameters(9);
+    reforming.settings.ring_size = 7;
+    for (parameters, paused_count) in [(build_parameters(11), 5), (build_ring_parameters(7, 3), 3), (reforming, 4)] {
+        let has_ordered = |&seed: &u64| {
+            let parameters = Parameters { seed, allows_lease_violation: true, ..parameters.clone() };
+            let mut simulation = Simulation::form_cluster(parameters);
+            let hosts = replace_generation(&mut simulation, paused_count, false);
+            expect_no_confirmation(&mut simulation, &hosts)
+        };
+        assert!((0..3).filter(has_ordered).count() > 0, "the lease has held with {paused_count} paused members");
+    }
+}
+
+/// A round ends with a quorum, so it waits for no suspension. An idle ring does not delay it either.
+#[test]
+fn confirmation_does_not_wait_for_a_paused_minority() {
+    let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(9, 3)));
+    simulation.run_for(2 * SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let leaves = Vec::from_iter((0..9).filter(|host| !ring.contains(host)));
+    let sender = simulation.cluster.connect_client(leaves[0], "sender").unwrap();
+    simulation.cluster.inject_fault(Fault::Pause(leaves[2..].to_vec()));
+    assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
+    simulation.wait_until("the send is confirmed", 8 * MILLISECOND, |cluster| cluster.is_flushed(sender));
+    simulation.finish_run();
 }

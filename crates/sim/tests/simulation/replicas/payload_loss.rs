@@ -152,6 +152,37 @@ fn pause_of_every_holder_keeps_the_quorum_and_the_lease_and_removes_nobody() {
     recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, origin, recipient, 1));
 }
 
+/// Makes the recipients wait for a payload, and then pauses every leaf but the sender's, so that no majority runs.
+fn expect_no_confirmation_by_minority(mut cluster: ReplicaCluster) {
+    fail_holders(&mut cluster, Fault::Pause);
+    cluster.run_for(5 * SECOND);
+    let sender = cluster.sender;
+    let mut leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
+    leaves.retain(|host| *host != sender.host && !cluster.holders.contains(host));
+    assert!(leaves.len() + cluster.holders.len() >= 12, "leaves = {leaves:?}");
+    cluster.inject_fault(Fault::Pause(leaves));
+    cluster.simulation.cluster.join_group(sender.connection, "empty");
+    cluster.run_for(50 * MILLISECOND);
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 0, "the join has no position");
+    assert!(!cluster.simulation.cluster.is_flushed(sender.connection), "a minority has confirmed the join");
+}
+
+#[test]
+fn waiting_minority_does_not_count_for_a_confirmation() {
+    let mut cluster = ReplicaCluster::start_default();
+    cluster.list_remote_leaves().into_iter().take(6).for_each(|leaf| _ = cluster.add_recipient(leaf));
+    expect_no_confirmation_by_minority(cluster);
+}
+
+/// Bug 113: the paused daemons could have founded another generation.
+#[test]
+#[should_panic(expected = "a minority has confirmed")]
+fn waiting_majority_does_not_count_for_a_confirmation() {
+    let mut cluster = ReplicaCluster::start_default();
+    add_majority_recipients(&mut cluster);
+    expect_no_confirmation_by_minority(cluster);
+}
+
 /// The recipient makes no progress for 27 s, although no pause is as long as `removal_timeout`.
 #[test]
 fn pauses_of_a_recipient_and_of_the_holders_do_not_add_up() {
