@@ -1,6 +1,6 @@
 //! The socket transport.
 
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
@@ -21,6 +21,8 @@ use crate::poller::convert_duration;
 use crate::{Error, Refusal, Result};
 
 const READ_BYTES: usize = 64 << 10;
+/// This many reads take more than the daemon's socket buffer holds.
+const BUFFER_READ_COUNT: usize = 10;
 /// A sender that does not receive reads its credit this often.
 const CREDIT_READ_INTERVAL: Duration = Duration::from_millis(1);
 /// Only reads show a stopping daemon that the application still receives. So while events are buffered, a receive
@@ -113,11 +115,16 @@ impl SocketChannel {
     }
 
     /// Reads the newest credit, and keeps the events before it. Fails if they exceed the receive limit.
-    pub fn read_credit(&mut self, stream: &UnixStream) -> Result<()> {
+    ///
+    /// A daemon with a backlog refills the socket during these reads. So they end after one buffer's worth, unless fewer
+    /// than `awaited_bytes` are confirmed.
+    pub fn read_credit(&mut self, mut stream: impl Read, awaited_bytes: u64) -> Result<()> {
         let had_frame = self.has_frame();
-        let mut is_readable = true;
+        let (mut is_readable, mut read_count) = (true, 0);
         while is_readable && !(self.has_frame() && self.events.get_bytes().len() > self.receive_limit_bytes) {
-            is_readable = self.read_frames(stream, READ_BYTES);
+            read_count += 1;
+            is_readable = self.read_frames(&mut stream, READ_BYTES)
+                && (read_count < BUFFER_READ_COUNT || !self.has_frame() || self.credit.confirmed_bytes < awaited_bytes);
         }
         if !had_frame && self.has_frame() {
             self.wakeup.signal();
@@ -130,7 +137,7 @@ impl SocketChannel {
         if now - self.credit_read_at >= CREDIT_READ_INTERVAL {
             self.credit_read_at = now;
             // Only a request that has to wait fails at the receive limit.
-            let _ = self.read_credit(stream);
+            let _ = self.read_credit(stream, 0);
         }
     }
 
@@ -138,7 +145,7 @@ impl SocketChannel {
     pub fn read_heartbeats(&mut self, stream: &UnixStream) {
         let has_written = std::mem::take(&mut self.has_written);
         // Beyond the receive limit, only a write that does not progress shows silence.
-        if self.read_credit(stream).is_err() && (has_written || is_writable(stream)) {
+        if self.read_credit(stream, 0).is_err() && (has_written || is_writable(stream)) {
             self.progress_count += 1;
         }
     }
@@ -190,7 +197,7 @@ impl SocketChannel {
     fn wait_until_writable(&mut self, stream: &UnixStream) -> bool {
         let mut liveness = Liveness::new(self.silence_timeout, Instant::now());
         while !poll_socket(stream, PollFlags::OUT, liveness.get_check_interval()) {
-            let _ = self.read_credit(stream);
+            let _ = self.read_credit(stream, 0);
             liveness.record_sample(Instant::now(), self.progress_count);
             if liveness.is_silent() {
                 return false;
@@ -204,7 +211,7 @@ impl SocketChannel {
     }
 
     /// Reads once, and returns whether the socket may have more.
-    fn read_frames(&mut self, stream: &UnixStream, max_bytes: usize) -> bool {
+    fn read_frames(&mut self, stream: impl Read, max_bytes: usize) -> bool {
         (self.taken_bytes, self.read_at) = (0, Instant::now());
         if self.ending.is_some() {
             return false;
@@ -242,7 +249,7 @@ impl SocketChannel {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
+    use std::io::Write;
 
     use ordercast_wire::event::MESSAGE_FRAME;
     use ordercast_wire::frame::write_frame;
@@ -270,7 +277,7 @@ mod tests {
         write_frame(&mut frame, MESSAGE_FRAME, |body| body.extend([0; 20_000]));
         for _ in 0..2 {
             daemon_stream.write_all(&frame.repeat(6)).unwrap();
-            channel.read_credit(&stream).unwrap();
+            channel.read_credit(&stream, 0).unwrap();
         }
         daemon_stream.write_all(&frame.repeat(6)).unwrap();
         let (later_time, earlier_time) =
@@ -280,6 +287,17 @@ mod tests {
             channel.read_at = read_at;
             (0..taken_count).for_each(|_| _ = channel.take_frame());
             assert!(channel.poll_frame(&stream));
+            assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
+        }
+    }
+
+    #[test]
+    fn request_reads_past_one_socket_buffer_only_for_a_confirmation() {
+        for (awaited_bytes, expected_count) in [(0, BUFFER_READ_COUNT), (1, 12)] {
+            let (mut channel, ..) = create_channel();
+            let mut frame = Vec::new();
+            write_frame(&mut frame, MESSAGE_FRAME, |body| body.resize(READ_BYTES, 0));
+            channel.read_credit(&frame.repeat(12)[..], awaited_bytes).unwrap();
             assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
         }
     }
