@@ -139,8 +139,15 @@ impl Clients {
     /// Implements `Output::get_copy_backlog`.
     #[inline]
     pub fn get_copy_backlog(&self) -> CopyBacklog {
+        // The references to a small frame for a dense group are much larger than the frame.
+        let reference_bytes = self.shared_frames.get_pending_reference_bytes();
         match self.shared_frames.get_pending_bytes() {
-            bytes if bytes > MAX_PENDING_BYTES.min(self.options.limits.receive_budget_bytes / 8) => CopyBacklog::Full,
+            bytes
+                if bytes > MAX_PENDING_BYTES
+                    || bytes + reference_bytes > self.options.limits.receive_budget_bytes / 8 =>
+            {
+                CopyBacklog::Full
+            }
             bytes if bytes > HIGH_PENDING_BYTES => CopyBacklog::High,
             _ => CopyBacklog::Low,
         }

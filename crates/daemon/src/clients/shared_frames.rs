@@ -20,6 +20,8 @@ struct FrameTotals {
     memory_bytes: Cell<usize>,
     /// The memory of the frames with a `pending_count` above 0.
     pending_bytes: Cell<usize>,
+    /// The sum of their `pending_count`.
+    pending_reference_count: Cell<usize>,
 }
 
 pub struct SharedFrame {
@@ -43,12 +45,14 @@ impl SharedFrame {
     }
 
     fn add_pending_recipient(&self) {
+        self.totals.pending_reference_count.update(|count| count + 1);
         if self.pending_count.replace(self.pending_count.get() + 1) == 0 {
             self.totals.pending_bytes.update(|byte_count| byte_count + self.get_memory_bytes());
         }
     }
 
     fn remove_pending_recipient(&self) {
+        self.totals.pending_reference_count.update(|count| count - 1);
         if self.pending_count.replace(self.pending_count.get() - 1) == 1 {
             self.totals.pending_bytes.update(|byte_count| byte_count - self.get_memory_bytes());
         }
@@ -81,6 +85,12 @@ impl SharedFrames {
     #[inline]
     pub fn get_pending_bytes(&self) -> usize {
         self.totals.pending_bytes.get()
+    }
+
+    /// Returns the memory of the references by which those frames wait for the daemon.
+    #[inline]
+    pub fn get_pending_reference_bytes(&self) -> usize {
+        self.totals.pending_reference_count.get() * BLOCK_BYTES / BLOCK_LENGTH
     }
 
     /// Stores `frame`, unless the previous call has stored it for another recipient.

@@ -90,6 +90,19 @@ fn frames_that_wait_for_the_daemon_hold_back_the_stream_and_evict_nobody() {
 }
 
 #[test]
+fn references_to_small_pending_frames_hold_back_the_stream_before_they_fill_the_budget() {
+    let mut fixture = create_fixture(8 * MIB, 16 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 150);
+    // This exceeds one iteration's copies, so the later frames wait behind it.
+    fixture.deliver_message(&mut readers, 40_000);
+    while fixture.clients.get_copy_backlog() != CopyBacklog::Full {
+        fixture.deliver_message(&mut readers, 8);
+        assert_eq!(fixture.clients.get_counters().slow_reader_count, 0);
+    }
+    readers.iter_mut().for_each(|reader| _ = fixture.drain_reader(reader));
+}
+
+#[test]
 fn readers_of_separate_groups_stay_within_the_budget() {
     for_each_variant(|transport, payload_bytes| {
         let mut fixture = create_fixture(8 * MIB, 8 * MIB);
