@@ -368,8 +368,15 @@ impl Discovery {
         false
     }
 
-    /// Sends the probes that are due. Returns whether this daemon is to found a generation.
-    pub fn poll_founding(&mut self, context: &mut Context, hosts: &HostList, applicant: &Applicant) -> bool {
+    /// Sends the probes that are due. Returns whether this daemon is to found a generation. With `awaits_silent_hosts`, its
+    /// survey does not end while a host is silent. See [`Presence::founding_delay`](crate::Presence::founding_delay).
+    pub fn poll_founding(
+        &mut self,
+        context: &mut Context,
+        hosts: &HostList,
+        applicant: &Applicant,
+        awaits_silent_hosts: bool,
+    ) -> bool {
         let interval = context.get_duration(Timeouts::DISCOVERY_INTERVAL);
         if !context.check_interval(&mut self.probe_at, interval) {
             return false;
@@ -393,7 +400,10 @@ impl Discovery {
             || !self.has_previous_majority(context)
         {
             (self.survey_round_count, self.path_check, *self.silent_hosts) = (0, None, DaemonSet::default());
-        } else if self.check_paths(context, requester.is_some()) && self.survey_hosts(context, hosts, applicant) {
+        } else if self.check_paths(context, requester.is_some())
+            && self.survey_hosts(context, hosts, applicant)
+            && (!awaits_silent_hosts || self.list_silent_hosts(context).is_empty())
+        {
             return true;
         }
         let sweep_end = candidate.unwrap_or(config.hosts.len());
@@ -418,7 +428,7 @@ impl Discovery {
             let options = ProbeOptions {
                 previous_hosts_digest: applicant.previous_hosts_digest,
                 has_veto: !self.vetoes.is_empty(),
-                has_surveyed: self.poll_voter_survey(context, applicant, candidate),
+                has_surveyed: self.poll_voter_survey(context, applicant, candidate) && !awaits_silent_hosts,
                 ..ProbeOptions::default()
             };
             let destinations = config.hosts[candidate].address.as_slice();

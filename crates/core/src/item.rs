@@ -88,6 +88,8 @@ pub(crate) struct StopState {
     pub ends_quorum: bool,
     /// Whether they include a majority of the hosts, if suspended ones count too.
     pub is_minority: bool,
+    /// Whether they are no quorum, but include an active one that can keep the ring until the others return.
+    pub has_waiting_ring: bool,
 }
 
 impl StopState {

@@ -34,6 +34,15 @@ pub(crate) enum Phase {
 pub struct Presence {
     pub generation: u64,
     pub position: u64,
+    /// After a stop that has ended the quorum, for how long other daemons still keep that generation. They may only be
+    /// paused, so the next process supports no founding beside a silent host for this time.
+    pub founding_delay: Duration,
+}
+
+impl Presence {
+    fn new(generation: u64, position: u64) -> Self {
+        Self { generation, position, founding_delay: Duration::ZERO }
+    }
 }
 
 pub(crate) struct Lifecycle {
@@ -48,6 +57,7 @@ pub(crate) struct Lifecycle {
     pub available_at: Time,
     /// When the daemon started, or its clients last got a notice.
     notice_at: Time,
+    started_at: Time,
     pub host_change: HostChange,
     /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
     pub previous_presence: Option<Presence>,
@@ -66,6 +76,7 @@ impl Lifecycle {
             is_available: false,
             available_at: now,
             notice_at: now,
+            started_at: now,
             host_change,
             previous_presence: None,
         }
@@ -83,7 +94,7 @@ impl Lifecycle {
     pub fn get_presence(&self) -> Option<Presence> {
         let Some(participant) = self.get_participant() else { return self.previous_presence };
         let generation = participant.generation;
-        let presence = participant.delivery.presence_position.map(|position| Presence { generation, position });
+        let presence = participant.delivery.presence_position.map(|position| Presence::new(generation, position));
         (presence.or(self.previous_presence))
             .filter(|presence| presence.generation == generation && !participant.is_rolled_back())
     }
@@ -161,8 +172,10 @@ impl Lifecycle {
     pub fn poll_output(&mut self, context: &mut Context) {
         self.admission.poll_output(context, &mut self.phase);
         let applicant = &self.admission.applicant;
+        let awaits_silent_hosts =
+            self.previous_presence.is_some_and(|presence| context.now < self.started_at + presence.founding_delay);
         if let Phase::Searching(discovery) = &mut self.phase
-            && discovery.poll_founding(context, &self.hosts, applicant)
+            && discovery.poll_founding(context, &self.hosts, applicant, awaits_silent_hosts)
         {
             self.phase = Phase::Participating(Box::new(Participant::found_generation(
                 context,
@@ -226,7 +239,7 @@ impl Lifecycle {
             // Daemons that return after their timeout must not keep a generation without a quorum alive.
             self.previous_presence = None;
         } else if let Some(position) = participant.delivery.presence_position {
-            self.previous_presence = Some(Presence { generation: participant.generation, position });
+            self.previous_presence = Some(Presence::new(participant.generation, position));
         }
         if participant.delivery.has_seen_quorum {
             self.clients.end_clients(context.output, reason);

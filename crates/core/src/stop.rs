@@ -14,7 +14,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::Control;
 use crate::item::{StopStage, StopState};
-use crate::lifecycle::{Lifecycle, Phase};
+use crate::lifecycle::{Lifecycle, Phase, Presence};
 use crate::participant::Participant;
 use crate::record::StopReport;
 use crate::replica::compute_lease_limit;
@@ -150,7 +150,13 @@ impl Lifecycle {
             _ => NoticeReason::NoQuorum,
         };
         self.clients.end_clients(context.output, reason);
-        self.previous_presence = self.get_presence();
+        let state = self.get_participant().and_then(|participant| participant.delivery.stop_state);
+        // The running daemons wait for a quorum until the same time.
+        let founding_delay = match state {
+            Some(state) if state.has_waiting_ring => self.available_at + context.get_absence_limit() - context.now,
+            _ => Duration::ZERO,
+        };
+        self.previous_presence = self.get_presence().map(|presence| Presence { founding_delay, ..presence });
         self.phase = Phase::Stopped;
     }
 

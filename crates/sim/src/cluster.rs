@@ -39,6 +39,8 @@ pub(crate) struct HostState {
     pub stalls: Vec<StallSchedule>,
     /// When each of its processes started.
     pub start_times: Vec<Time>,
+    /// When its last process ended.
+    exited_at: Time,
 }
 
 /// Daemons, their clients and the network between them.
@@ -71,6 +73,7 @@ impl Cluster {
             iteration_time: parameters.iteration_time,
             stalls: Vec::new(),
             start_times: Vec::new(),
+            exited_at: Time(0),
         };
         Self {
             events: Vec::new(),
@@ -200,6 +203,10 @@ impl Cluster {
         if self.hosts[host].process.is_none() {
             trace!(self.parameters.trace_level, Events, self.now, "d{host} starts");
             self.hosts[host].start_times.push(self.now);
+            let HostState { config, exited_at, .. } = &mut self.hosts[host];
+            if let Some(presence) = &mut config.tuning.inherited_presence {
+                presence.founding_delay = presence.founding_delay.saturating_sub(self.now - *exited_at);
+            }
             self.hosts[host].process = Some(Process::new(self.hosts[host].config.clone(), self.now, &mut self.rng));
             self.schedule_wakeup(host, self.now);
         }
@@ -209,6 +216,7 @@ impl Cluster {
         let Some(process) = self.hosts[host].process.take() else { return };
         self.wakeups.remove(&(process.wake_time, host));
         self.hosts[host].config.tuning.inherited_presence = process.node.get_presence();
+        self.hosts[host].exited_at = self.now;
         check_counters(&process.node, &self.hosts[host].config, self.parameters.allows_malformed_input);
         for connection in self.clients.list_open_connections(host) {
             if !self.clients.connections[connection].is_unrecorded {

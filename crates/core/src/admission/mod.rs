@@ -356,7 +356,7 @@ mod tests {
                 ProbeOptions { has_surveyed: true, ..ProbeOptions::default() },
             );
             discovery.handle_refusal(context, &hosts, get_address(2), &reply);
-            discovery.poll_founding(context, &hosts, &applicant)
+            discovery.poll_founding(context, &hosts, &applicant, false)
         })
     }
 

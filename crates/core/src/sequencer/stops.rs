@@ -90,7 +90,9 @@ impl Sequencer {
         let stage = self.compute_stop_stage(ends_quorum, has_granted_removal);
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
-        let state = StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority };
+        let has_waiting_ring = ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot));
+        let state =
+            StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority, has_waiting_ring };
         if ends_quorum {
             self.share_handover(&self.stops.stopping.clone(), is_minority);
         }

@@ -4,6 +4,7 @@
 //! revive a replaced generation, so a process removes the file before it acknowledges an item in another generation.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use ordercast_core::Presence;
@@ -12,7 +13,8 @@ use super::lease_file::{is_absent, replace_file};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The file `SOCKET_PATH.generation`, with one line: the generation, the position and `owner`.
+/// The file `SOCKET_PATH.generation`, with one line: the generation, the position, the founding delay in
+/// milliseconds, and `owner`.
 pub(super) struct PresenceFile {
     path: PathBuf,
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
@@ -20,10 +22,12 @@ pub(super) struct PresenceFile {
     stored_presence: Option<Presence>,
 }
 
-fn parse_presence(text: &str, owner: &str) -> Option<Presence> {
+fn parse_presence(text: &str, owner: &str, file_age: Duration) -> Option<Presence> {
     let (generation, rest) = text.strip_suffix('\n')?.split_once(' ')?;
-    let (position, _) = rest.split_once(' ').filter(|&(_, stored_owner)| stored_owner == owner)?;
-    Some(Presence { generation: generation.parse().ok()?, position: position.parse().ok()? })
+    let (position, rest) = rest.split_once(' ')?;
+    let (delay_ms, _) = rest.split_once(' ').filter(|&(_, stored_owner)| stored_owner == owner)?;
+    let founding_delay = Duration::from_millis(delay_ms.parse().ok()?).saturating_sub(file_age);
+    Some(Presence { generation: generation.parse().ok()?, position: position.parse().ok()?, founding_delay })
 }
 
 impl PresenceFile {
@@ -33,7 +37,9 @@ impl PresenceFile {
         path.as_mut_os_string().push(".generation");
         let owner = std::fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim()));
         let text = std::fs::read_to_string(&path).unwrap_or_default();
-        let presence = owner.as_deref().and_then(|owner| parse_presence(&text, owner));
+        let modified_at = std::fs::metadata(&path).and_then(|metadata| metadata.modified());
+        let file_age = modified_at.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
+        let presence = owner.as_deref().and_then(|owner| parse_presence(&text, owner, file_age));
         let file = Self { path, owner, stored_presence: None };
         file.remove_file()?;
         Ok((file, presence))
@@ -63,10 +69,12 @@ impl PresenceFile {
     }
 
     fn create_file(&self) -> std::io::Result<()> {
-        let Some((Presence { generation, position }, owner)) = self.stored_presence.zip(self.owner.as_ref()) else {
+        let Some((Presence { generation, position, founding_delay }, owner)) =
+            self.stored_presence.zip(self.owner.as_ref())
+        else {
             return Ok(());
         };
-        replace_file(&self.path, &format!("{generation} {position} {owner}"))
+        replace_file(&self.path, &format!("{generation} {position} {} {owner}", founding_delay.as_millis()))
     }
 
     fn remove_file(&self) -> anyhow::Result<()> {
@@ -80,7 +88,8 @@ impl PresenceFile {
 mod tests {
     use super::*;
 
-    const PRESENCE: Option<Presence> = Some(Presence { generation: u64::MAX, position: 7 });
+    const PRESENCE: Option<Presence> =
+        Some(Presence { generation: u64::MAX, position: 7, founding_delay: Duration::ZERO });
 
     #[test]
     fn only_the_next_process_inherits_the_last_value() {
@@ -91,6 +100,17 @@ mod tests {
         let (mut file, _) = open_file();
         [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence).unwrap());
         assert_eq!(open_file().1, None);
+    }
+
+    #[test]
+    fn founding_delay_is_reduced_by_the_age_of_the_file() {
+        let (directory, hour) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon").unwrap();
+        let (mut file, _) = open_file();
+        file.store_presence(PRESENCE.map(|presence| Presence { founding_delay: 3 * hour, ..presence })).unwrap();
+        std::fs::File::open(&file.path).unwrap().set_modified(std::time::SystemTime::now() - hour).unwrap();
+        let founding_delay = open_file().1.unwrap().founding_delay;
+        assert!((hour..=2 * hour).contains(&founding_delay), "founding_delay = {founding_delay:?}");
     }
 
     #[test]

@@ -337,9 +337,7 @@ fn restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap() {
     connect_after_restore(|_| {});
 }
 
-/// Bug 935. The restarted daemons found a new generation, although their previous presence names the running one.
 #[test]
-#[should_panic(expected = "the paused daemon's client was disconnected")]
 fn daemon_that_pauses_while_a_majority_restarts_keeps_its_clients() {
     for (host_count, pause_duration) in [(3, 2 * SECOND), (5, 5 * SECOND), (3, 700 * MILLISECOND)] {
         let mut simulation = Simulation::form_cluster(build_parameters(host_count));
@@ -355,4 +353,26 @@ fn daemon_that_pauses_while_a_majority_restarts_keeps_its_clients() {
         assert!(simulation.cluster.is_open(senders[0]), "the paused daemon's client was disconnected");
         simulation.finish_run();
     }
+}
+
+/// Returns how long hosts 1 and 2 need for a quorum beside the dead host 0, if they start `downtime` after the stop of
+/// `stopped_hosts`.
+fn measure_founding_after_stop(stopped_hosts: &[usize], downtime: std::time::Duration) -> std::time::Duration {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    simulation.run_for(2 * SECOND);
+    let stop = simulation.cluster.inject_fault(Fault::Stop(stopped_hosts.to_vec()));
+    simulation.wait_until("the stopped daemons have exited", 5 * SECOND, |cluster| {
+        stopped_hosts.iter().all(|&host| cluster.get_node(host).is_none())
+    });
+    simulation.cluster.inject_fault(Fault::Crash(vec![0]));
+    simulation.run_for(downtime);
+    simulation.cluster.heal_fault(stop);
+    simulation.wait_until("a new generation has a quorum", 11 * SECOND, |cluster| cluster.can_bind_connections(1))
+}
+
+#[test]
+fn founding_waits_for_a_silent_host_only_while_that_can_keep_the_previous_generation() {
+    assert!(measure_founding_after_stop(&[1, 2], SECOND) > 8 * SECOND);
+    assert!(measure_founding_after_stop(&[1, 2], 10 * SECOND) < SECOND);
+    assert!(measure_founding_after_stop(&[0, 1, 2], SECOND) < SECOND);
 }
