@@ -548,6 +548,7 @@ impl Participant {
             let is_repeated = self.reattachment_request_count > MAX_ORDINARY_REQUEST_COUNT;
             let followers = if is_repeated { &self.delivery.followers[..] } else { &[] };
             let follower = context.random.choice(followers).map(|&(_, address)| address);
+            let is_behind = self.uplink.as_ref().is_some_and(|uplink| uplink.delivery_state.is_behind());
             let Identity { incarnation, address, .. } = self.identity;
             let request = Control::Reattach {
                 generation,
@@ -556,7 +557,7 @@ impl Participant {
                 position: self.delivery.position,
                 is_forwarded: false,
                 is_repeated,
-                is_transferring: is_transferring && context.now < silent_at,
+                is_transferring: (is_transferring || is_behind) && context.now < silent_at,
             };
             context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }

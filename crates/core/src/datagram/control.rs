@@ -136,7 +136,7 @@ pub(crate) enum Control {
         is_forwarded: bool,
         /// Whether earlier requests have not helped, so that any replica that hears the leaf is to take it.
         is_repeated: bool,
-        /// Whether the leaf's channel is carrying new data through a slow link, whose queue a move would lengthen.
+        /// Whether the leaf's data is queued at a slow link, or for its clients. A move would repeat that data.
         is_transferring: bool,
     },
     /// The receiver's incarnation is no longer in the generation.

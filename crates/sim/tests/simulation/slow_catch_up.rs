@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::Event;
-use ordercast_sim::{Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, WorkloadParameters};
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, WorkloadParameters};
+use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
 
@@ -68,4 +69,31 @@ fn leaf_with_a_slow_uplink_resumes() {
         loaded.run_fault(Fault::SlowLink(vec![loaded.leaves[0]], capacity), 6 * SECOND);
         loaded.finish_run().assert_max_wait(&[], 3 * SECOND);
     }
+}
+
+/// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
+#[test]
+fn leaf_that_keeps_delivering_slowly_is_not_removed() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(7, 3));
+    let cluster = &mut simulation.cluster;
+    let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
+    let sender = cluster.connect_client(member, "sender").unwrap();
+    let readers =
+        Vec::from_iter((0..300).map(|index| cluster.connect_client(leaf, &format!("reader{index}")).unwrap()));
+    readers.iter().for_each(|&reader| cluster.join_group(reader, "g0"));
+    simulation.run_for(2 * SECOND);
+    simulation.cluster.inject_fault(Fault::SlowCpu(vec![leaf], 100 * MILLISECOND));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    for _ in 0..5 {
+        (0..120).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 16_000)));
+        simulation.run_for(400 * MILLISECOND);
+    }
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(40 * SECOND);
+    assert!(simulation.cluster.is_open(readers[0]), "the readers were disconnected");
+    assert!(
+        !simulation.cluster.events.iter().any(|reported| matches!(reported.event, Event::Removal { .. })),
+        "the leaf was removed"
+    );
+    simulation.finish_run();
 }
