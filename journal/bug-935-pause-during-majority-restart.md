@@ -18,3 +18,5 @@ A wait for every daemon with a generation file was rejected, because it would de
 
 **Tests,** in `generation_continuity.rs`. `daemon_that_pauses_while_a_majority_restarts_keeps_its_clients` was an expected failure.
 `founding_waits_for_a_silent_host_only_while_that_can_keep_the_previous_generation` bounds the cost.
+
+The script held in 3 of 3 runs.

@@ -46,3 +46,5 @@ For 5 s after a slow period, the loss of a batch's last three or more segments t
 **Limit.** A move still restarts a large message. If that happens over `removal_timeout` after the leaf's last complete item, as at 0.5 Mbit/s when its upstream stops, the leaf is removed. That is from reading.
 
 **Tests,** in `slow_links.rs`. `leaf_with_a_slow_downlink_receives_a_burst` was an expected failure. `burst_through_a_slow_downlink_causes_few_moves` and its twin for the uplink use the simulator's new `Impairment::RateLimit`, with the default timeouts.
+
+**Script runs.** It held in 3 of 3 runs, after 4.9 s, with one move and 2.4 MB on the link. One message of 1 MB at 2 Mbit/s held in 3 of 3 too.

@@ -15,3 +15,5 @@ It was the rest of [802](bug-802-slow-uplink-removes-leaf.md).
 
 - `leaf_with_a_slow_uplink_sends_a_backlog_of_small_messages` passes without the safe messages.
 - `stop_waits_for_a_slow_upload_that_advances` passes if the stop follows the upload.
+
+**Script runs.** Both cases held in 3 of 3 runs, after 18 and 12 s.
