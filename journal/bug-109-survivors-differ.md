@@ -22,7 +22,8 @@ Nor may a surviving member deliver an entry that it holds without knowing of its
 
 **Cost.** The confirmation of a safe message takes one more round of acknowledgements, and occupies the send window meanwhile. This was not measured.
 
-**Test.** `ring_loss::` in the simulator. `flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes` fails without the delayed confirmation. The others were not run against the code without the fix.
+**Test.** `ring_loss::` in the simulator. `flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes` fails without the delayed confirmation. Three others fail without the requests for items.
+None failed without a member's inference of a commit from a leaf's position, so `surviving_members_infer_a_commit_that_only_leaves_have_seen` was added, which does.
 `leaves_deliver_the_same_safe_messages_when_the_whole_ring_crashes` and `leaf_delivers_a_safe_message_that_a_member_of_the_crashed_ring_has_delivered` are expected failures.
 
 **Script runs.** Both held in 3 of 3.

@@ -75,6 +75,37 @@ fn surviving_members_learn_of_commits_from_the_leaves() {
     }
 }
 
+/// Every member that knows of the commit crashes, after a leaf has delivered the message.
+#[test]
+fn surviving_members_infer_a_commit_that_only_leaves_have_seen() {
+    let parameters = build_loss_parameters(0, 9);
+    let commit_copies = parameters.settings.commit_copies;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let (start, ring) = (simulation.cluster.get_time(), simulation.cluster.list_ring_members());
+    let clients = Vec::from_iter((0..20).map(|host| simulation.cluster.connect_client(host, "member").unwrap()));
+    clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+    simulation.run_for(SECOND);
+    // The sender's entry is committed by the last of its holders.
+    let committer = ring[commit_copies - 1];
+    let rules = ring.iter().map(|&host| LinkRule::impair_pair(committer, host, Filter::All, BLOCKED));
+    let position = simulation.cluster.get_status(committer).position;
+    assert!(simulation.cluster.send_message(clients[ring[0]], Service::Agreed, &["g0"], 100));
+    simulation.run_until_trigger(Trigger::Datagram("Entry"), SECOND).expect("the message has an entry");
+    simulation.cluster.inject_fault(Fault::Noise(rules.collect()));
+    simulation.run_for(5 * MILLISECOND);
+    let has_applied = |&host: &HostIndex| simulation.cluster.get_status(host).position > position;
+    let mut crashed = ring.clone();
+    crashed.sort_by_key(|host| !has_applied(host));
+    assert!(has_applied(&committer) && !crashed.split_off(5).iter().any(has_applied));
+    simulation.cluster.inject_fault(Fault::PowerLoss(crashed.clone()));
+    simulation.run_for(5 * SECOND);
+    let counts = count_deliveries(&Outcome { report: simulation.finish_without_healing(), start }, "member");
+    assert!(
+        counts.iter().all(|(host, &count)| count == 1 || crashed.contains(host)),
+        "deliveries by host = {counts:?}"
+    );
+}
+
 /// No replica survives, so only the confirmation's delay can keep the promise.
 #[test]
 fn flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes() {
