@@ -13,7 +13,13 @@ The claim then fails by the existing rules, so the libraries are unchanged, and 
 
 **Cost.** One entry for each candidate that has claimed, and one item type. With unequal leases, a standby's first election can take the longer lease twice.
 
-**Open.** A candidate with a shorter lease joins after the leader has left the views without knowing it, or the leader has a library of 1f108d6, whose claims are plain messages. The leader keeps its token until it receives again.
+**Third fix.** That left a leader that was evicted or whose daemon was removed, and one with a library of 1f108d6, whose claims are agreed messages.
+The sequencer now keeps a removed member's lease until the ring's leader reports that this much time has passed (`placement/lease_expiry.rs`). It repeats that lease from the connection id 0, which the libraries accept like a member.
+The daemon submits each agreed lease message of a client without the capability `claims` as a claim record, which is ordered like a message. Such a client gets no repeated lease, because it need not be a candidate.
+
+**Cost.** One control record, and up to 4,096 entries. After a removal, a new candidate with a shorter lease can wait until twice the longer one has passed. The lease messages of 1f108d6's libraries stay in the log instead of going to holders.
+
+**Open.** A candidate with a shorter lease joins a later generation than the leader's, or after over 4,096 removals within one lease, or has a library of 1f108d6 itself. The leader keeps its token until it receives again.
 After a pause that its clock omits, a leader's state is the same as without the pause, so no local check can tell. In these cases the later term has the higher token.
 
 **Failed attempt.** In Python, a new candidate waited up to the longest lease for each member of its first view, until that member had sent a lease message or left. Standbys answered each join with a release.
@@ -22,8 +28,8 @@ The paused leader then had no rival. But one silent member blocked the election 
 **No library can fix it alone.** A new candidate receives the same events from a silent leader with a lease of 1 h as from a hung one with 0.3 s. It must wait in the first case, and lead after one lease in the second.
 
 **No complete fix.** If a majority restarts while the leader's daemon is cut off, the new cluster equals one that has never had a leader. So every first election would have to wait 54 minutes, or the longest lease would have to be lower.
-The daemons could keep a removed leader's lease for longer in the other cases. That was not built.
 
 **Test.** `test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader` fails in all six library variants without the fix. The script holds in 3 of 3 runs.
 `test_shorter_lease_waits_for_a_leader_that_does_not_receive` and `test_longer_lease_of_an_earlier_claim_ends_with_its_membership` fail without the second fix.
+`test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowing_it`, `test_shorter_lease_waits_for_a_leader_without_the_capability_claims` and `test_lease_of_an_evicted_member_is_repeated_until_it_expires` fail without the third.
 `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.

@@ -1,5 +1,6 @@
 """Leader election in each client. The rival uses the other language, so that the two implementations must agree."""
 
+import itertools
 import socket
 import struct
 import time
@@ -192,6 +193,69 @@ def test_shorter_lease_waits_for_a_leader_that_does_not_receive(start_cluster, c
     rival.run_command("join_election", name="dispatch", lease=0.3)
     assert rival.receive_type("elected")["token"] > token
     assert leader.run_command("get_fencing_token", name="dispatch") is None
+
+
+def test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowing_it(start_cluster, connect_client):
+    cluster = start_cluster(3)
+    rival = connect_client(cluster.socket_paths[1], command="open")
+    with ordercast.connect(cluster.socket_paths[2]) as observer:
+        observer.join(GROUP)
+        observer.flush(TIMEOUT)
+        leader, token = open_leader(connect_client, cluster.socket_paths[0], lease=5)
+        cluster.restart_daemon(0)
+        while getattr(observer.receive(TIMEOUT), "cause", None) is not ordercast.ViewCause.DAEMON_FAILED:
+            pass
+    rival.run_command("join_election", name="dispatch", lease=0.3)
+    assert rival.receive_type("elected")["token"] > token
+    assert leader.run_command("get_fencing_token", name="dispatch") is None
+
+
+def test_lease_of_an_evicted_member_is_repeated_until_it_expires(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+
+    def submit_claim(lease_ms, last_bytes=b""):
+        """Returns what a new member receives until its claim's delivery, after which it writes `last_bytes`."""
+        claim = struct.pack("<QI", next(tokens), lease_ms)
+        with socket.socket(socket.AF_UNIX) as member:
+            member.settimeout(TIMEOUT)
+            member.connect(socket_path)
+            member.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
+            received_bytes = member.recv(1)
+            member.sendall(_codec.encode_group_request(_codec.JOIN, GROUP))
+            member.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, claim))
+            while claim not in received_bytes:
+                data = member.recv(4096)
+                assert data
+                received_bytes += data
+            member.sendall(last_bytes)
+            while last_bytes and member.recv(4096):
+                pass
+        return received_bytes
+
+    tokens, start_time = itertools.count(FUTURE_TOKEN, 1000), time.monotonic()
+    submit_claim(2000, last_bytes=struct.pack("<IB", 1, 0x7F))
+    wait_until(lambda: GROUP.encode() + struct.pack("<QI", 0, 2000) not in submit_claim(50))
+    assert time.monotonic() - start_time > 2
+
+
+def test_shorter_lease_waits_for_a_leader_without_the_capability_claims(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    client = connect_client(socket_path, command="open")
+    with ordercast.connect(socket_path) as leader, ordercast.connect(socket_path) as plain_member:
+        claim_time, payloads = time.monotonic(), [struct.pack("<QI", 1, lease_ms) for lease_ms in (3000, 50)]
+        for member, payload in zip((leader, plain_member), payloads, strict=True):
+            member.join(GROUP)
+            member.send(GROUP, payload)
+            member.receive(TIMEOUT)
+            message = member.receive(TIMEOUT)
+            assert (message.sender, message.service, message.payload) == (
+                member.member,
+                ordercast.Service.AGREED,
+                payload,
+            )
+        client.run_command("join_election", name="dispatch", lease=0.3)
+        client.receive_type("elected")
+        assert time.monotonic() - claim_time > 3
 
 
 def test_longer_lease_of_an_earlier_claim_ends_with_its_membership(start_cluster, connect_client):

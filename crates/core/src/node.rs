@@ -266,6 +266,7 @@ impl Node {
 
     /// Queues a safe claim like a send, but later requests may overtake it. It is confirmed before its delivery, which
     /// happens only if the connection stays a member of its group until then.
+    /// An agreed one is ordered like a send, and the sequencer only records its lease.
     pub fn submit_claim(&mut self, client: ClientKey, content: Content<'_>) {
         self.queue_request(client, Request::Send(content), RecordType::Claim).expect("only a join can fail");
     }

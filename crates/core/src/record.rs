@@ -3,6 +3,8 @@
 //! An origin's record is `type, incarnation, origin_seq, checksums, body`, and takes effect exactly once.
 //! A [`ControlRecord`] has no number: it is idempotent, and a ring member repeats it while its cause persists.
 
+use std::time::Duration;
+
 use ordercast_wire::Reader;
 use ordercast_wire::event::ViewCause;
 use ordercast_wire::frame::{HEADER_BYTES, write_frame};
@@ -200,6 +202,11 @@ pub(crate) enum ControlRecord {
     /// Lets the daemons' past failures count less.
     DecayFailureCounts,
     RaiseTimeout(TimeoutRaise),
+    /// States that at least `elapsed` has passed since each removal of a candidate up to `removal_number`.
+    ExpireLeases {
+        removal_number: u64,
+        elapsed: Duration,
+    },
 }
 
 impl ControlRecord {

@@ -11,6 +11,8 @@ pub const MIN_LEASE: Duration = Duration::from_millis(50);
 pub const MAX_LEASE: Duration = Duration::from_secs(3600);
 /// A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 pub const RESERVED_TOKEN_COUNT: u64 = 64;
+/// The sender of the lease message that the daemons repeat for the candidates that have left the views.
+pub const REMOVED_CANDIDATE_ID: u64 = 0;
 /// Tokens fit in a signed 64-bit integer, such as a database column.
 const MAX_TOKEN: u64 = i64::MAX as u64;
 
@@ -29,6 +31,7 @@ impl LeaseMessage {
     }
 
     /// Returns `None` for any payload that no candidate sends.
+    #[inline]
     pub fn decode(payload: &[u8]) -> Option<Self> {
         let mut reader = Reader(payload);
         let (token, lease) = (reader.read_u64().ok()?, Duration::from_millis(reader.read_u32().ok()?.into()));
@@ -39,9 +42,14 @@ impl LeaseMessage {
 
     /// Returns the group and the lease message if `content` is a claim: a safe one, to an election's group alone.
     #[inline]
-    pub fn decode_claim(mut content: Content<'_>) -> Option<(&str, Self)> {
-        let message = Self::decode((content.service == Service::Safe).then_some(content.payload)?)
-            .filter(|&message| message != Self::RELEASE)?;
+    pub fn decode_claim(content: Content<'_>) -> Option<(&str, Self)> {
+        Self::decode_content((content.service == Service::Safe).then_some(content)?)
+    }
+
+    /// Like [`Self::decode_claim`], but for either service.
+    #[inline]
+    pub fn decode_content(mut content: Content<'_>) -> Option<(&str, Self)> {
+        let message = Self::decode(content.payload).filter(|&message| message != Self::RELEASE)?;
         let group = content.groups.next()?;
         (group.ends_with(GROUP_SUFFIX) && content.groups.next().is_none()).then_some((group, message))
     }

@@ -22,6 +22,8 @@ _RELEASE_MESSAGE: Final = _MESSAGE_FIELDS.pack(0, 0)
 _MAX_TOKEN: Final = (1 << 63) - 1
 # A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 _RESERVED_TOKEN_COUNT: Final = 64
+# The sender of the lease message that the daemons repeat for the candidates that have left the views.
+_REMOVED_CANDIDATE_ID: Final = 0
 _RENEWALS_PER_LEASE: Final = 6
 # The last tenth allows for clock drift, and lets the application stop before a successor starts.
 _TERM_FRACTION: Final = 0.9
@@ -126,7 +128,8 @@ class Election:
     def handle_message(self, message: Message, own_id: int, now: float) -> None:
         """`now` must have been read after the message was received."""
         sender_id = message.sender.connection_id
-        if len(message.payload) != _MESSAGE_FIELDS.size or sender_id not in self._member_ids:
+        is_candidate = sender_id in self._member_ids or sender_id == _REMOVED_CANDIDATE_ID
+        if len(message.payload) != _MESSAGE_FIELDS.size or not is_candidate:
             return
         if message.payload == _RELEASE_MESSAGE:
             self._rival_expiry_times.pop(sender_id, None)

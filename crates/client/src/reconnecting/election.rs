@@ -11,7 +11,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
+use ordercast_wire::lease::{LeaseMessage, REMOVED_CANDIDATE_ID, RESERVED_TOKEN_COUNT};
 
 use crate::{Service, View, ViewCause};
 
@@ -171,7 +171,8 @@ impl Election {
 
     /// `now` must have been read after the message was received.
     pub fn handle_message(&mut self, payload: &[u8], sender_id: u64, own_id: u64, now: Duration) -> Option<Transition> {
-        let message = LeaseMessage::decode(payload).filter(|_| self.member_ids.contains(&sender_id))?;
+        let is_candidate = self.member_ids.contains(&sender_id) || sender_id == REMOVED_CANDIDATE_ID;
+        let message = LeaseMessage::decode(payload).filter(|_| is_candidate)?;
         if message == LeaseMessage::RELEASE {
             self.rival_expiries.remove(&sender_id);
             // Otherwise two candidates could invalidate each other's claims in turn. The first of several messages can

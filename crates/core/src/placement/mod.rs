@@ -2,6 +2,7 @@
 
 mod demotions;
 mod follower_selection;
+mod lease_expiry;
 mod planner;
 mod promotion_checks;
 mod retirements;

@@ -40,7 +40,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
-use ordercast_wire::event::MESSAGE_FRAME;
+use ordercast_wire::event::{MESSAGE_FRAME, ViewCause};
 use ordercast_wire::frame::{peek_frame, split_frame};
 
 use crate::daemon_set::{DaemonSet, Slot};
@@ -303,6 +303,9 @@ impl Sequencer {
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
             ControlRecord::DecayFailureCounts => self.decay_failure_counts(),
+            ControlRecord::ExpireLeases { removal_number, elapsed } => {
+                self.safe.leases.expire_leases(removal_number, elapsed)
+            }
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
@@ -321,6 +324,7 @@ impl Sequencer {
             self.record_lease(origin, &body);
         }
         let record_type = match record_type {
+            RecordType::Claim if !Route::decode(&body)?.is_safe => RecordType::Message,
             RecordType::Claim if self.safe.has_waiting_records(origin, connection_id) => RecordType::Message,
             RecordType::Claim => {
                 self.defer_claim(origin, connection_id, body);
@@ -365,7 +369,7 @@ impl Sequencer {
             RecordType::Leave => {
                 let name = reader.read_name("group name")?;
                 self.safe.discard_claims(origin, connection_id, name);
-                self.safe.leases.remove_members(name, |key| key == (origin, connection_id));
+                self.safe.leases.remove_members(name, ViewCause::Leave, |key| key == (origin, connection_id));
                 self.leave_group(origin, connection_id, name);
             }
             _ => return Err(Malformed),

@@ -3,7 +3,7 @@
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
-use ordercast_wire::request::{Content, Request};
+use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
 use super::Clients;
@@ -177,9 +177,14 @@ impl Clients {
             return Ok(cost_bytes);
         }
         let raised_claim = access.accepts_raised_claims.then(|| raise_claim(request, node)).flatten();
-        let result = match &raised_claim {
-            Some(encoded) => {
-                node.submit_claim(key, Content::decode(encoded)?);
+        let claim = match &raised_claim {
+            Some(encoded) => Some(Content::decode(encoded)?),
+            None if access.accepts_raised_claims => None,
+            None => find_agreed_claim(request),
+        };
+        let result = match claim {
+            Some(content) => {
+                node.submit_claim(key, content);
                 Ok(())
             }
             None => node.submit_request(key, request),
@@ -227,4 +232,11 @@ fn raise_claim(request: Request, node: &Node) -> Option<Vec<u8>> {
     let payload =
         LeaseMessage { token: claim.token.max(node.get_highest_token(group) + RESERVED_TOKEN_COUNT), ..claim }.encode();
     Some([&content.encoded[..content.encoded.len() - payload.len()], &payload].concat())
+}
+
+/// Returns the content of an agreed lease message. Any of those can be the claim of a client without the capability `CLAIMS`.
+#[inline]
+fn find_agreed_claim(request: Request<'_>) -> Option<Content<'_>> {
+    let Request::Send(content) = request else { return None };
+    (content.service == Service::Agreed && LeaseMessage::decode_content(content).is_some()).then_some(content)
 }
