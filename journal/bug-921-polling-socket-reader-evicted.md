@@ -14,3 +14,4 @@ A receive that finds the socket empty then waits up to 20 ms for the refill, unl
 **Cost.** One frame type and one capability bit. Three more system calls when a socket fills at the end of a frame. A poll still ends early if the daemon takes over 20 ms for a refill.
 
 **Test.** `polling_socket_reader_waits_for_a_refill_whenever_the_daemon_has_more` and `test_poll_outlasts_its_timeout_only_while_the_daemon_has_more` fail without the wait in their library, and the first also without the BACKLOG frame. The expected HELLO of `test_requests_match_protocol_example` has the new bit.
+`polling_socket_reader_waits_for_a_refill_if_its_socket_has_filled_at_the_end_of_a_frame` fails without the single byte, which the first did not cover.

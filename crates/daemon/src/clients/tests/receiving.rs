@@ -61,6 +61,21 @@ fn polling_socket_reader_waits_for_a_refill_whenever_the_daemon_has_more() {
     }
 }
 
+/// The kernel takes a short write entirely or not at all.
+#[test]
+fn polling_socket_reader_waits_for_a_refill_if_its_socket_has_filled_at_the_end_of_a_frame() {
+    let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+    let mut readers = [fixture.connect_polling_reader(Transport::Socket)];
+    for _ in 0..1000 {
+        fixture.deliver_message(&mut readers, 1000);
+        fixture.run_iterations(Duration::from_micros(100));
+    }
+    let ([reader], start) = (&mut readers, Instant::now());
+    reader.receive_messages(u64::MAX).unwrap();
+    assert!(reader.received_count < reader.delivered_count);
+    assert!(start.elapsed() >= Duration::from_millis(20), "the poll has ended without a wait");
+}
+
 #[test]
 fn frames_for_a_stalled_reader_never_hold_back_the_stream() {
     for_each_variant(|transport, payload_bytes| {
