@@ -7,7 +7,7 @@ use crate::Config;
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::failure_domains::count_by_domain;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{Daemon, Sequencer};
 
 /// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
 const MIN_HOST_COUNT: usize = 20;
@@ -36,9 +36,10 @@ fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usi
 }
 
 /// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
+/// Ineligible replicas count as gone: copying their payloads makes the remaining ones late.
 pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool {
     let replica_count = compute_replica_count(config).min(sequencer.voter_count);
-    sequencer.replicas.all.count_slots() as usize > replica_count - replica_count.div_ceil(6)
+    sequencer.replicas.holders.iterate_slots().count() > replica_count - replica_count.div_ceil(6)
 }
 
 /// Returns the followers beyond the replica count, from the failure domains with the most replicas.
@@ -87,10 +88,15 @@ pub(super) fn select_followers(
     // Unless `replica_count` demands it, a second replica on a host would only add to the load on its link.
     let is_one_per_host = replica_count <= count_hosts(context.config);
     let slow_hosts = demotions.list_slow_hosts(context, sequencer);
-    let mut candidates = Vec::from_iter((sequencer.iterate_daemons()).filter(|&(slot, daemon)| {
+    let is_in_backoff = |&(slot, daemon): &(Slot, &Daemon)| {
+        !demotions.can_promote(context, slot, daemon)
+            || (is_one_per_host && slow_hosts.contains(&daemon.identity.address.ip()))
+    };
+    // The former holders exit after `removal_timeout` without progress, so only the shortest backoff may delay these.
+    let missing_count = sequencer.count_missing_holders();
+    let mut candidates = Vec::from_iter((sequencer.iterate_daemons()).filter(|candidate @ &(slot, _)| {
         sequencer.is_promotable_leaf(slot)
-            && demotions.can_promote(context, slot, daemon)
-            && !(is_one_per_host && slow_hosts.contains(&daemon.identity.address.ip()))
+            && (!is_in_backoff(candidate) || (missing_count > 0 && demotions.can_promote_early(context, slot)))
     }));
     let (mut host_counts, mut domain_counts) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
     let mut counted = Vec::from_iter(sequencer.replicas.all.iterate_slots());
@@ -100,9 +106,12 @@ pub(super) fn select_followers(
             *host_counts.entry(identity.address.ip()).or_default() += 1;
             *domain_counts.entry(&identity.failure_domain).or_default() += 1;
         }
+        let is_required = selected.len() < missing_count;
+        candidates.retain(|candidate| is_required || !is_in_backoff(candidate));
         let rank_candidate = |&index: &usize| {
             let daemon = candidates[index].1;
             (
+                is_in_backoff(&candidates[index]),
                 host_counts.get(&daemon.identity.address.ip()).copied(),
                 daemon.failure_count,
                 domain_counts.get(&daemon.identity.failure_domain).copied(),
@@ -110,7 +119,7 @@ pub(super) fn select_followers(
         };
         let Some(index) = (0..candidates.len()).min_by_key(rank_candidate) else { break };
         let (slot, daemon) = candidates.remove(index);
-        if is_one_per_host && host_counts.contains_key(&daemon.identity.address.ip()) {
+        if is_one_per_host && !is_required && host_counts.contains_key(&daemon.identity.address.ip()) {
             break;
         }
         selected.push(slot);

@@ -243,7 +243,7 @@ impl Sequencer {
     }
 
     pub(super) fn record_acks(&mut self, positions: &[(Slot, u64, u64)]) {
-        let mut has_confirmation = false;
+        let (mut has_confirmation, mut catching_up) = (false, DaemonSet::default());
         for &(slot, position, consumed_position) in positions {
             if self.suspended_daemons.contains(slot) && position >= self.acked_positions[usize::from(slot)] {
                 self.get_daemon_mut(slot).ack_count += 1;
@@ -254,6 +254,9 @@ impl Sequencer {
                 .get(usize::from(slot))
                 .is_some_and(|&acked| acked < position && position <= self.position)
             {
+                if self.depends_on_handover(slot) {
+                    catching_up.insert(slot);
+                }
                 self.acked_positions[usize::from(slot)] = position;
                 let daemon = self.get_daemon_mut(slot);
                 daemon.consumed_position = daemon.consumed_position.max(consumed_position);
@@ -263,6 +266,7 @@ impl Sequencer {
                 }
             }
         }
+        self.record_catch_up(&catching_up);
         self.update_acked_floor();
         if self.extend_continuity() || has_confirmation {
             self.update_quorum();

@@ -2,6 +2,7 @@
 //!
 //! Each change of the holders starts a *round*. Every replica copies the payloads for which it is a replacement, and then
 //! confirms the round in the log. Once all have, no retained payload depends on the former holders.
+//! Without a new holder, only the catch-up of the suspended daemons ends that dependence.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +23,12 @@ pub(crate) struct Handover {
     former_holders: DaemonSet,
     /// The replicas that have not confirmed it.
     unconfirmed: DaemonSet,
-    /// Counts the reports of copying that has advanced.
+    /// Counts the reports of copying that has advanced, and the acknowledgements that advance a catch-up.
     progress_count: u64,
+    /// No later item has a payload that depends on a former holder.
+    last_position: u64,
+    /// The suspended daemons that have advanced toward `last_position` while the quorum depended on stopping daemons.
+    catching_up: DaemonSet,
 }
 
 impl Sequencer {
@@ -74,18 +79,40 @@ impl Sequencer {
         }
         added.iterate_slots().for_each(|slot| handover.former_holders.insert(slot));
         (handover.round, handover.unconfirmed) = (handover.round + 1, self.replicas.all.clone());
+        handover.last_position = self.position + 1;
         let progress_count = handover.progress_count;
         self.emit_handover_item(Some(progress_count), added);
         self.update_readiness();
     }
 
+    fn record_handover_progress(&mut self) {
+        let handover = &mut self.replicas.handover;
+        handover.progress_count += 1;
+        let (progress_count, former_holders) = (handover.progress_count, handover.former_holders.clone());
+        self.emit_handover_item(Some(progress_count), former_holders);
+    }
+
+    /// Whether the daemon in `slot` is suspended, keeps running, and may still need a payload of a former holder.
+    pub(super) fn depends_on_handover(&self, slot: Slot) -> bool {
+        self.suspended_daemons.contains(slot)
+            && !self.stops.is_stopping(slot)
+            && self.acked_positions[usize::from(slot)] < self.replicas.handover.last_position
+    }
+
+    /// Follows new acknowledgements of the daemons in `slots`, for which [`Self::depends_on_handover`] held.
+    pub(super) fn record_catch_up(&mut self, slots: &DaemonSet) {
+        if self.stops.ends_quorum() {
+            slots.iterate_slots().for_each(|slot| self.replicas.handover.catching_up.insert(slot));
+        }
+        if !slots.is_empty() && !self.replicas.handover.former_holders.is_empty() {
+            self.record_handover_progress();
+        }
+    }
+
     pub(super) fn record_handover_report(&mut self, report: HandoverReport) {
         let Some(slot) = self.find_slot(report.incarnation) else { return };
-        let handover = &mut self.replicas.handover;
         if report.has_advanced {
-            handover.progress_count += 1;
-            let (progress_count, former_holders) = (handover.progress_count, handover.former_holders.clone());
-            self.emit_handover_item(Some(progress_count), former_holders);
+            self.record_handover_progress();
         }
         if report.confirmed_round == Some(self.replicas.handover.round) {
             self.replicas.handover.unconfirmed.remove(slot);
@@ -98,20 +125,23 @@ impl Sequencer {
         let handover = &mut self.replicas.handover;
         handover.former_holders.retain_all(&self.all_daemons);
         handover.unconfirmed.retain_all(&self.replicas.all);
+        handover.catching_up.retain_all(&self.suspended_daemons);
         if handover.former_holders.is_empty() {
             handover.unconfirmed = DaemonSet::default();
-        } else if handover.unconfirmed.is_empty() && self.has_enough_holders() {
+        } else if handover.unconfirmed.is_empty() && self.count_missing_holders() == 0 {
             self.release_former_holders();
         }
     }
 
     /// Applies while the daemons in `stopping` are needed for the quorum. The copying needs that, so they all wait like
-    /// former holders. If they are a majority and no daemon could take a copy, none waits.
+    /// former holders. If they are a majority and no daemon could take a copy, they wait only for a catch-up.
     pub(super) fn share_handover(&mut self, stopping: &DaemonSet, is_minority: bool) {
-        if self.replicas.handover.former_holders.is_empty() {
+        let lacks_candidates = !is_minority && self.count_eligible_daemons() == 0;
+        let awaits_catch_up = lacks_candidates && self.is_catch_up_expected();
+        if self.replicas.handover.former_holders.is_empty() && !awaits_catch_up {
             return;
         }
-        if !is_minority && self.count_eligible_daemons() == 0 {
+        if lacks_candidates && !awaits_catch_up {
             self.replicas.handover.unconfirmed = DaemonSet::default();
             return self.release_former_holders();
         }
@@ -121,6 +151,13 @@ impl Sequencer {
         added.iterate_slots().for_each(|slot| handover.former_holders.insert(slot));
         let progress_count = handover.progress_count;
         self.emit_handover_item(Some(progress_count), added);
+    }
+
+    /// If every active daemon stops, a daemon counts only once it has advanced, so that a dead host delays no cluster stop.
+    fn is_catch_up_expected(&self) -> bool {
+        let has_running_daemon = self.iterate_active_daemons().any(|(slot, _)| !self.stops.is_stopping(slot));
+        let slots = if has_running_daemon { &self.suspended_daemons } else { &self.replicas.handover.catching_up };
+        slots.iterate_slots().any(|slot| self.depends_on_handover(slot))
     }
 
     fn release_former_holders(&mut self) {
@@ -133,9 +170,13 @@ impl Sequencer {
         self.iterate_active_daemons().filter(|&(slot, _)| self.is_eligible(slot)).count()
     }
 
-    fn has_enough_holders(&self) -> bool {
-        let eligible_count = self.count_eligible_daemons();
-        self.replicas.holders.iterate_slots().count() >= self.replicas.handover.copy_count.min(eligible_count).max(1)
+    /// Returns the number of further holders for whose promotion the former holders wait.
+    pub fn count_missing_holders(&self) -> usize {
+        if self.replicas.handover.former_holders.is_empty() {
+            return 0;
+        }
+        let required_count = self.replicas.handover.copy_count.min(self.count_eligible_daemons()).max(1);
+        required_count.saturating_sub(self.replicas.holders.iterate_slots().count())
     }
 
     fn emit_handover_item(&mut self, progress_count: Option<u64>, mut destinations: DaemonSet) {

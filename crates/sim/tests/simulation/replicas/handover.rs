@@ -1,10 +1,12 @@
 //! Stops, retirements and replacements of holders. The sender's daemon crashes first, so that only replicas have copies.
 
 use ordercast_core::status::Role;
-use ordercast_sim::{Cluster, Fault, FaultId, HostIndex, LinkCapacity, LinkRule, Simulation};
+use ordercast_sim::{Cluster, Fault, FaultId, Filter, HostIndex, LinkCapacity, LinkRule, Simulation};
+use ordercast_wire::request::Service;
 
 use super::setup::{
-    Client, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_replica_parameters,
+    Client, LINK, REPLICA_COUNT, ReplicaCluster, SUSPENSION_TIME, assert_delivery_count, build_delay,
+    build_replica_parameters,
 };
 use crate::support::{BLOCKED, MILLISECOND, SECOND};
 
@@ -41,6 +43,14 @@ impl Backlog {
     fn wait_until_exited(&mut self, hosts: &[HostIndex]) -> std::time::Duration {
         let has_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
         self.cluster.simulation.wait_until("the hosts have exited", 30 * SECOND, has_exited)
+    }
+
+    /// Starts `hosts` once `stop` has ended all of them, and asserts the delivery.
+    #[track_caller]
+    fn restart_after_exit(mut self, hosts: &[HostIndex], stop: FaultId) {
+        self.wait_until_exited(hosts);
+        self.cluster.heal_fault(stop);
+        self.assert_delivery();
     }
 
     #[track_caller]
@@ -113,9 +123,7 @@ fn restart_together(mut backlog: Backlog, hosts: Vec<HostIndex>) {
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
     backlog.cluster.run_for(3 * SECOND);
     backlog.cluster.heal_fault(backlog.pause);
-    backlog.wait_until_exited(&hosts);
-    backlog.cluster.heal_fault(stop);
-    backlog.assert_delivery();
+    backlog.restart_after_exit(&hosts, stop);
 }
 
 #[test]
@@ -135,6 +143,79 @@ fn replicas_without_payloads_keep_the_quorum_for_the_handover_of_a_majority() {
     let backlog = Backlog::order_messages(ReplicaCluster::start_cluster(Simulation::new(parameters)), 600);
     let hosts = [&backlog.cluster.followers[..], &backlog.cluster.ring[..]].concat();
     restart_together(backlog, hosts);
+}
+
+/// The hosts from index `eligible_count` on are `leaf_only`.
+fn start_with_leaf_only_hosts(eligible_count: usize) -> ReplicaCluster {
+    let mut simulation = Simulation::new(build_replica_parameters());
+    (eligible_count..24).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
+    ReplicaCluster::start_cluster(simulation)
+}
+
+/// Delays the datagrams to one follower without payloads, as the copying does behind a slow downlink. Returns that
+/// follower, and a majority that includes every other eligible host.
+fn delay_remaining_follower(backlog: &mut Backlog) -> (HostIndex, Vec<HostIndex>) {
+    let ReplicaCluster { followers, leaves, .. } = &backlog.cluster;
+    let follower = *followers.iter().rfind(|host| !backlog.payload_hosts.contains(host)).unwrap();
+    let hosts = Vec::from_iter((0..REPLICA_COUNT).filter(|&host| host != follower).chain(leaves[1..4].to_vec()));
+    backlog.cluster.impair_links(LinkRule::impair_inbound(&[follower], Filter::All, build_delay(8 * MILLISECOND)));
+    (follower, hosts)
+}
+
+/// Causes the traffic that the replicas' scores need, for at most 2 s. Returns whether `follower` has become a leaf.
+fn run_until_demoted(cluster: &mut ReplicaCluster, follower: HostIndex) -> bool {
+    let client = cluster.connect_client(cluster.leaves[4], "traffic");
+    (0..400).any(|_| {
+        assert!(cluster.simulation.cluster.send_message(client.connection, Service::Agreed, &["empty"], 100));
+        cluster.run_for(5 * MILLISECOND);
+        cluster.simulation.cluster.list_hosts_with_role(Role::Leaf).contains(&follower)
+    })
+}
+
+#[test]
+fn last_holder_is_not_demoted_as_slow() {
+    let mut backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 200);
+    let (follower, hosts) = delay_remaining_follower(&mut backlog);
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    assert!(!run_until_demoted(&mut backlog.cluster, follower), "d{follower} was demoted");
+    backlog.restart_after_exit(&hosts, stop);
+}
+
+#[test]
+fn backoff_leaves_no_handover_without_a_holder() {
+    let mut backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 200);
+    let (follower, hosts) = delay_remaining_follower(&mut backlog);
+    assert!(run_until_demoted(&mut backlog.cluster, follower), "d{follower} was not demoted");
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.restart_after_exit(&hosts, stop);
+}
+
+/// Stops `hosts`, which leave no daemon that can be a holder. The recipient resumes after `pause_duration`, and its
+/// catch-up takes longer than `removal_timeout`.
+fn restart_during_catch_up(mut backlog: Backlog, hosts: &[HostIndex], pause_duration: std::time::Duration) {
+    let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 64 << 10 };
+    backlog.cluster.inject_fault(Fault::SlowLink(backlog.cluster.followers.clone(), capacity));
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.to_vec()));
+    backlog.cluster.run_for(pause_duration);
+    backlog.cluster.heal_fault(backlog.pause);
+    let wait = backlog.wait_until_exited(hosts);
+    backlog.restart_after_exit(hosts, stop);
+    assert!(wait > 13 * SECOND, "the catch-up is too short for this test: wait = {wait:?}");
+}
+
+#[test]
+fn stop_of_all_eligible_hosts_waits_for_a_suspended_recipient() {
+    let backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 2000);
+    let hosts = Vec::from_iter((0..REPLICA_COUNT).chain(backlog.cluster.leaves[1..4].to_vec()));
+    restart_during_catch_up(backlog, &hosts, 3 * SECOND);
+}
+
+#[test]
+fn stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up() {
+    let backlog = Backlog::order_messages(ReplicaCluster::start_default(), 2000);
+    let absent_hosts = [backlog.recipient.host, backlog.cluster.sender.host];
+    let hosts = Vec::from_iter((0..24).filter(|host| !absent_hosts.contains(host)));
+    restart_during_catch_up(backlog, &hosts, SECOND);
 }
 
 /// Only the paused recipient and the crashed sender get no signal.
