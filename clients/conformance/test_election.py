@@ -381,7 +381,8 @@ def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_
 
 @pytest.mark.parametrize("socket_parent", ["/dev/shm"])
 def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster):
-    (socket_path,) = start_cluster().socket_paths
+    cluster = start_cluster()
+    (socket_path,) = cluster.socket_paths
     path = Path(f"{socket_path}.tokens")
 
     def has_token():
@@ -396,4 +397,7 @@ def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster
     path.touch()
     wait_until(has_token)
     path.unlink()
+    wait_until(has_token)
+    path.unlink()
+    cluster.stop_daemon(0)
     wait_until(has_token)

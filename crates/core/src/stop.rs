@@ -235,8 +235,8 @@ impl Lifecycle {
         let idle_since = match () {
             _ if !is_drained || replacement_progress_at.is_some() => None,
             _ if is_departing => Some(self.available_at),
-            // The ring can exit before `StopStage::Complete` has reached every daemon.
-            _ if has_last_message && participant.replica.get_member().is_none() => Some(participant.heard_at),
+            // The ring can exit before `StopStage::Complete` has reached every daemon. A replica can still have a late leaf.
+            _ if has_last_message && participant.replica.get_upstream().is_none() => Some(participant.heard_at),
             _ => None,
         };
         has_stalled || idle_since.is_some_and(|since| context.check_deadline(since + get_short_timeout(context)))

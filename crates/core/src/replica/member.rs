@@ -37,6 +37,8 @@ pub(crate) struct Member {
     visit_count: u64,
     /// The `visit_count` that proves a complete rotation since the last stall. A lost ring can still pass the token once.
     min_working_visit_count: u64,
+    /// The real time of the last poll.
+    polled_at: Option<Time>,
     /// When the token last stated that a learner's snapshot is advancing.
     pub(super) transfer_progress_at: Time,
     /// The highest position of this epoch that a daemon has reported as delivered, while the ring did not work.
@@ -56,6 +58,7 @@ impl Member {
             pinned_seq: None,
             visit_count: 0,
             min_working_visit_count: 0,
+            polled_at: None,
             transfer_progress_at: Time(0),
             delivered_position: 0,
             ring,
@@ -77,7 +80,11 @@ impl Member {
     /// Whether the token has moved recently enough for this member to offer its services.
     pub fn is_working(&self, context: &Context) -> bool {
         self.visit_count >= self.min_working_visit_count
-            && context.now - self.ring.progress_at < 5 * self.circulation.get_token_timeout(context)
+            && context.now - self.ring.progress_at < self.get_stall_limit(context)
+    }
+
+    fn get_stall_limit(&self, context: &Context) -> std::time::Duration {
+        5 * self.circulation.get_token_timeout(context)
     }
 
     /// Whether this incarnation has passed a token, or sent an item, that this process has not. Its log and its votes
@@ -147,6 +154,13 @@ impl Member {
     pub(super) fn poll_output(&mut self, context: &mut Context) -> Option<RingConfig> {
         self.ring.report_own_stall(context);
         self.circulation.poll_entries(context, &self.ring);
+        // No poll sees the stall during a pause, and the queued datagrams then count as progress.
+        if let Some(polled_at) = self.polled_at.replace(context.get_real_time())
+            && self.ring.config.members.len() > 1
+            && context.get_real_time() - polled_at >= self.get_stall_limit(context)
+        {
+            self.min_working_visit_count = self.visit_count + 2;
+        }
         // Their records can join this visit.
         self.upstream.feeds.receive_messages(context);
         self.circulation.poll_retransmission(context, &mut self.ring);

@@ -180,6 +180,7 @@ impl EventLoop {
             self.run_iteration().context("the event loop cannot wait for input")?;
             self.presence_file.store_presence(self.node.get_presence())?;
         }
+        self.token_file.restore_file();
         if let Some(cause) = self.restart_cause {
             anyhow::bail!("the daemon must start again: {cause}");
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_checker::End;
-use ordercast_core::status::State;
+use ordercast_core::status::{Role, State};
 use ordercast_sim::{
     ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, parse_host_name,
 };
@@ -288,6 +288,29 @@ fn stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop() {
     for stall_ms in [3000, 2000, 1200] {
         assert_slow_cluster_stop_orders_every_send(1600 * MILLISECOND, stall_ms * MILLISECOND);
     }
+}
+
+/// Bug 1071.
+#[test]
+fn follower_serves_its_late_leaf_after_an_outage_during_a_cluster_stop() {
+    let mut parameters = build_ring_parameters(12, 3);
+    parameters.tuning.replica_count = Some(8);
+    let mut members = Members::connect_clients(parameters);
+    let (leaf, hosts) = (members.simulation.cluster.list_hosts_with_role(Role::Leaf)[0], Vec::from_iter(0..12));
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, BLOCKED);
+    let followers = members.simulation.cluster.list_hosts_with_role(Role::Replica);
+    let stall = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    members.send_messages(members.ring[0], 8, 1000);
+    members.stop_daemons(&hosts);
+    members.simulation.run_for(500 * MILLISECOND);
+    let outage =
+        members.simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::All, BLOCKED)]));
+    members.simulation.run_for(3 * SECOND);
+    let running_count = followers.iter().filter(|&&host| members.simulation.cluster.get_node(host).is_some()).count();
+    assert_eq!(running_count, 5, "a follower has exited while a leaf lacks messages");
+    [stall, outage].into_iter().for_each(|fault| members.simulation.cluster.heal_fault(fault));
+    members.wait_for_exits(&hosts, 30 * SECOND);
+    members.assert_lossless_stop(&[leaf]);
 }
 
 /// Bug 992. The leaf has no contact for longer than `MAX_STOP_WAIT`, but for less than `removal_timeout`.

@@ -226,6 +226,27 @@ fn late_token_hop_in_a_lost_ring_does_not_postpone_the_notices() {
     }
 }
 
+/// Bug 1070. The member reads its queued datagrams before any poll has seen the stall.
+#[test]
+fn paused_survivor_of_a_lost_ring_does_not_postpone_the_notices() {
+    for paused_index in 0..4 {
+        let mut simulation = Simulation::form_cluster(build_parameters(9));
+        simulation.run_for(2 * SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        let client = simulation.cluster.connect_client(ring[(paused_index + 1) % 4], "member").unwrap();
+        simulation.cluster.join_group(client, "g0");
+        simulation.run_for(SECOND);
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![ring[paused_index]]));
+        assert!(simulation.cluster.send_message(client, Service::Agreed, &["g0"], 100));
+        simulation.run_for(20 * MILLISECOND);
+        simulation.cluster.inject_fault(Fault::PowerLoss(ring[4..].to_vec()));
+        simulation.run_for(8 * SECOND);
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(4 * SECOND);
+        assert!(!simulation.cluster.is_open(client), "no notice after 12 s, with paused_index = {paused_index}");
+    }
+}
+
 /// Bug 902, seed 96002559. The promotion completes after `removal_timeout`, just before the members would give up.
 #[test]
 fn learner_keeps_its_snapshot_while_a_stalled_ring_can_promote_it() {
