@@ -121,11 +121,12 @@ impl Delivery {
         Ok(())
     }
 
-    /// Moves the complete items in `uplink` to `deferred_items`.
-    fn defer_items(&mut self, now: Time, uplink: &mut Channel) -> Result<(), Malformed> {
+    /// Moves the complete items in `uplink` to `deferred_items`, until their size has reached `max_bytes`.
+    fn defer_items(&mut self, now: Time, uplink: &mut Channel, max_bytes: usize) -> Result<(), Malformed> {
         let mut offset = 0;
         while let Some(frame) = peek_frame(&uplink.receiver.get_readable()[offset..])
             && self.deferred_items.get_size() < MAX_DEFERRED_BYTES
+            && offset < max_bytes
         {
             self.defer_item(frame)?;
             offset += frame.len();
@@ -172,7 +173,7 @@ impl Delivery {
         uplink: &mut Channel,
     ) -> Result<(), Malformed> {
         if self.groups.has_state_views() {
-            self.defer_items(context.now, uplink)?;
+            self.defer_items(context.now, uplink, usize::MAX)?;
         }
         if self.deferred_items.get_size() == 0 {
             let handled_bytes = self.handle_items(context, clients, uplink.receiver.get_readable())?;
@@ -185,6 +186,10 @@ impl Delivery {
                 context.wake_now();
             } else {
                 self.deferred_items = items;
+                // The deferred items are already acknowledged, so only further ones show progress and prevent a removal.
+                if self.is_suspended {
+                    self.defer_items(context.now, uplink, handled_bytes)?;
+                }
             }
         }
         uplink.watermark.raise_consumed_position(self.get_consumed_position());

@@ -72,15 +72,16 @@ fn leaf_with_a_slow_uplink_resumes() {
 }
 
 /// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
-#[test]
-fn leaf_that_keeps_delivering_slowly_is_not_removed() {
-    let mut simulation = Simulation::form_cluster(build_ring_parameters(7, 3));
+fn assert_slow_delivery_keeps_leaf(groups: &[&str], read_budget: usize) {
+    let mut simulation = Simulation::form_cluster(Parameters { read_budget, ..build_ring_parameters(7, 3) });
     let cluster = &mut simulation.cluster;
     let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
     let sender = cluster.connect_client(member, "sender").unwrap();
     let readers =
         Vec::from_iter((0..300).map(|index| cluster.connect_client(leaf, &format!("reader{index}")).unwrap()));
-    readers.iter().for_each(|&reader| cluster.join_group(reader, "g0"));
+    for group in groups {
+        readers.iter().for_each(|&reader| cluster.join_group(reader, group));
+    }
     simulation.run_for(2 * SECOND);
     simulation.cluster.inject_fault(Fault::SlowCpu(vec![leaf], 100 * MILLISECOND));
     let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
@@ -96,4 +97,15 @@ fn leaf_that_keeps_delivering_slowly_is_not_removed() {
         "the leaf was removed"
     );
     simulation.finish_run();
+}
+
+#[test]
+fn leaf_that_keeps_delivering_slowly_is_not_removed() {
+    assert_slow_delivery_keeps_leaf(&["g0"], 64);
+}
+
+/// The views of its own suspension take several polls, so the leaf acknowledges a whole window before it delivers that.
+#[test]
+fn leaf_that_keeps_delivering_deferred_items_is_not_removed() {
+    assert_slow_delivery_keeps_leaf(&["g0", "g1", "g2", "g3", "g4"], 4096);
 }
