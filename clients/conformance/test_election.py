@@ -399,5 +399,5 @@ def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster
     path.unlink()
     wait_until(has_token)
     path.unlink()
-    cluster.stop_daemon(0)
+    cluster.processes[0].terminate()
     wait_until(has_token)
