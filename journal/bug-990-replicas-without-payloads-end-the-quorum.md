@@ -19,3 +19,4 @@
 If all eligible hosts stop beside an active `leaf_only` daemon or non-voter, a daemon that has just crashed delays them until its removal.
 
 **Limit.** If every active daemon stops, a suspended one must answer before they leave, about 2 s after the last signal. Until then it cannot be told from a dead host, which must not delay the stop of a cluster.
+`graceful_stop::cluster_stop_waits_for_a_partitioned_recipient_that_keeps_running` is the expected failure.

@@ -186,7 +186,7 @@ impl EventLoop {
         }
         let request_count = self.node.count_discarded_requests();
         if request_count > 0 {
-            tracing::error!(request_count, "daemon stopped with accepted requests that it could not order");
+            tracing::error!(request_count, "daemon stopped with accepted requests that it could not confirm");
             anyhow::bail!("the stop discarded {request_count} accepted requests, which may not have been delivered");
         }
         tracing::info!("daemon stopped");

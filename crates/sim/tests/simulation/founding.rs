@@ -87,6 +87,15 @@ fn hosts_complete_their_ring_if_every_path_loses_full_jumbo_datagrams() {
     expect_founding(&mut simulation, &[0, 1, 2]);
 }
 
+/// Bug 1056.
+#[test]
+#[should_panic(expected = "timed out waiting until")]
+fn ring_is_filled_if_every_path_loses_large_datagrams() {
+    let mut simulation = build_simulation(3, 0);
+    simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::LargerThan(1390), BLOCKED)]));
+    expect_founding(&mut simulation, &[0, 1, 2]);
+}
+
 /// Each list has a majority of running hosts, and lists a majority of the other.
 fn start_with_overlapping_lists(seed: u64) -> Simulation {
     let mut simulation = build_simulation(7, seed);

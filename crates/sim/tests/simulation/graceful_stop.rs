@@ -290,6 +290,22 @@ fn stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop() {
     }
 }
 
+/// Bug 990.
+#[test]
+#[should_panic(expected = "the stop was not lossless")]
+fn cluster_stop_waits_for_a_partitioned_recipient_that_keeps_running() {
+    let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+    let (leaf, hosts) = (members.leaves[0], [&members.ring[..], &members.leaves[1..]].concat());
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![leaf]));
+    members.send_messages(members.ring[0], 8, 1000);
+    members.simulation.run_for(SECOND);
+    members.stop_daemons(&hosts);
+    members.simulation.run_for(5 * SECOND);
+    members.simulation.cluster.heal_fault(partition);
+    members.simulation.run_for(12 * SECOND);
+    assert_eq!(members.finish_run(&[leaf]).1, 8, "the stop was not lossless");
+}
+
 /// Bug 1071.
 #[test]
 fn follower_serves_its_late_leaf_after_an_outage_during_a_cluster_stop() {

@@ -75,7 +75,6 @@ fn member_that_loses_half_of_its_entries_leaves_the_ring() {
 
 /// Bug 419. The round trip slightly exceeds `suspicion_timeout`.
 #[test]
-#[should_panic(expected = "suspended or excluded")]
 fn crash_at_a_long_round_trip_suspends_no_other_daemon() {
     let mut parameters = build_ring_parameters(20, 3);
     (parameters.network.delay, parameters.network.jitter) = (55 * MILLISECOND, 5 * MILLISECOND);

@@ -38,9 +38,9 @@ fn slow_seeds_that_once_failed_pass() {
 
 /// See `journal/bug-902-failing-seeds.md`. A change of timing can give the seeds other courses.
 #[test]
-#[should_panic(expected = "ended with Notice(NoQuorum)")]
+#[should_panic(expected = "but no fault explains it")]
 fn daemon_that_returns_in_time_keeps_its_clients() {
-    run_seeds([96_000_895, 97_000_784]);
+    run_seeds([97_000_784]);
 }
 
 #[test]

@@ -404,6 +404,23 @@ fn lasting_delay_of_an_origin_exempts_only_the_readers_that_shrink_their_backlog
     });
 }
 
+/// Bug 1080.
+#[test]
+#[should_panic(expected = "the slow reader is still connected")]
+fn lasting_delay_of_an_origin_exempts_no_slow_reader_of_bursts() {
+    let mut fixture = create_fixture(MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    fixture.clients.report_send_delay(ORIGIN_NAME, true);
+    for _ in 0..5 {
+        fixture.deliver_messages(&mut readers, 10_000, 2 * MIB);
+        for _ in 0..20 {
+            fixture.run_iterations(SECOND / 5);
+            _ = readers[0].receive_messages(1);
+        }
+    }
+    assert!(!fixture.is_connected(&readers[0]), "the slow reader is still connected");
+}
+
 /// Ends a socket reader that has a backlog of 2 MB, and receives one message of 1,000 bytes per `interval`.
 /// Returns its received count, and when the daemon could exit.
 fn stop_with_backlog(interval: Duration) -> (u64, Duration) {
