@@ -29,6 +29,8 @@ const MAX_ACTIVE_LAG_FACTOR: u32 = 10;
 const MAX_CATCH_UP_FACTOR: u32 = 3;
 /// A reader above its limit is disconnected once its backlog has not shrunk for this long.
 const SHRINK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A backlog's growth is attributed to a delay of up to this long, or of `MAX_CATCH_UP_FACTOR` times `removal_timeout`.
+const MAX_ASSUMED_DELAY: Duration = Duration::from_secs(30);
 /// The socket's buffer, the last write beyond it, and one read of the library.
 const USUAL_READ_AHEAD_BYTES: usize = ENLARGED_BUFFER_BYTES + (128 << 10);
 
@@ -210,6 +212,8 @@ pub struct BacklogAllowance {
     pub copy_delay_bytes: usize,
     /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
     lowest_backlog: Option<(usize, Duration)>,
+    /// Exists while the backlog exceeds the limit. No catch-up restarts it.
+    growth: Option<BacklogGrowth>,
     /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
     has_reported_delay: bool,
     /// The unreceived bytes of an application that is exactly as fast as its groups, including those in the socket and
@@ -219,7 +223,46 @@ pub struct BacklogAllowance {
     taken_bytes: u64,
 }
 
+/// A backlog since the heartbeat at which it was lowest.
+///
+/// Each catch-up restarts the `SHRINK_TIMEOUT`, and catch-ups can recur indefinitely. But a delay adds only that time's
+/// events to a backlog, and a reader that is faster than its groups reads more than those in the same time.
+struct BacklogGrowth {
+    lowest_bytes: usize,
+    highest_bytes: usize,
+    /// The value of `BacklogAllowance::taken_bytes` at that heartbeat.
+    initial_taken_bytes: u64,
+    /// The total interval of the later heartbeats at which the output was blocked. At the others, the daemon set the rate.
+    age: Duration,
+}
+
 impl BacklogAllowance {
+    /// Returns whether the backlog is at a new maximum, after a growth that has lasted for `min_age` and exceeds what the
+    /// reader takes in `max_delay`.
+    fn check_growth(
+        &mut self,
+        queued_bytes: usize,
+        interval: Duration,
+        min_age: Duration,
+        max_delay: Duration,
+    ) -> bool {
+        let Some(growth) = self.growth.as_mut().filter(|growth| queued_bytes >= growth.lowest_bytes) else {
+            self.growth = Some(BacklogGrowth {
+                lowest_bytes: queued_bytes,
+                highest_bytes: queued_bytes,
+                initial_taken_bytes: self.taken_bytes,
+                age: Duration::ZERO,
+            });
+            return false;
+        };
+        growth.age += interval;
+        let is_maximum = queued_bytes > growth.highest_bytes;
+        growth.highest_bytes = growth.highest_bytes.max(queued_bytes);
+        let taken_bytes = self.taken_bytes.saturating_sub(growth.initial_taken_bytes);
+        let max_growth_bytes = taken_bytes as f64 * max_delay.div_duration_f64(growth.age);
+        is_maximum && growth.age >= min_age && (queued_bytes - growth.lowest_bytes) as f64 > max_growth_bytes
+    }
+
     /// No backlog is expected to shrink while the catch-up after a fault lasts. During a reported delay, it must shrink
     /// from one heartbeat to the next within `SHRINK_TIMEOUT`.
     pub fn add_catch_up_frame(&mut self, frame_bytes: usize, cause: DelayCause) {
@@ -258,9 +301,9 @@ impl Connection {
             && *steady_backlog_bytes > queued_bytes + USUAL_READ_AHEAD_BYTES
     }
 
-    /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking. It adds up the
-    /// heartbeats' `interval`, so that a pause of the daemon counts as one.
-    pub fn check_backlog_timeout(&mut self, interval: Duration) -> bool {
+    /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking, or has grown by more
+    /// than a delay explains. It adds up the heartbeats' `interval`, so that a pause of the daemon counts as one.
+    pub fn check_backlog_timeout(&mut self, interval: Duration, removal_timeout: Duration) -> bool {
         let queued_bytes = self.get_queued_bytes();
         self.update_allowance(queued_bytes);
         // One event may exceed the limit.
@@ -274,6 +317,11 @@ impl Connection {
             }
             _ => Some((queued_bytes, Duration::ZERO)),
         };
-        self.allowance.lowest_backlog.is_some_and(|(_, age)| age >= SHRINK_TIMEOUT)
+        self.allowance.growth.take_if(|_| !is_over_limit);
+        let Some((_, age)) = self.allowance.lowest_backlog else { return false };
+        let max_delay = MAX_ASSUMED_DELAY.max(MAX_CATCH_UP_FACTOR * removal_timeout);
+        // One fault's catch-up can last for `max_delay`, and a read-ahead hides the application's rate for a part of that.
+        let min_age = if has_reported_delay && !has_read_ahead { SHRINK_TIMEOUT } else { max_delay };
+        age >= SHRINK_TIMEOUT || self.allowance.check_growth(queued_bytes, interval, min_age, max_delay)
     }
 }

@@ -324,7 +324,8 @@ impl Clients {
                 self.schedule.add_flush(key, connection);
             }
             let is_stalled = connection.phase == Phase::Session
-                && connection.check_backlog_timeout(self.options.get_heartbeat_interval());
+                && connection
+                    .check_backlog_timeout(self.options.get_heartbeat_interval(), self.options.removal_timeout);
             if connection.request_charge.buffer_bytes > 0 {
                 self.update_request_charge(key, false);
             }

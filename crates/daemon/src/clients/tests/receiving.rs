@@ -404,9 +404,7 @@ fn lasting_delay_of_an_origin_exempts_only_the_readers_that_shrink_their_backlog
     });
 }
 
-/// Bug 1080.
 #[test]
-#[should_panic(expected = "the slow reader is still connected")]
 fn lasting_delay_of_an_origin_exempts_no_slow_reader_of_bursts() {
     let mut fixture = create_fixture(MIB, 512 * MIB);
     let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
@@ -419,6 +417,52 @@ fn lasting_delay_of_an_origin_exempts_no_slow_reader_of_bursts() {
         }
     }
     assert!(!fixture.is_connected(&readers[0]), "the slow reader is still connected");
+}
+
+/// The group has 2 MB every 4 s. The readers take 600 kB/s, 200 kB/s and nothing.
+#[test]
+fn repeated_delays_exempt_only_the_readers_that_are_faster_than_their_group() {
+    for (transport, is_suspended) in TRANSPORTS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 3);
+        fixture.clients.report_send_delay(ORIGIN_NAME, !is_suspended);
+        for _ in 0..15 {
+            if is_suspended {
+                report_suspension(&mut fixture, ORIGIN_NAME);
+                fixture.clients.handle_cluster_event(&Event::Resumption { daemon: ORIGIN_NAME.into() });
+            }
+            fixture.deliver_messages(&mut readers, 40_000, 2_000_000);
+            for _ in 0..20 {
+                fixture.run_iterations(SECOND / 5);
+                readers[0].receive_messages(3).unwrap();
+                _ = readers[1].receive_messages(1);
+            }
+        }
+        assert_eq!(
+            Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))),
+            [true, false, false],
+            "transport = {transport}, is_suspended = {is_suspended}"
+        );
+    }
+}
+
+/// The group has 200 kB/s, and the reader takes twice that. The sends of 30 s arrive in three parts, or those of 100 s in one.
+#[test]
+fn reported_delay_evicts_no_fast_reader_if_it_is_long_or_ends_in_steps() {
+    for transport in TRANSPORTS {
+        for (burst_indexes, burst_bytes) in [(&[0, 20, 40][..], 2_000_000), (&[0, 4, 8, 12, 16], 4_000_000)] {
+            let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+            let mut readers = fixture.connect_readers(transport, 1);
+            fixture.clients.report_send_delay(ORIGIN_NAME, true);
+            for index in 0..200 {
+                let total_bytes = if burst_indexes.contains(&index) { burst_bytes } else { 40_000 };
+                fixture.deliver_messages(&mut readers, 40_000, total_bytes);
+                fixture.run_iterations(SECOND / 5);
+                assert!(fixture.is_connected(&readers[0]), "{transport}, burst_bytes = {burst_bytes}, index = {index}");
+                readers[0].receive_messages(2).unwrap();
+            }
+        }
+    }
 }
 
 /// Ends a socket reader that has a backlog of 2 MB, and receives one message of 1,000 bytes per `interval`.
