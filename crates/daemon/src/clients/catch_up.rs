@@ -11,6 +11,7 @@ use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
 use ordercast_wire::event::{MESSAGE_FRAME, Message};
 use ordercast_wire::frame::split_frame;
+use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 
 use super::Clients;
 use super::connection::Connection;
@@ -216,6 +217,12 @@ pub struct BacklogAllowance {
     growth: Option<BacklogGrowth>,
     /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
     has_reported_delay: bool,
+    /// The same for either cause.
+    has_catch_up_frame: bool,
+    /// The connection's `submitted_bytes` at the last heartbeat.
+    submitted_bytes: u64,
+    /// For this much longer, the application may be receiving what its library has read ahead for a request.
+    read_ahead_timeout: Duration,
     /// The unreceived bytes of an application that is exactly as fast as its groups, including those in the socket and
     /// in the library. Each frame with a [`DelayCause::Fault`] raises it, and it is at least the actual backlog.
     pub steady_backlog_bytes: usize,
@@ -267,6 +274,7 @@ impl BacklogAllowance {
     /// from one heartbeat to the next within `SHRINK_TIMEOUT`.
     pub fn add_catch_up_frame(&mut self, frame_bytes: usize, cause: DelayCause) {
         self.catch_up_bytes += frame_bytes;
+        self.has_catch_up_frame = true;
         match cause {
             DelayCause::Fault => self.lowest_backlog = None,
             DelayCause::ReportedDelay => self.has_reported_delay = true,
@@ -280,36 +288,61 @@ impl BacklogAllowance {
 }
 
 impl Connection {
+    /// Returns by how much a socket client's read-ahead can now exceed its receive limit. The library's buffer ends with
+    /// the event that reaches that limit, and a Python application can have an equal batch in addition.
+    fn get_excess_read_ahead_bytes(&self) -> usize {
+        let has_recent_request = self.credit.submitted_bytes != self.allowance.submitted_bytes
+            || !self.allowance.read_ahead_timeout.is_zero();
+        match self.output {
+            Output::Socket(_) if has_recent_request => self.receive_limit_bytes + 2 * MAX_PAYLOAD_BYTES,
+            _ => 0,
+        }
+    }
+
     /// Lowers the allowance to what remains of the backlog `queued_bytes`, and returns it.
     pub fn update_allowance(&mut self, queued_bytes: usize) -> usize {
+        let excess_bytes = self.get_excess_read_ahead_bytes();
         let BacklogAllowance { catch_up_bytes, copy_delay_bytes, .. } = &mut self.allowance;
-        *catch_up_bytes = queued_bytes.min(*catch_up_bytes);
-        *copy_delay_bytes = (queued_bytes - *catch_up_bytes).min(self.deferred.get_byte_count()).min(*copy_delay_bytes);
+        *catch_up_bytes = (queued_bytes + excess_bytes).min(*catch_up_bytes);
+        *copy_delay_bytes =
+            queued_bytes.saturating_sub(*catch_up_bytes).min(self.deferred.get_byte_count()).min(*copy_delay_bytes);
         *catch_up_bytes + *copy_delay_bytes
     }
 
-    /// Returns whether a socket client has read since the last heartbeat, and has been faster than its groups over the
-    /// whole backlog. A send or a flush reads up to the receive limit ahead, after which the library reads only a little.
-    fn check_read_ahead(&mut self, queued_bytes: usize) -> bool {
-        let BacklogAllowance { steady_backlog_bytes, taken_bytes, .. } = &mut self.allowance;
-        let previous_taken_bytes =
-            std::mem::replace(taken_bytes, self.delivered_bytes.saturating_sub(queued_bytes as u64));
-        *steady_backlog_bytes = (*steady_backlog_bytes)
-            .clamp(queued_bytes, queued_bytes + USUAL_READ_AHEAD_BYTES + self.receive_limit_bytes);
+    /// Updates the allowance at a heartbeat. Returns whether a socket client that is faster than its groups can still be
+    /// receiving what a send or a flush has read ahead. Its library then reads only a little, and nothing during a batch.
+    fn update_read_ahead(&mut self, queued_bytes: usize, interval: Duration) -> bool {
+        let (taken_bytes, submitted_bytes) =
+            (self.delivered_bytes.saturating_sub(queued_bytes as u64), self.credit.submitted_bytes);
+        let allowance = &mut self.allowance;
+        let has_read = std::mem::replace(&mut allowance.taken_bytes, taken_bytes) < taken_bytes;
+        let has_request = std::mem::replace(&mut allowance.submitted_bytes, submitted_bytes) < submitted_bytes;
+        let has_catch_up_frame = std::mem::take(&mut allowance.has_catch_up_frame);
+        allowance.read_ahead_timeout = if has_read && has_request && (has_catch_up_frame || self.deferred.is_blocked())
+        {
+            MAX_ASSUMED_DELAY
+        } else {
+            allowance.read_ahead_timeout.saturating_sub(interval)
+        };
+        self.update_allowance(queued_bytes);
+        let usual_bytes = queued_bytes + USUAL_READ_AHEAD_BYTES;
+        let max_bytes = usual_bytes + self.receive_limit_bytes + self.get_excess_read_ahead_bytes();
+        let BacklogAllowance { steady_backlog_bytes, catch_up_bytes, .. } = &mut self.allowance;
+        *steady_backlog_bytes = (*steady_backlog_bytes).clamp(queued_bytes, max_bytes);
+        // While a catch-up lasts, `catch_up_bytes` also exceeds the backlog of a slow reader.
         matches!(self.output, Output::Socket(_))
-            && *taken_bytes > previous_taken_bytes
-            && *steady_backlog_bytes > queued_bytes + USUAL_READ_AHEAD_BYTES
+            && ((has_read && *steady_backlog_bytes > usual_bytes)
+                || (!has_catch_up_frame && *catch_up_bytes > usual_bytes))
     }
 
     /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking, or has grown by more
     /// than a delay explains. It adds up the heartbeats' `interval`, so that a pause of the daemon counts as one.
     pub fn check_backlog_timeout(&mut self, interval: Duration, removal_timeout: Duration) -> bool {
         let queued_bytes = self.get_queued_bytes();
-        self.update_allowance(queued_bytes);
         // One event may exceed the limit.
         let is_over_limit = queued_bytes > self.receive_limit_bytes && self.deferred.get_frame_count() > 1;
         let has_reported_delay = std::mem::take(&mut self.allowance.has_reported_delay);
-        let has_read_ahead = self.check_read_ahead(queued_bytes);
+        let has_read_ahead = self.update_read_ahead(queued_bytes, interval);
         self.allowance.lowest_backlog = match self.allowance.lowest_backlog {
             _ if !is_over_limit || !self.deferred.is_blocked() => None,
             Some((lowest_bytes, age)) if queued_bytes >= lowest_bytes && !has_read_ahead => {

@@ -274,6 +274,57 @@ fn socket_reader_that_has_read_ahead_may_read_slowly_until_its_group_has_caught_
     }
 }
 
+/// Returns a socket reader that has sent a request and taken 8 MB of a catch-up of 12 MiB: twice its limit, as one result of
+/// Python's `receive_batch` and a full buffer are.
+fn read_two_buffers_ahead(payload_bytes: usize) -> (Fixture, Vec<Reader>) {
+    let mut fixture = create_fixture(4 * MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    readers[0].connection.join("g").unwrap();
+    (0..3).for_each(|_| deliver_catch_up(&mut fixture, &mut readers, payload_bytes));
+    for _ in 0..200 {
+        readers[0].receive_messages((40_000 / payload_bytes) as u64).unwrap();
+        fixture.run_iterations(Duration::ZERO);
+    }
+    (fixture, readers)
+}
+
+#[test]
+fn fast_socket_reader_may_work_through_a_batch_and_a_full_buffer_without_a_read() {
+    for payload_bytes in PAYLOAD_SIZES {
+        let (mut fixture, mut readers) = read_two_buffers_ahead(payload_bytes);
+        // The group has 800 kB/s, and the application takes 1.2 MB/s.
+        for index in 0..160 {
+            fixture.deliver_messages(&mut readers, payload_bytes, 80_000);
+            fixture.run_iterations(SECOND / 10);
+            assert!(fixture.is_connected(&readers[0]), "payload_bytes = {payload_bytes}, index = {index}");
+            readers[0].receive_messages(if index < 67 { 0 } else { (120_000 / payload_bytes) as u64 }).unwrap();
+        }
+        fixture.drain_reader(&mut readers[0]);
+    }
+}
+
+#[test]
+fn allowance_for_a_read_ahead_expires_although_the_client_keeps_sending() {
+    let (mut fixture, mut readers) = read_two_buffers_ahead(40_000);
+    fixture.drain_reader(&mut readers[0]);
+    for _ in 0..32 {
+        readers[0].connection.join("g").unwrap();
+        fixture.deliver_messages(&mut readers, 40_000, 40_000);
+        fixture.run_iterations(SECOND);
+        readers[0].receive_messages(1).unwrap();
+    }
+    fixture.deliver_messages(&mut readers, 40_000, 5 * MIB);
+    assert!(!fixture.is_connected(&readers[0]));
+}
+
+#[test]
+fn socket_reader_that_stalls_after_a_read_ahead_is_evicted_without_further_events() {
+    let (mut fixture, mut readers) = read_two_buffers_ahead(40_000);
+    fixture.deliver_messages(&mut readers, 40_000, MIB);
+    (0..37).for_each(|_| fixture.run_iterations(SECOND));
+    assert!(!fixture.is_connected(&readers[0]));
+}
+
 #[test]
 fn stalled_reader_is_evicted_after_a_catch_up_without_further_events() {
     for_each_variant(|transport, payload_bytes| {
