@@ -13,7 +13,7 @@ That last change was first left out, because `majority_keeps_ordering_through_12
 
 **Test.** `stalled_recovery::backoff_before_a_resumption_decays` fails without the decay. `leaf_that_has_often_paused_need_not_be_more_punctual_than_an_active_one` fails without the change of the threshold.
 
-No test fails without the last change. `leaf_that_has_often_paused_resumes_under_load_and_loss` did so with 1 of 12 seeds at the time, but with none of 25 on 76124ec.
-Nor did 18 directed schedules that lose or delay pushes distinguish the two versions.
+The unit test `only_a_long_backlog_restarts_the_backoff_of_a_suspended_daemon` fails without either half of the last change: the resumption comes after 1,030 or 980 ms instead of 640 ms.
+Simulations had not distinguished the versions: neither 25 seeds of `leaf_that_has_often_paused_resumes_under_load_and_loss` on 76124ec, nor 18 directed schedules that lose or delay pushes.
 
 **Script runs.** It held in 3 of 3 on ccc3240, with resumptions after 0.75 to 1.41 s.
