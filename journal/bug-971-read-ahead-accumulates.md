@@ -11,8 +11,15 @@
 **Second fix, in Rust.** Each send, liveness check and `flush` read until the socket was empty. A daemon with a backlog refills it as fast, so one send could fill the buffer, and the next `flush` failed.
 These reads now end after 640 KiB, unless a confirmation is still awaited. In 3 pairs of simultaneous runs on 2 cores, 0, 7 and 3 flushes failed instead of 5, 7 and 11.
 
-**Remaining.** The script still fails at times, as it does with the library before 3ef02bc, and did with the Rust library then. A `flush` during a catch-up probably waits behind more events than the receive limit, for which this error is the documented result.
-Withholding events during a `flush` was rejected on paper. The daemon cannot tell whether that call has timed out, or whether another task receives, so it would stall readers. A fix needs a receive window in the client protocol.
+**Remaining.** The script still fails at times, as it does with the library before 3ef02bc, and did with the Rust library then. A `flush` must read its credit, which follows a full socket buffer of up to 512 KiB, and the daemon then refills that buffer.
+So a client that receives less than that between two flushes fills any bounded buffer, however its library reads. `flush_after_each_message_of_a_catch_up_can_read_its_credit` is an expected failure, with shared memory as its control. No further fix was built:
+
+| Option | Why it was rejected on paper |
+| --- | --- |
+| The daemon withholds events during a `flush` | It refills the socket after each confirmation. Nor can it tell whether the call has timed out, or whether another task receives |
+| The library peeks at the credit | The socket stays readable, so each wait would poll it |
+| The library's buffer may exceed the limit | It would hide a slow reader from the daemon, or have no bound |
+| A receive window in the client protocol | It would work. But its updates queue behind throttled requests, so a mistake stalls or evicts a fast reader, whereas the present error loses nothing |
 
 | Python library, 5 runs at a load average of 40 to 76 | Failed flushes in each run |
 | --- | --- |

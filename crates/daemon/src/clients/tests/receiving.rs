@@ -325,6 +325,24 @@ fn socket_reader_that_stalls_after_a_read_ahead_is_evicted_without_further_event
     assert!(!fixture.is_connected(&readers[0]));
 }
 
+/// Bug 971. The fixture orders no request, so a flush that can read its credit times out.
+#[test]
+#[should_panic(expected = "socket: Err(ReceiveBufferFull)")]
+fn flush_after_each_message_of_a_catch_up_can_read_its_credit() {
+    for transport in [Transport::SharedMemory, Transport::Socket] {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 1);
+        deliver_catch_up(&mut fixture, &mut readers, 40_000);
+        for _ in 0..10 {
+            readers[0].receive_messages(1).unwrap();
+            readers[0].connection.join("g").unwrap();
+            let result = readers[0].connection.flush(Some(Duration::ZERO));
+            assert!(matches!(result, Ok(()) | Err(Error::Timeout)), "{transport}: {result:?}");
+            fixture.run_iterations(Duration::from_millis(2));
+        }
+    }
+}
+
 #[test]
 fn stalled_reader_is_evicted_after_a_catch_up_without_further_events() {
     for_each_variant(|transport, payload_bytes| {
