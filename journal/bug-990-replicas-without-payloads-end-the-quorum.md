@@ -18,5 +18,5 @@
 **Cost.** The stop lasts as long as the copying or the catch-up. With 70 MB due, it took 7 to 9 s at 100 Mbit/s, and 92 s at 25 Mbit/s. While over a sixth of the replicas stop, a slow follower keeps its role.
 If all eligible hosts stop beside an active `leaf_only` daemon or non-voter, a daemon that has just crashed delays them until its removal.
 
-**Limit.** If every active daemon stops, a suspended one must answer before they leave, about 2 s after the last signal. Until then it cannot be told from a dead host, which must not delay the stop of a cluster.
-`graceful_stop::cluster_stop_waits_for_a_partitioned_recipient_that_keeps_running` is the expected failure.
+**Remainder.** If every active daemon stopped, a suspended one had to answer within about 2 s of the last signal, so that a dead host delayed no cluster stop. The rule of [1035](bug-1035-cut-off-daemon-in-cluster-stop.md) replaced that exception.
+`graceful_stop::cluster_stop_waits_for_a_partitioned_recipient_that_keeps_running` was an expected failure until then.

@@ -31,7 +31,7 @@ pub(crate) struct Stop {
     report_at: Time,
     /// The last result of [`Participant::get_progress_count`], and since when it has been that.
     progress: Option<(u64, Time)>,
-    /// The lowest `StopState::running_count`, and when it was reached.
+    /// The lowest `StopState::running_count`, and when it was reached or a majority's stop was last incomplete.
     last_stop: Option<(usize, Time)>,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
@@ -128,6 +128,11 @@ impl Stop {
     /// stop for some time. That time is longer if the remaining daemons could not order their requests alone.
     fn check_departure(&mut self, context: &mut Context, state: StopState) -> bool {
         self.last_stop.take_if(|(running_count, _)| *running_count > state.running_count);
+        // A daemon that has just returned needs the same time to report its stop, or to resume and take over the ring.
+        if state.blocks_removals() && !state.is_minority {
+            self.last_stop = None;
+            return false;
+        }
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
         let delay = match (state.ends_quorum, state.is_minority) {
             (false, _) => context.get_duration(Timeouts::MIN_STOP_WAIT),
@@ -187,7 +192,8 @@ impl Lifecycle {
                 || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
-        if stop.removal_request.take_if(|(known_count, _)| *known_count > running_count).is_some() {
+        let is_blocked = state.is_some_and(StopState::blocks_removals);
+        if stop.removal_request.take_if(|(known_count, _)| is_blocked || *known_count > running_count).is_some() {
             stop.requested_at = None;
         }
         // Once a majority stops, no daemon replaces a member, so it orders for as long as the others need a ring.

@@ -243,7 +243,7 @@ impl Sequencer {
     }
 
     pub(super) fn record_acks(&mut self, positions: &[(Slot, u64, u64)]) {
-        let (mut has_confirmation, mut catching_up) = (false, DaemonSet::default());
+        let (mut has_confirmation, mut has_catch_up) = (false, false);
         for &(slot, position, consumed_position) in positions {
             if self.suspended_daemons.contains(slot) && position >= self.acked_positions[usize::from(slot)] {
                 self.get_daemon_mut(slot).ack_count += 1;
@@ -254,9 +254,7 @@ impl Sequencer {
                 .get(usize::from(slot))
                 .is_some_and(|&acked| acked < position && position <= self.position)
             {
-                if self.depends_on_handover(slot) {
-                    catching_up.insert(slot);
-                }
+                has_catch_up |= self.depends_on_handover(slot);
                 self.acked_positions[usize::from(slot)] = position;
                 let daemon = self.get_daemon_mut(slot);
                 daemon.consumed_position = daemon.consumed_position.max(consumed_position);
@@ -266,7 +264,9 @@ impl Sequencer {
                 }
             }
         }
-        self.record_catch_up(&catching_up);
+        if has_catch_up {
+            self.record_catch_up();
+        }
         self.update_acked_floor();
         if self.extend_continuity() || has_confirmation {
             self.update_quorum();

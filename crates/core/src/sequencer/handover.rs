@@ -27,8 +27,6 @@ pub(crate) struct Handover {
     progress_count: u64,
     /// No later item has a payload that depends on a former holder.
     last_position: u64,
-    /// The suspended daemons that have advanced toward `last_position` while the quorum depended on stopping daemons.
-    catching_up: DaemonSet,
 }
 
 impl Sequencer {
@@ -99,12 +97,9 @@ impl Sequencer {
             && self.acked_positions[usize::from(slot)] < self.replicas.handover.last_position
     }
 
-    /// Follows new acknowledgements of the daemons in `slots`, for which [`Self::depends_on_handover`] held.
-    pub(super) fn record_catch_up(&mut self, slots: &DaemonSet) {
-        if self.stops.ends_quorum() {
-            slots.iterate_slots().for_each(|slot| self.replicas.handover.catching_up.insert(slot));
-        }
-        if !slots.is_empty() && !self.replicas.handover.former_holders.is_empty() {
+    /// Follows new acknowledgements of daemons for which [`Self::depends_on_handover`] held.
+    pub(super) fn record_catch_up(&mut self) {
+        if !self.replicas.handover.former_holders.is_empty() {
             self.record_handover_progress();
         }
     }
@@ -125,7 +120,6 @@ impl Sequencer {
         let handover = &mut self.replicas.handover;
         handover.former_holders.retain_all(&self.all_daemons);
         handover.unconfirmed.retain_all(&self.replicas.all);
-        handover.catching_up.retain_all(&self.suspended_daemons);
         if handover.former_holders.is_empty() {
             handover.unconfirmed = DaemonSet::default();
         } else if handover.unconfirmed.is_empty() && self.count_missing_holders() == 0 {
@@ -153,11 +147,8 @@ impl Sequencer {
         self.emit_handover_item(Some(progress_count), added);
     }
 
-    /// If every active daemon stops, a daemon counts only once it has advanced, so that a dead host delays no cluster stop.
     fn is_catch_up_expected(&self) -> bool {
-        let has_running_daemon = self.iterate_active_daemons().any(|(slot, _)| !self.stops.is_stopping(slot));
-        let slots = if has_running_daemon { &self.suspended_daemons } else { &self.replicas.handover.catching_up };
-        slots.iterate_slots().any(|slot| self.depends_on_handover(slot))
+        self.suspended_daemons.iterate_slots().any(|slot| self.depends_on_handover(slot))
     }
 
     fn release_former_holders(&mut self) {

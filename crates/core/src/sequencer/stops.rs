@@ -1,5 +1,8 @@
 //! Coordinates concurrent graceful stops, so that no daemon leaves while another needs it to order or deliver its
 //! accepted requests. See `journal/graceful-stop.md`.
+//!
+//! A stop that ends the quorum is complete only once every admitted daemon has acknowledged its last message. That includes
+//! a suspended daemon, which may be stopping too. The failure detector bounds the wait: it removes one that makes no progress.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +16,18 @@ pub(crate) struct Stops {
     stopping: DaemonSet,
     /// The subset of `stopping` that has no unordered request.
     drained: DaemonSet,
+    /// The running daemons whose suspension has restarted [`StopStage::Delivering`] since the last report. Each does so
+    /// only once, so that repeated suspensions cannot block a stop.
+    awaited_suspensions: DaemonSet,
     /// The last state that was emitted, and the position of its item.
     state: Option<(StopState, u64)>,
+}
+
+impl StopState {
+    /// Whether some daemon still needs the quorum that a removal could end.
+    pub fn blocks_removals(self) -> bool {
+        self.ends_quorum && !self.is_complete()
+    }
 }
 
 impl Stops {
@@ -36,6 +49,7 @@ impl Stops {
     pub(super) fn remove_slot(&mut self, slot: Slot) {
         self.stopping.remove(slot);
         self.drained.remove(slot);
+        self.awaited_suspensions.remove(slot);
     }
 }
 
@@ -63,13 +77,18 @@ impl Sequencer {
         if report.is_drained {
             self.stops.drained.insert(slot);
         }
+        self.stops.awaited_suspensions = DaemonSet::default();
         // The next item must follow this daemon's requests, even if it states nothing new.
         self.stops.state.take_if(|(state, _)| state.stage != StopStage::Draining);
     }
 
-    /// Ignores a daemon that has yet to learn of a further stop, because its stream is late. It asks again after its wait.
+    /// Ignores a daemon that has yet to learn of a further stop or of a suspension. It asks again after its wait.
     pub(super) fn request_removal(&mut self, slot: Slot, known_running_count: usize) {
-        if self.stops.state.is_none_or(|(state, _)| state.running_count >= known_running_count) {
+        if self
+            .stops
+            .state
+            .is_none_or(|(state, _)| state.running_count >= known_running_count && !state.blocks_removals())
+        {
             self.begin_stop(slot);
             self.emit_stop_state(true);
         }
@@ -82,11 +101,16 @@ impl Sequencer {
     /// Emits the state if it has changed.
     fn emit_stop_state(&mut self, has_granted_removal: bool) {
         if self.stops.stopping.is_empty() {
-            self.stops.state = None;
+            self.stops = Stops::default();
             return;
         }
-        let iterate_running = || self.all_daemons.iterate_slots().filter(|&slot| !self.stops.stopping.contains(slot));
+        let running: DaemonSet =
+            self.all_daemons.iterate_slots().filter(|&slot| !self.stops.is_stopping(slot)).collect();
+        let iterate_running = || running.iterate_slots();
         let ends_quorum = !self.hosts.is_majority(iterate_running().filter(|&slot| self.is_voter(slot)).count());
+        if ends_quorum {
+            self.await_suspended_daemons();
+        }
         let stage = self.compute_stop_stage(ends_quorum, has_granted_removal);
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
@@ -105,18 +129,26 @@ impl Sequencer {
         }
     }
 
+    /// Restarts [`StopStage::Delivering`] at the suspension of a running daemon, whose report could not arrive.
+    fn await_suspended_daemons(&mut self) {
+        let Stops { stopping, awaited_suspensions, state, .. } = &mut self.stops;
+        for slot in self.suspended_daemons.iterate_slots() {
+            if !stopping.contains(slot) && !awaited_suspensions.contains(slot) {
+                awaited_suspensions.insert(slot);
+                state.take_if(|(state, _)| matches!(state.stage, StopStage::Delivering | StopStage::Complete));
+            }
+        }
+    }
+
     /// While a quorum remains, a suspended daemon can finish later, and the ring keeps serving every stream.
     fn compute_stop_stage(&self, ends_quorum: bool, has_granted_removal: bool) -> StopStage {
-        let Stops { stopping, drained, state } = &self.stops;
+        let Stops { stopping, drained, state, .. } = &self.stops;
         let mut awaited =
             stopping.iterate_slots().filter(|&slot| ends_quorum || !self.suspended_daemons.contains(slot));
         if awaited.any(|slot| !drained.contains(slot)) {
             return StopStage::Draining;
         }
-        let is_acked = |position| {
-            self.acked_floor >= position
-                && stopping.iterate_slots().all(|slot| self.acked_positions[usize::from(slot)] >= position)
-        };
+        let is_acked = |position| self.acked_positions.iter().all(|&acked_position| acked_position >= position);
         match *state {
             _ if !ends_quorum => StopStage::Complete,
             Some((StopState { stage: StopStage::Complete, ends_quorum: true, .. }, _)) if has_granted_removal => {

@@ -292,7 +292,6 @@ fn stream_that_is_late_by_seconds_does_not_end_the_quorum_of_a_cluster_stop() {
 
 /// Bug 990.
 #[test]
-#[should_panic(expected = "the stop was not lossless")]
 fn cluster_stop_waits_for_a_partitioned_recipient_that_keeps_running() {
     let mut members = Members::connect_clients(build_ring_parameters(7, 3));
     let (leaf, hosts) = (members.leaves[0], [&members.ring[..], &members.leaves[1..]].concat());
@@ -453,9 +452,8 @@ fn stop_outlasts_the_wait_for_new_voters() {
     assert!(duration > 10 * SECOND, "the stop took {duration:?}, which is below removal_timeout");
 }
 
-/// Bug 1035. The other daemons get no report of the leaf's stop, and exit before it returns.
+/// Bug 1035. The other daemons get no report of the leaf's stop until it returns.
 #[test]
-#[should_panic(expected = "the stop was not lossless")]
 fn cluster_stop_waits_for_a_daemon_that_is_cut_off_at_its_signal() {
     let mut members = Members::connect_clients(build_ring_parameters(7, 3));
     let (leaf, hosts) = (members.leaves[0], Vec::from_iter(0..7));
@@ -466,4 +464,64 @@ fn cluster_stop_waits_for_a_daemon_that_is_cut_off_at_its_signal() {
     members.simulation.cluster.heal_fault(partition);
     members.wait_for_exits(&hosts, 10 * SECOND);
     members.assert_lossless_stop(&hosts);
+}
+
+/// Bug 1035. The leaf has acknowledged the majority's last message before its partition, and the last signal follows the
+/// last report of a stop after 3 s.
+#[test]
+fn slow_cluster_stop_waits_for_a_daemon_that_is_cut_off_before_its_signal() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
+    let (hosts, ring, leaves) = (Vec::from_iter(0..5), members.ring.clone(), members.leaves.clone());
+    members.stop_daemons(&ring);
+    members.simulation.run_for(1500 * MILLISECOND);
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![leaves[0]]));
+    for leaf in leaves {
+        members.send_messages(leaf, 2, 100);
+        members.stop_daemons(&[leaf]);
+        members.simulation.run_for(1500 * MILLISECOND);
+    }
+    members.simulation.cluster.heal_fault(partition);
+    members.wait_for_exits(&hosts, 3 * SECOND);
+    members.assert_lossless_stop(&hosts);
+}
+
+/// Bug 1035.
+#[test]
+fn majority_hands_the_ring_to_a_daemon_that_is_paused_at_the_signal() {
+    let mut members = Members::connect_clients(build_parameters(3));
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(vec![1, 2]));
+    members.simulation.run_for(6 * SECOND);
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&[1, 2], 5 * SECOND);
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    assert!(members.simulation.cluster.is_open(members.clients[0]), "the paused daemon's client was disconnected");
+    members.finish_run(&[]);
+}
+
+#[test]
+fn cluster_stop_waits_for_a_crashed_daemon_only_until_its_removal() {
+    let mut members = Members::connect_clients(build_parameters(3));
+    members.simulation.cluster.inject_fault(Fault::Crash(vec![0]));
+    members.simulation.run_for(4 * SECOND);
+    members.send_messages(1, 2, 100);
+    members.stop_daemons(&[1, 2]);
+    members.wait_for_exits(&[1, 2], 7 * SECOND);
+    members.assert_lossless_stop(&[1, 2]);
+}
+
+#[test]
+fn repeated_suspensions_of_a_running_daemon_do_not_block_the_stop_of_a_majority() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let (ring, leaf) = (members.ring.clone(), members.leaves[0]);
+    members.stop_daemons(&ring);
+    for _ in 0..5 {
+        let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+        members.simulation.run_for(700 * MILLISECOND);
+        members.simulation.cluster.heal_fault(pause);
+        members.simulation.run_for(700 * MILLISECOND);
+    }
+    assert_eq!(members.simulation.cluster.list_running_hosts(), members.leaves);
+    members.assert_lossless_stop(&ring);
 }

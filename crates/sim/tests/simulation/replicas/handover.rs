@@ -53,6 +53,16 @@ impl Backlog {
         self.assert_delivery();
     }
 
+    /// Asserts that other replicas have the payloads after 5 s. A majority's stop waits for the recipient, so the former
+    /// holders crash before that resumes.
+    #[track_caller]
+    fn assert_delivery_from_new_holders(mut self, hosts: &[HostIndex], stop: FaultId) {
+        self.cluster.run_for(5 * SECOND);
+        self.cluster.inject_fault(Fault::PowerLoss(self.payload_hosts.clone()));
+        self.cluster.heal_fault(self.pause);
+        self.restart_after_exit(hosts, stop);
+    }
+
     #[track_caller]
     fn assert_delivery(mut self) {
         let sender = self.cluster.sender;
@@ -178,7 +188,7 @@ fn last_holder_is_not_demoted_as_slow() {
     let (follower, hosts) = delay_remaining_follower(&mut backlog);
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
     assert!(!run_until_demoted(&mut backlog.cluster, follower), "d{follower} was demoted");
-    backlog.restart_after_exit(&hosts, stop);
+    backlog.assert_delivery_from_new_holders(&hosts, stop);
 }
 
 #[test]
@@ -187,7 +197,7 @@ fn backoff_leaves_no_handover_without_a_holder() {
     let (follower, hosts) = delay_remaining_follower(&mut backlog);
     assert!(run_until_demoted(&mut backlog.cluster, follower), "d{follower} was not demoted");
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
-    backlog.restart_after_exit(&hosts, stop);
+    backlog.assert_delivery_from_new_holders(&hosts, stop);
 }
 
 /// Stops `hosts`, which leave no daemon that can be a holder. The recipient resumes after `pause_duration`, and its
@@ -218,15 +228,21 @@ fn stop_of_all_active_daemons_waits_for_a_recipient_that_catches_up() {
     restart_during_catch_up(backlog, &hosts, SECOND);
 }
 
-/// Only the paused recipient and the crashed sender get no signal.
+/// Only the paused recipient and the crashed sender get no signal. The stop waits for those two, until the one has caught
+/// up and the other is removed.
 #[test]
 fn stop_of_a_cluster_waits_for_no_new_holder() {
-    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let mut backlog = Backlog::order_messages(start_with_leaf_only_hosts(REPLICA_COUNT), 20);
     let absent_hosts = [backlog.recipient.host, backlog.cluster.sender.host];
     let hosts = Vec::from_iter((0..24).filter(|host| !absent_hosts.contains(host)));
-    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    backlog.cluster.run_for(6 * SECOND);
+    backlog.cluster.heal_fault(backlog.pause);
+    let is_sender_removed = |cluster: &Cluster| cluster.get_status(absent_hosts[0]).daemons.len() < 24;
+    backlog.cluster.simulation.wait_until("the sender's daemon is removed", 5 * SECOND, is_sender_removed);
     let wait = backlog.wait_until_exited(&hosts);
     assert!(wait < 5 * SECOND, "wait = {wait:?}");
+    backlog.restart_after_exit(&hosts, stop);
 }
 
 #[test]
