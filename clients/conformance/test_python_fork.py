@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 import traceback
 from contextlib import contextmanager
 
@@ -177,7 +178,13 @@ def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped, is_v
 
     with connect_member(socket_path) as observer, open_pipe() as exit_pipe:
         run_in_child(os.fork, exit_without_close, is_reaped)
+        # The disconnect must precede a message that is sent 2 s later. The first flush outlasts a stall of the daemon.
+        time.sleep(2)
+        for group in ("other", "g"):
+            observer.send(group, b"deadline")
+            observer.flush(TIMEOUT)
         join_view, message, last_view = (observer.receive(TIMEOUT) for _ in range(3))
+        assert type(last_view) is ordercast.View
         assert (join_view.cause.name, message.payload, last_view.cause.name) == ("JOIN", b"last", "DISCONNECT")
 
 
