@@ -1,4 +1,4 @@
-# 1012: a stop discarded the backlog of a Python client that received views or batches (partly open)
+# 1012: a stop discarded the backlog of a Python client that received views or batches
 
 **Found by** an independent test of the client libraries (a model), on b5949a3, with the script `stop_after_read_ahead_variants`. The case with views was a regression of the fix of [971](bug-971-read-ahead-accumulates.md).
 
@@ -9,8 +9,23 @@
 
 **Fix.** The count includes members and names. The Rust library counts whole frames, and has no batches.
 
-**Failed attempt.** A batch with the events of only one read passed the script, but caused [1060](bug-1060-small-batches-evict-reader.md), and was undone. The case with `receive_batch` is open.
+**Failed attempt.** A batch with the events of only one read passed the script, but caused [1060](bug-1060-small-batches-evict-reader.md), and was undone.
 
 **Cost.** Decoding and taking a single message of 100 bytes took 1.8 µs instead of 1.6 µs, without the socket and the lock.
 
-**Test.** `test_receives_replace_as_many_bytes_as_they_take` fails without the fix with views and with long names. Its variant with batches is an expected failure. With views, the script holds in 3 of 3 runs.
+**Test.** `test_receives_replace_as_many_bytes_as_they_take` fails without the fix with views and with long names. With views, the script holds in 3 of 3 runs.
+
+## Batches
+
+**Cause.** No timeout can distinguish a hung client from one that processes a large read. The same holds for one large message, in both libraries ([1112](bug-1112-stop-during-large-message.md)).
+
+**Fix.** Where a stopping daemon discarded a socket's backlog, it now copies it to a memfd, and passes that with the notice. Both libraries read it before they report the notice. If the file does not fit the receive budget, the daemon waits for up to 60 s.
+
+**Rejected on paper.** A wait in proportion to the bytes read would last 60 s for almost every client that hangs. A batch size that adapts to the application's rate fails when that rate drops. A larger socket buffer needs `net.core.wmem_max`.
+
+**Cost.** One capability bit, and `recvmsg` instead of `recv` in the libraries. A hung socket client keeps its backlog in memory after the daemon's exit, as a shared-memory client does. Beyond the budget, it delays the exit by 60 s instead of 10 s.
+
+**Not covered.** The other notices, which state that events can be missing. A shared-memory queue outlasts the daemon, but holds only `receive_limit_bytes` within the budget, so the rest still needs a read every 10 s.
+
+**Test.** `test_backlog_outlasts_a_stopped_daemon` runs in all six variants, and fails without the fix in the four with a socket. It replaces the expected failure, which required small batches.
+The daemon's `backlog_file` tests cover fragments and the budget, and `test_batches_include_the_backlog_file_before_the_notice` covers `receive_batch`.

@@ -8,6 +8,6 @@
 
 **Fix.** It returns all decoded events again. A limit of 64 KiB would still have capped this client at 1.3 MB/s, which 1f108d6 does not.
 
-**Cost.** The case of 1012 with batches is open again.
+**Cost.** The case of 1012 with batches was open again, until its second fix.
 
 **Test.** `test_every_read_size_gives_same_events` fails without the fix. It had failed on 76124ec's change too, and that commit had changed the test instead.

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from support import ClientError
+from support import TIMEOUT, ClientError
 
 MAX_PAYLOAD_BYTES = 1 << 20
 SHORT_REMOVAL_TIMEOUT = "removal_timeout_ms = 2000"
@@ -315,8 +315,8 @@ def test_graceful_stop_delivers_accepted_sends_then_notice(start_cluster, connec
         client.receive()
 
 
-def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client):
-    cluster = start_cluster()
+def stop_daemon_after_read_ahead(cluster, connect_client):
+    """Returns a plain and a reconnecting reader, and their unreceived payloads, of which a flush has read some."""
     sender, *readers = (
         connect_client(cluster.socket_paths[0], command=name) for name in ("connect", "connect", "open")
     )
@@ -332,9 +332,27 @@ def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_clu
                 client.flush()
     sender.flush()
     cluster.processes[0].terminate()
+    return readers, payloads
+
+
+def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
+    cluster = start_cluster()
+    readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
+    assert cluster.processes[0].wait(TIMEOUT) == 0
+    for reader, expected_name in zip(readers, ("closing", "not_connected"), strict=True):
+        with expect_error(expected_name):
+            reader.send(["other"], b"")
+        assert [reader.receive_payload() for _ in payloads] == payloads
+    assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
+    assert readers[1].receive_type("connection_lost")["cause"]["reason"] == "daemon_stopped"
+
+
+def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client):
+    cluster = start_cluster()
+    readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
     for index, payload in enumerate(payloads):
         assert [reader.receive_payload() for reader in readers] == [payload] * 2
-        # 25 KB/s for 13 s. The daemon discards the backlog of a client that reads nothing for 10 s.
+        # 25 KB/s for 13 s. The daemon does not wait for a client that reads nothing for 10 s.
         time.sleep(0.4 if index < 33 else 0)
 
 

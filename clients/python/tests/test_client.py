@@ -123,7 +123,7 @@ def test_requests_match_protocol_example(daemon):
     with daemon.connect_client() as connection:
         connection.join("g")
         connection.send("g", b"hi")
-        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 0d000000")
+        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 1d000000")
         assert daemon.read_frame() + daemon.read_frame() == bytes.fromhex("02000000 04 67 07000000 03 00 01 01 67 6869")
         assert SENDER.direct_address == "@00000000000004d2@d0"
 
@@ -213,24 +213,38 @@ def test_buffered_events_are_replaced_only_after_an_interval(daemon, monkeypatch
         assert len(connection._session.events) == expected_count
 
 
-BUG_1012 = pytest.mark.xfail(reason="bug 1012: one batch empties the buffer", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("variant", ["views", "long_names", pytest.param("batches", marks=BUG_1012)])
+@pytest.mark.parametrize("variant", ["views", "long_names"])
 def test_receives_replace_as_many_bytes_as_they_take(daemon, monkeypatch, variant):
     monkeypatch.setattr("ordercast._channel._PROGRESS_READ_INTERVAL", 0)
     frame = {
         "views": encode_view(member_count=100),
         "long_names": encode_message(1, groups=("g" * 200, "h" * 200)),
-        "batches": encode_message(1, payload=bytes(1000)),
     }[variant]
     with daemon.connect_client() as connection:
         buffer_events(daemon, connection, frame * (1_000_000 // len(frame)))
         daemon.socket.sendall(frame * (60_000 // len(frame)) + encode_credit(1000))
         taken_count = 0
         while taken_count * len(frame) < 200_000:
-            taken_count += len(connection.receive_batch() if variant == "batches" else [connection.receive()])
+            connection.receive()
+            taken_count += 1
         assert connection._session.confirmed_bytes == 1000, "the socket's last frame is unread"
+
+
+@pytest.mark.parametrize("read_bytes", [1, 7, 1 << 16])
+def test_batches_include_the_backlog_file_before_the_notice(daemon, monkeypatch, read_bytes):
+    monkeypatch.setattr("ordercast._channel.Channel._poll_socket.__defaults__", (read_bytes,))
+    with daemon.connect_client() as connection, tempfile.TemporaryFile() as file:
+        fragments = [encode_frame(FRAGMENT, part) for part in (encode_message(2)[:20], encode_message(2)[20:])]
+        os.pwrite(file.fileno(), fragments[1] + encode_message(3), 0)
+        daemon.socket.sendall(encode_message(1) + fragments[0][:9])
+        last_bytes = fragments[0][9:] + encode_credit(0) + encode_frame(NOTICE, b"\2")
+        socket.send_fds(daemon.socket, [last_bytes], [file.fileno()])
+        daemon.socket.close()
+        positions, batches = [], iter(connection.receive_batch, None)
+        with pytest.raises(ordercast.DisconnectedError):
+            positions.extend(message.position for batch in batches for message in batch)
+        assert positions == [1, 2, 3]
+        assert connection._backlog_file.closed
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

@@ -249,7 +249,7 @@ impl Channel {
             Carrier::SharedMemory(memory) => memory.request_confirmation_wakeup(confirmed_bytes),
             Carrier::Socket(socket) => {
                 socket.request_credit(&self.stream, sent_bytes, self.refused_count);
-                socket.read_credit(&*self.stream, confirmed_bytes)?;
+                socket.read_credit(&self.stream, confirmed_bytes)?;
             }
         }
         Ok(())
@@ -259,7 +259,7 @@ impl Channel {
     pub fn watch_buffer_space(&mut self) -> Result<()> {
         match &mut self.carrier {
             Carrier::SharedMemory(memory) => memory.request_buffer_space_wakeup(),
-            Carrier::Socket(socket) => socket.read_credit(&*self.stream, u64::MAX)?,
+            Carrier::Socket(socket) => socket.read_credit(&self.stream, u64::MAX)?,
         }
         Ok(())
     }

@@ -1,23 +1,22 @@
 //! The blocking exchange of a socket's first frames.
 
-use std::io::{self, ErrorKind, IoSliceMut, Read};
-use std::mem::MaybeUninit;
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use ordercast_shm::DESCRIPTOR_COUNT;
 use ordercast_wire::DecodeError;
 use ordercast_wire::frame::{LENGTH_BYTES, peek_frame, peek_frame_size};
 use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
 };
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags, SocketAddrUnix};
+use rustix::net::{SendFlags, SocketAddrUnix};
 
 use crate::channel::Channel;
 use crate::fork::ProcessSocket;
+use crate::socket::read_with_descriptors;
 use crate::{ConnectOptions, Connection, Error, Result, example};
 
 /// Sends one admin query to the daemon at `socket_path` and returns its reply. Both are JSON. It registers no client.
@@ -144,18 +143,9 @@ fn write_opening(socket: &TimedSocket, mut frame: &[u8]) -> io::Result<()> {
 /// Reads exactly one frame, and the descriptors that accompany its first byte.
 fn read_answer(socket: &mut TimedSocket) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
     let mut answer_frame = vec![0; LENGTH_BYTES];
-    let mut control_bytes = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT))];
-    let mut control = RecvAncillaryBuffer::new(&mut control_bytes);
-    let received = socket.run_call(|stream| {
-        rustix::net::recvmsg(stream, &mut [IoSliceMut::new(&mut answer_frame)], &mut control, RecvFlags::CMSG_CLOEXEC)
-    })?;
     let mut descriptors = Vec::new();
-    for message in control.drain() {
-        if let RecvAncillaryMessage::ScmRights(rights) = message {
-            descriptors.extend(rights);
-        }
-    }
-    socket.read_exact(&mut answer_frame[received.bytes..])?;
+    let byte_count = socket.run_call(|stream| read_with_descriptors(stream, &mut answer_frame, &mut descriptors))?;
+    socket.read_exact(&mut answer_frame[byte_count..])?;
     let frame_bytes = peek_frame_size(&answer_frame).expect("the prefix is complete");
     socket.take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;
     peek_frame(&answer_frame).ok_or(ErrorKind::UnexpectedEof)?;

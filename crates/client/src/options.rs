@@ -50,7 +50,10 @@ impl Default for ConnectOptions {
             transport: Transport::SharedMemory,
             tracks_views: true,
             timeout: Duration::from_secs(10),
-            capabilities: capability::DENIALS | capability::SINGLE_PROCESS | capability::BACKLOG,
+            capabilities: capability::DENIALS
+                | capability::SINGLE_PROCESS
+                | capability::BACKLOG
+                | capability::BACKLOG_FILE,
         }
     }
 }

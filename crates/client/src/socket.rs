@@ -1,11 +1,14 @@
 //! The socket transport.
 
-use std::io::{self, IoSlice, Read};
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use ordercast_shm::Wakeup;
+use ordercast_shm::{DESCRIPTOR_COUNT, Wakeup};
 use ordercast_wire::DecodeError;
 use ordercast_wire::buffer::{ByteQueue, ReadOutcome};
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
@@ -13,12 +16,12 @@ use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{ClientFrame, ControlFrame, Credit};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
-use rustix::net::{SendAncillaryBuffer, SendFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendFlags};
 
 use crate::error::Ending;
 use crate::liveness::Liveness;
 use crate::poller::convert_duration;
-use crate::{Error, Refusal, Result};
+use crate::{Error, NoticeReason, Refusal, Result};
 
 const READ_BYTES: usize = 64 << 10;
 /// This many reads take more than the daemon's socket buffer holds.
@@ -41,8 +44,38 @@ pub fn is_writable(stream: &UnixStream) -> bool {
     poll_socket(stream, PollFlags::OUT, Duration::ZERO)
 }
 
+/// Reads once, and appends the descriptors that accompany the bytes to `descriptors`.
+pub fn read_with_descriptors(
+    stream: &UnixStream,
+    buffer: &mut [u8],
+    descriptors: &mut Vec<OwnedFd>,
+) -> Result<usize, Errno> {
+    let mut control_bytes = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT))];
+    let mut control = RecvAncillaryBuffer::new(&mut control_bytes);
+    let received = rustix::net::recvmsg(stream, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+    for message in control.drain() {
+        if let RecvAncillaryMessage::ScmRights(rights) = message {
+            descriptors.extend(rights);
+        }
+    }
+    Ok(received.bytes)
+}
+
+/// Implements [`Read`] by [`read_with_descriptors`].
+struct SocketReader<'a>(&'a UnixStream, &'a mut Vec<OwnedFd>);
+
+impl Read for SocketReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(read_with_descriptors(self.0, buffer, self.1)?)
+    }
+}
+
 #[derive(Debug)]
 pub struct SocketChannel {
+    /// The backlog file of a stopping daemon, until the notice is read.
+    descriptors: Vec<OwnedFd>,
+    /// That file from then on. Its frames precede the notice.
+    backlog_file: Option<(File, NoticeReason)>,
     /// Bytes from the socket that do not yet form a frame.
     input: ByteQueue,
     /// Event frames. The last is incomplete while its fragments arrive.
@@ -72,6 +105,8 @@ pub struct SocketChannel {
 impl SocketChannel {
     pub fn new(welcome: &Welcome) -> io::Result<Self> {
         Ok(Self {
+            descriptors: Vec::new(),
+            backlog_file: None,
             input: ByteQueue::default(),
             events: ByteQueue::default(),
             taken_bytes: 0,
@@ -118,12 +153,12 @@ impl SocketChannel {
     ///
     /// A daemon with a backlog refills the socket during these reads. So they end after one buffer's worth, unless fewer
     /// than `awaited_bytes` are confirmed.
-    pub fn read_credit(&mut self, mut stream: impl Read, awaited_bytes: u64) -> Result<()> {
+    pub fn read_credit(&mut self, stream: &UnixStream, awaited_bytes: u64) -> Result<()> {
         let had_frame = self.has_frame();
         let (mut is_readable, mut read_count) = (true, 0);
         while is_readable && !(self.has_frame() && self.events.get_bytes().len() > self.receive_limit_bytes) {
             read_count += 1;
-            is_readable = self.read_frames(&mut stream, READ_BYTES)
+            is_readable = self.read_frames(stream, READ_BYTES)
                 && (read_count < BUFFER_READ_COUNT || !self.has_frame() || self.credit.confirmed_bytes < awaited_bytes);
         }
         if !had_frame && self.has_frame() {
@@ -211,19 +246,28 @@ impl SocketChannel {
     }
 
     /// Reads once, and returns whether the socket may have more.
-    fn read_frames(&mut self, stream: impl Read, max_bytes: usize) -> bool {
+    fn read_frames(&mut self, stream: &UnixStream, max_bytes: usize) -> bool {
         (self.taken_bytes, self.read_at) = (0, Instant::now());
         if self.ending.is_some() {
             return false;
         }
         let previous_bytes = self.input.get_bytes().len();
-        let outcome = self.input.read_from(stream, max_bytes);
+        let outcome = match &self.backlog_file {
+            None => self.input.read_from(SocketReader(stream, &mut self.descriptors), max_bytes),
+            Some((file, _)) => self.input.read_from(file, max_bytes),
+        };
         let has_read = self.input.get_bytes().len() > previous_bytes;
         self.progress_count += u64::from(has_read);
         if let Err(error) = self.sort_frames() {
             self.ending = Some(Ending::InvalidFrame(error));
+        } else if let Some(Ending::Notice(reason)) = self.ending
+            && let Some(descriptor) = self.descriptors.pop()
+        {
+            (self.ending, self.backlog_file) = (None, Some((descriptor.into(), reason)));
+            return true;
         } else if outcome == ReadOutcome::Ended {
-            self.ending.get_or_insert(Ending::Lost);
+            self.ending
+                .get_or_insert(self.backlog_file.take().map_or(Ending::Lost, |(_, reason)| Ending::Notice(reason)));
         }
         if has_read {
             self.is_refill_due = self.has_backlog || !self.input.get_bytes().is_empty();
@@ -250,6 +294,7 @@ impl SocketChannel {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::fs::FileExt;
 
     use ordercast_wire::event::MESSAGE_FRAME;
     use ordercast_wire::frame::write_frame;
@@ -294,10 +339,13 @@ mod tests {
     #[test]
     fn request_reads_past_one_socket_buffer_only_for_a_confirmation() {
         for (awaited_bytes, expected_count) in [(0, BUFFER_READ_COUNT), (1, 12)] {
-            let (mut channel, ..) = create_channel();
-            let mut frame = Vec::new();
+            let (mut channel, stream, _) = create_channel();
+            let (mut frame, file) = (Vec::new(), tempfile::tempfile().unwrap());
             write_frame(&mut frame, MESSAGE_FRAME, |body| body.resize(READ_BYTES, 0));
-            channel.read_credit(&frame.repeat(12)[..], awaited_bytes).unwrap();
+            // Like a socket that the daemon refills, a file never blocks.
+            file.write_all_at(&frame.repeat(12), 0).unwrap();
+            channel.backlog_file = Some((file, NoticeReason::DaemonStopped));
+            channel.read_credit(&stream, awaited_bytes).unwrap();
             assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
         }
     }

@@ -7,8 +7,10 @@ differ only in how they wait. Operations can interleave at each `Wait`, and can 
 import math
 import os
 import socket
+import struct
 from collections.abc import Callable, Generator, Iterable
 from functools import partial
+from io import FileIO
 from time import monotonic
 from typing import Final, NamedTuple, TypeAlias, TypeVar
 
@@ -20,6 +22,7 @@ from ._errors import (
     ConnectError,
     DaemonLostError,
     DaemonSilentError,
+    DisconnectedError,
     OrdercastError,
     ReceiveBufferFullError,
     RefusedError,
@@ -29,6 +32,9 @@ from ._fork import ProcessSocket
 from ._session import Session
 
 _READ_BYTES: Final = 1 << 16
+_DESCRIPTOR_FIELD: Final = struct.Struct("i")
+_CONTROL_BYTES: Final = socket.CMSG_LEN(_DESCRIPTOR_FIELD.size)
+_RECEIVE_FLAGS: Final = int(socket.MSG_CMSG_CLOEXEC)
 _SYSTEM_SOCKET_PATH: Final = "/run/ordercast/ordercast.sock"
 _CONNECT_RETRY_INTERVAL: Final = 0.01
 # A client that only sends reads this often, in order to learn of a full or silent daemon.
@@ -95,6 +101,9 @@ class Channel:
         self._is_write_closed = False
         self._flush_requested_bytes = 0
         self._refused_count = 0
+        # The last events from a stopping daemon, and the notice that follows them, once the socket has delivered it.
+        self._backlog_file: FileIO | None = None
+        self._deferred_notice: DisconnectedError | None = None
 
     @property
     def member(self) -> Member:
@@ -329,20 +338,35 @@ class Channel:
 
     def _read_bytes(self, max_bytes: int) -> bool:
         """Returns whether bytes or the end of the stream were read."""
+        session = self._session
         try:
-            try:
-                data = self._socket.recv(max_bytes)
-            except ConnectionResetError:
-                data = b""
-            self._session.handle_bytes(data)
-            if not data or self._session.end_error is not None:
-                self._end_connection(DaemonLostError("the daemon closed the connection without a notice"))
+            data = self._read_stream(max_bytes)
+            session.handle_bytes(data)
+            if self._backlog_file is not None and isinstance(session.end_error, DisconnectedError):
+                self._deferred_notice, session.end_error = session.end_error, None
+            elif not data or session.end_error is not None:
+                self._end_connection(
+                    self._deferred_notice or DaemonLostError("the daemon closed the connection without a notice")
+                )
         except BlockingIOError:
             return False
         except BaseException:
             self._calls.current.recovery = self._abort_connection
             raise
         return True
+
+    def _read_stream(self, max_bytes: int) -> bytes:
+        """Reads the socket up to its notice, and then the backlog file."""
+        if self._backlog_file is not None and self._deferred_notice is not None:
+            return os.read(self._backlog_file.fileno(), max_bytes)
+        try:
+            data, control_messages, _, _ = self._socket.recvmsg(max_bytes, _CONTROL_BYTES, _RECEIVE_FLAGS)
+        except ConnectionResetError:
+            return b""
+        for _, _, descriptors in control_messages:
+            for (descriptor,) in _DESCRIPTOR_FIELD.iter_unpack(descriptors):
+                self._backlog_file = FileIO(descriptor)
+        return data
 
     def _write_frame(self, frame: bytes) -> bool:
         """Returns whether the socket took at least the first byte."""
@@ -398,3 +422,5 @@ class Channel:
         self._is_write_closed, self._unwritten = True, memoryview(b"")
         self._wake_waiters()
         self._socket.close()
+        if self._backlog_file is not None:
+            self._backlog_file.close()

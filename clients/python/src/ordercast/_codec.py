@@ -22,6 +22,7 @@ HEADER: Final = struct.Struct("<IB")
 LENGTH_BYTES: Final = 4
 _HELLO_FIELDS: Final = struct.Struct("<IB?IB")
 _DENIALS_CAPABILITY, _CLAIMS_CAPABILITY, _SINGLE_PROCESS_CAPABILITY, _BACKLOG_CAPABILITY = 1, 2, 4, 8
+_BACKLOG_FILE_CAPABILITY: Final = 16
 _FLUSH_FRAME: Final = struct.Struct("<IBQ")
 _VIEW_FIELDS: Final = struct.Struct("<QQB")
 _MEMBER_FIELDS: Final = struct.Struct("<Q?")
@@ -55,9 +56,8 @@ def encode_hello(
     if receive_limit_bytes is not None and not 1 <= receive_limit_bytes < 1 << 32:
         raise ValueError(f"receive_limit_bytes is {receive_limit_bytes}, expected 1 to {(1 << 32) - 1}")
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
-    capabilities = (
-        _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _CLAIMS_CAPABILITY * sends_claims
-    )
+    capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _BACKLOG_FILE_CAPABILITY
+    capabilities |= _CLAIMS_CAPABILITY * sends_claims
     return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
 

@@ -1,5 +1,6 @@
 //! The node's output to clients, and the limits on their unread events.
 
+use std::io;
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -21,7 +22,7 @@ const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Unless the client has caused the notice, they stay in the daemon for this long after the session's end, and after
 /// each later read. A library reads 64 KiB at once, however slowly its caller receives.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// They are discarded after this long in any case, so that a stop ends.
+/// They leave the daemon after this long in any case, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Clients {
@@ -91,6 +92,10 @@ impl Clients {
 
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
+        if let Output::Socket(output) = &mut self.connections[key].output {
+            // Only a daemon that exits can afford the duration of that copy, and memory whose release it cannot observe.
+            output.accepts_backlog_file &= reason == NoticeReason::DaemonStopped;
+        }
         self.connections[key].send_notice(reason);
         self.end_session(key);
     }
@@ -125,12 +130,35 @@ impl Clients {
             let connection = &self.connections[key];
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
             let deadline = read_at.map_or(connection.ended_at, |time| time.max(connection.ended_at)) + READ_TIMEOUT;
-            let timeout = deadline.min(connection.ended_at + MAX_NOTICE_TIMEOUT) - self.now;
+            let max_timeout = connection.ended_at + MAX_NOTICE_TIMEOUT - self.now;
+            let mut timeout = max_timeout.min(deadline - self.now);
+            if timeout.is_zero() && self.preserve_backlog(key).is_err() {
+                timeout = max_timeout;
+            }
             if !timeout.is_zero() {
                 return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));
             }
         }
         self.connections[key].close_output();
+    }
+
+    /// Makes a socket's backlog outlast the daemon, if the client accepts that. It may still be processing one read.
+    fn preserve_backlog(&mut self, key: ClientKey) -> io::Result<()> {
+        let (memory_bytes, budget_bytes) = (self.get_receive_memory_bytes(), self.options.limits.receive_budget_bytes);
+        let connection = &mut self.connections[key];
+        let file_bytes = connection.get_queued_bytes();
+        if let Output::Socket(output) = &mut connection.output
+            && output.accepts_backlog_file
+        {
+            if self.receive_charge.kernel_bytes + file_bytes > budget_bytes / 2
+                || memory_bytes + file_bytes > budget_bytes
+            {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            output.create_backlog_file(&connection.deferred)?;
+            self.receive_charge.kernel_bytes += file_bytes;
+        }
+        Ok(())
     }
 
     /// Removes a connection once its output is written, or after `timeout`.

@@ -1,18 +1,22 @@
 //! The direction from the daemon to a client, on either transport.
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, IoSlice, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
-use nix::sys::socket::{self, MsgFlags};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::socket::{self, ControlMessage, MsgFlags};
 use ordercast_shm::{ClosedEventQueue, EventSender};
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::NoticeReason;
-use ordercast_wire::frame::peek_frame_size;
+use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::session::{ControlFrame, Credit, FRAGMENT_BYTES};
 
 use super::receive_budget::ReceiveCharge;
+use super::shared_frames::DeferredFrames;
 use super::socket_buffer::{open_notice_space, resize_buffer};
 
 /// The events in a socket's backlog. Further ones are deferred, so that no growth or release copies more than this.
@@ -133,6 +137,21 @@ pub struct SocketOutput {
     pub reported_backlog: Option<bool>,
     /// The last credit and the notice, once the stream has ended. `backlog` ends with the same bytes.
     notice_frames: Vec<u8>,
+    /// Whether the client has announced the capability `BACKLOG_FILE`, and has no other notice than `DaemonStopped`.
+    pub accepts_backlog_file: bool,
+    /// The events that the socket has not taken. The notice carries its descriptor.
+    backlog_file: Option<File>,
+}
+
+/// Appends a short event frame, or the fragment of a long one at `offset`. Returns how many of its bytes it took.
+fn write_event_part(output: &mut Vec<u8>, frame: &[u8], offset: usize) -> usize {
+    let part = &frame[offset..frame.len().min(offset + FRAGMENT_BYTES)];
+    if part.len() == frame.len() {
+        output.extend_from_slice(frame);
+    } else {
+        ControlFrame::Fragment(part).write(output);
+    }
+    part.len()
 }
 
 impl SocketOutput {
@@ -147,16 +166,36 @@ impl SocketOutput {
         ControlFrame::Credit(self.reported_credit).write(welcome);
     }
 
-    /// Appends a short event frame, or the fragment of a long one at `offset`. Returns how many of its bytes it took.
+    /// Applies [`write_event_part`] to the backlog.
     pub fn push_event_part(&mut self, frame: &[u8], offset: usize) -> usize {
-        let part = &frame[offset..frame.len().min(offset + FRAGMENT_BYTES)];
-        if part.len() == frame.len() {
-            self.backlog.get_tail().extend_from_slice(frame);
-        } else {
-            ControlFrame::Fragment(part).write(self.backlog.get_tail());
-        }
+        let byte_count = write_event_part(self.backlog.get_tail(), frame, offset);
         self.event_end_bytes = self.backlog.get_size();
-        part.len()
+        byte_count
+    }
+
+    /// Copies the events that [`SocketOutput::write_notice_now`] skips, and then `deferred`, to a file in memory.
+    pub fn create_backlog_file(&mut self, deferred: &DeferredFrames) -> io::Result<()> {
+        let mut file = File::from(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC)?);
+        let (mut buffer, mut frames) = (Vec::new(), &self.backlog.get_bytes()[self.partial_frame_bytes..]);
+        while let Some(frame) = peek_frame(frames) {
+            if matches!(ControlFrame::decode(frame), Ok(None | Some(ControlFrame::Fragment(_)))) {
+                buffer.extend_from_slice(frame);
+            }
+            frames = &frames[frame.len()..];
+        }
+        for (frame, mut offset) in deferred.iterate_frames() {
+            while offset < frame.len() {
+                offset += write_event_part(&mut buffer, frame, offset);
+                if buffer.len() >= MAX_BACKLOG_BYTES {
+                    file.write_all(&buffer)?;
+                    buffer.clear();
+                }
+            }
+        }
+        file.write_all(&buffer)?;
+        file.rewind()?;
+        self.backlog_file = Some(file);
+        Ok(())
     }
 
     /// Whether the stream has ended, and the socket has taken every event.
@@ -262,6 +301,18 @@ impl SocketOutput {
         }
         // These fail only if the client has left.
         let _ = open_notice_space(stream);
+        if let Some(file) = &self.backlog_file
+            && let Ok(written_bytes) = socket::sendmsg::<()>(
+                stream.as_raw_fd(),
+                &[IoSlice::new(self.backlog.get_bytes())],
+                &[ControlMessage::ScmRights(&[file.as_raw_fd()])],
+                MsgFlags::MSG_NOSIGNAL,
+                None,
+            )
+        {
+            self.backlog.consume(written_bytes);
+            self.partial_frame_bytes = self.backlog.get_size();
+        }
         let _ = self.write_backlog(stream);
     }
 }

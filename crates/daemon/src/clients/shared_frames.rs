@@ -181,6 +181,12 @@ impl DeferredFrames {
         Some((self.blocks.front()?.front()?, self.first_frame_offset))
     }
 
+    /// Returns each frame, and the offset of its bytes that are not yet copied.
+    pub fn iterate_frames(&self) -> impl Iterator<Item = (&[u8], usize)> {
+        let offsets = std::iter::once(self.first_frame_offset).chain(std::iter::repeat(0));
+        self.blocks.iter().flatten().take(self.frame_count).map(|frame| &*frame.bytes).zip(offsets)
+    }
+
     /// Returns the bytes of the first frame that are not yet copied.
     pub fn get_first_frame_bytes(&self) -> usize {
         self.get_first_frame().map_or(0, |(frame, offset)| frame.bytes.len() - offset)

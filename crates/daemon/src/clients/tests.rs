@@ -1,5 +1,6 @@
 //! Interleavings that a test cannot produce from outside. `crates/client/tests` covers the rest of this module.
 
+mod backlog_file;
 mod fixture;
 mod held_hellos;
 mod receiving;

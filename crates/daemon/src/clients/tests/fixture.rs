@@ -26,6 +26,8 @@ pub struct Fixture {
     pub now: Time,
     /// What the node reports.
     pub state: State,
+    /// While it is false, a new socket reader depends on the daemon's wait in a stop, as with a library of 1f108d6.
+    pub allows_backlog_files: bool,
     position: u64,
     _directory: tempfile::TempDir,
 }
@@ -89,7 +91,15 @@ impl Fixture {
         let (mut options, now) = (config.get_client_options(), Time(0));
         options.limits = limits;
         let (clients, node) = (Clients::bind(options, now).unwrap(), Node::new(config.node, 1, now));
-        Self { clients, node, now, state: State::Active, position: 0, _directory: directory }
+        Self {
+            clients,
+            node,
+            now,
+            state: State::Active,
+            allows_backlog_files: false,
+            position: 0,
+            _directory: directory,
+        }
     }
 
     /// The reader counts as an event loop, so it never waits for the daemon, which runs on the same thread.
@@ -110,6 +120,9 @@ impl Fixture {
         let connection = thread.join().unwrap();
         let is_own = |key: &&ClientKey| self.clients.connections[**key].connection_id == connection.get_connection_id();
         let key = *self.clients.sessions.values().find(is_own).unwrap();
+        if let crate::clients::Output::Socket(output) = &mut self.clients.connections[key].output {
+            output.accepts_backlog_file &= self.allows_backlog_files;
+        }
         Reader { connection, key, delivered_count: 0, received_count: 0 }
     }
 

@@ -1,0 +1,81 @@
+//! The events that a socket client receives after its daemon's exit.
+
+use std::time::Duration;
+
+use ordercast::{Error, NoticeReason, Transport};
+
+use super::fixture::*;
+use crate::clients::ClientLimits;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_fixture(receive_budget_bytes: usize) -> Fixture {
+    let mut fixture = Fixture::new(ClientLimits { receive_budget_bytes, ..ClientLimits::default() });
+    fixture.allows_backlog_files = true;
+    fixture
+}
+
+/// Ends readers that each have 1 MB of unread messages, and returns 10 s later.
+fn end_idle_readers(fixture: &mut Fixture, reader_count: usize, reason: NoticeReason) -> Vec<Reader> {
+    let mut readers = fixture.connect_readers(Transport::Socket, reader_count);
+    fixture.deliver_messages(&mut readers, 1000, 1_000_000);
+    readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, reason));
+    (0..10).for_each(|_| fixture.run_iterations(SECOND));
+    readers
+}
+
+fn assert_complete_stream(reader: &mut Reader) {
+    let result = reader.receive_messages(u64::MAX);
+    assert!(matches!(result, Err(Error::Disconnected(NoticeReason::DaemonStopped))), "{result:?}");
+    assert_eq!(reader.received_count, reader.delivered_count);
+}
+
+#[test]
+fn backlog_of_any_size_outlasts_the_daemon() {
+    for payload_bytes in [300, 1000, 40_000, 1 << 20] {
+        // Without a deferred frame, the backlog already ends with the notice.
+        for extra_count in [0, 1, 2, 100_000 / payload_bytes] {
+            let mut fixture = create_fixture(512 << 20);
+            let mut readers = fixture.connect_readers(Transport::Socket, 1);
+            while fixture.clients.connections[readers[0].key].get_queued_bytes() == 0 {
+                fixture.deliver_message(&mut readers, payload_bytes);
+                fixture.run_iterations(Duration::ZERO);
+            }
+            // A heartbeat is between the messages.
+            fixture.run_iterations(SECOND);
+            fixture.deliver_messages(&mut readers, payload_bytes, extra_count * payload_bytes);
+            fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
+            (0..10).for_each(|_| fixture.run_iterations(SECOND));
+            assert!(fixture.clients.is_drained());
+            drop(fixture);
+            assert_complete_stream(&mut readers[0]);
+        }
+    }
+}
+
+#[test]
+fn stop_waits_up_to_its_limit_for_a_backlog_that_exceeds_the_budget() {
+    let receive_budget_bytes = 8 << 20;
+    let mut fixture = create_fixture(receive_budget_bytes);
+    let mut readers = end_idle_readers(&mut fixture, 7, NoticeReason::DaemonStopped);
+    assert!(fixture.clients.receive_charge.kernel_bytes <= receive_budget_bytes / 2);
+    readers.sort_by_key(|reader| fixture.is_connected(reader));
+    assert!(!fixture.is_connected(&readers[0]) && fixture.is_connected(&readers[5]));
+    (0..49).for_each(|_| fixture.run_iterations(SECOND));
+    for reader in &mut readers[..6] {
+        while reader.receive_messages(u64::MAX).is_ok() {
+            fixture.run_iterations(Duration::ZERO);
+        }
+        assert_complete_stream(reader);
+    }
+    fixture.run_iterations(SECOND);
+    assert!(fixture.clients.is_drained());
+}
+
+#[test]
+fn running_daemon_creates_no_backlog_file() {
+    let mut fixture = create_fixture(512 << 20);
+    drop(end_idle_readers(&mut fixture, 1, NoticeReason::NoQuorum));
+    fixture.run_iterations(SECOND);
+    assert_eq!(fixture.clients.get_receive_memory_bytes(), 0);
+}
