@@ -86,7 +86,7 @@ fn read_keys(file: File) -> anyhow::Result<Vec<ClusterKey>> {
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(mode & 0o027 == 0, "mode {mode:04o} gives other users access to the file; run chmod 600 on it");
     let mut keys = Vec::new();
-    for (line_number, line) in iter::zip(1.., super::read_text(file)?.lines()) {
+    for (line_number, line) in iter::zip(1.., super::read_text(file)?.replace("\r\n", "\n").split(['\n', '\r'])) {
         let digits = line.split_once('#').map_or(line, |(digits, _comment)| digits).trim();
         if !digits.is_empty() {
             let key = hex::FromHex::from_hex(digits).ok().map(ClusterKey);

@@ -165,6 +165,19 @@ fn key_file_may_have_comments_and_several_keys() {
 }
 
 #[test]
+fn key_file_has_the_same_keys_with_every_kind_of_line_ending() {
+    let fixture = Fixture::new();
+    let lines = [format!("{} # old", "ab".repeat(32)), "01".repeat(32)];
+    for line_ending in ["\n", "\r\n", "\r"] {
+        fixture.write_file("cluster.key", &lines.join(line_ending));
+        let keys = fixture.load_text(CLUSTER_TEXT).unwrap().keys;
+        assert_eq!(keys, [ClusterKey([0xab; 32]), ClusterKey([1; 32])], "{line_ending:?}");
+        fixture.write_file("cluster.key", &["# comment", "", "secret"].join(line_ending));
+        fixture.assert_error(CLUSTER_TEXT, "line 3 is not a key");
+    }
+}
+
+#[test]
 fn invalid_or_exposed_key_file_is_refused() {
     let fixture = Fixture::new();
     for (text, expected) in [("", "has no key"), ("\nsecret", "line 2 is not a key"), (&"0".repeat(64), "zeros")] {
