@@ -109,8 +109,15 @@ impl Resolver {
             candidates: Err(anyhow!("the lookup has not ended within {LOOKUP_TIMEOUT:?}")),
         }));
         let mut requests = self.schedule.select_requests(now, endpoints, priorities);
-        requests.retain(|request| !self.pending.contains_key(request));
-        requests.truncate(MAX_RESOLVER_THREAD_COUNT - self.pending.len());
+        let mut pending_count = self.pending.len();
+        requests.retain(|request| {
+            // Lookups that hang must leave capacity for the urgent names, which include this daemon's own.
+            let reserved_count = if priorities.urgent_names.contains(&&*request.0) { 0 } else { RESOLVER_THREAD_COUNT };
+            let can_start =
+                pending_count + reserved_count < MAX_RESOLVER_THREAD_COUNT && !self.pending.contains_key(request);
+            pending_count += usize::from(can_start);
+            can_start
+        });
         if !requests.is_empty() && self.spawn_round(&requests).is_ok() {
             self.pending.extend(requests.into_iter().map(|request| (request, now + LOOKUP_TIMEOUT)));
         }
@@ -138,9 +145,12 @@ mod tests {
         list_prioritized_lookups(Priorities { urgent_names, ..Priorities::default() }, duration_s)
     }
 
+    fn build_requests() -> Vec<Request> {
+        (0..400).map(|index| (format!("h{index}"), Endpoint::parse(&format!("h{index}.invalid"), 1).unwrap())).collect()
+    }
+
     fn list_prioritized_lookups(priorities: Priorities, duration_s: u64) -> Vec<String> {
-        let build_request = |index| (format!("h{index}"), Endpoint::parse(&format!("h{index}.invalid"), 1).unwrap());
-        let (endpoints, mut schedule) = (Vec::from_iter((0..400).map(build_request)), Schedule::default());
+        let (endpoints, mut schedule) = (build_requests(), Schedule::default());
         let times = (1..=2 * duration_s).map(|step| Time(0) + Duration::from_millis(500 * step));
         times.flat_map(|now| schedule.select_requests(now, &endpoints, priorities)).map(|(name, _)| name).collect()
     }
@@ -165,6 +175,24 @@ mod tests {
     #[test]
     fn active_daemon_resolves_one_name_per_interval() {
         assert_eq!(BTreeSet::from_iter(list_lookups(&[], 100)).len(), 20);
+    }
+
+    #[test]
+    fn urgent_name_is_looked_up_although_more_lookups_hang_than_can_be_pending() {
+        let mut resolver = Resolver::new(Time(0), |_| {
+            loop {
+                thread::park();
+            }
+        });
+        let endpoints = build_requests();
+        let names = Vec::from_iter(endpoints.iter().map(|(name, _)| name.as_str()));
+        let (unresolved_names, urgent_names) = names.split_at(399);
+        for (round_number, urgent_names) in (1..).zip([&[], &[], &[], urgent_names]) {
+            let priorities = Priorities { urgent_names, unresolved_names };
+            resolver.poll_lookups(Time(0) + round_number * INTERVAL, &endpoints, priorities);
+        }
+        assert!(resolver.pending.contains_key(&endpoints[399]), "the urgent lookup has not started");
+        assert!(resolver.pending.len() <= MAX_RESOLVER_THREAD_COUNT);
     }
 
     #[test]
