@@ -54,11 +54,13 @@ impl HostRow {
 
 fn list_differences(own: &DaemonSummary, other: &DaemonSummary) -> impl Iterator<Item = &'static str> + use<> {
     let (own_settings, other_settings) = (own.proposed_settings, other.proposed_settings);
+    let digests = own.addresses_digest.as_ref().zip(other.addresses_digest.as_ref());
     let differences = [
         (own.generation.zip(other.generation).is_some_and(|(own, other)| own != other), "other generation"),
         (own.build_info != other.build_info, "other build"),
         (own.key_fingerprints != other.key_fingerprints, "other key file"),
         (own.hosts_digest != other.hosts_digest, "other host list"),
+        (own.hosts_digest == other.hosts_digest && digests.is_some_and(|(own, other)| own != other), "other addresses"),
         (own_settings.get_timeouts() != other_settings.get_timeouts(), "other timeouts"),
         (own_settings.protocol_version != other_settings.protocol_version, "other protocol_version"),
     ];

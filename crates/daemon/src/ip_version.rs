@@ -84,9 +84,9 @@ fn survey_peers(config: &Config, addresses: &VersionAddresses) -> PeerState {
     let mut round = Round::new(read_clock(), draw_unique_value(), Topic::Summary, Vec::new(), RETRY_INTERVAL);
     addresses.peers.iter().for_each(|(name, address)| round.add_daemon(name.clone(), Some(*address)));
     let mut surveys = Surveys::default();
-    surveys.round = Some(round);
+    surveys.rounds.push((round, None));
     let is_admitted = |report: &Report| matches!(report, Report::Summary(summary) if summary.generation.is_some());
-    while let Some(round) = &mut surveys.round {
+    while let Some((round, _)) = surveys.rounds.first_mut() {
         if round.iterate_reports().any(is_admitted) {
             return PeerState::Admitted;
         }

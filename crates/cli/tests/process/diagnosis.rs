@@ -6,6 +6,7 @@ use std::net::{TcpStream, UdpSocket};
 use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Connection, Service};
 use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule, query_daemon};
+use ordercast_daemon::config::HostEntry;
 use ordercast_daemon::generate_key;
 use serde_json::{Value, json};
 
@@ -201,4 +202,38 @@ fn idle_connections_do_not_block_the_health_check() {
     let address = cluster.query_status(0).unwrap().metrics_address.unwrap();
     let _idle_streams = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
     assert_eq!(fetch_page(address, "/healthz").0, 200);
+}
+
+#[test]
+fn hosts_gets_the_report_of_a_daemon_whose_address_has_a_second_name() {
+    let cluster = TestCluster::start(3, &[]);
+    // The outdated name sorts first, so its request arrives first.
+    cluster.edit_config(1, |config| {
+        let address = config.hosts[0].address.replace("127.0.0.1", "localhost");
+        config.hosts.push(HostEntry { name: Some("alias".into()), address, failure_domain: None });
+    });
+    cluster.run_command(1, &["reload"], b"");
+    wait_for_row(&cluster, 1, &["hosts"], "daemon-1", json!({"error": null}));
+    wait_for_row(&cluster, 1, &["hosts"], "alias", json!({"error": "address used by daemon-1"}));
+}
+
+#[test]
+fn concurrent_reports_succeed_while_a_host_is_down() {
+    let mut cluster = TestCluster::start(3, &["suspicion_timeout_ms=1000"]);
+    cluster.stop_daemon(2);
+    let commands = [(); 8].map(|()| Process::start(&mut cluster.build_command(0, &["hosts"])));
+    for mut command in commands {
+        assert_contains(&command.wait_for_exit().expect_success(), &["daemon-3", "unreachable"]);
+    }
+}
+
+#[test]
+fn hosts_names_the_daemon_that_has_missed_the_reload_of_an_address() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(2);
+    for (index, expected_notes) in [(0, json!(["other addresses"])), (1, json!([]))] {
+        cluster.edit_config(index, |config| config.hosts[2].address = "127.2.0.1".into());
+        cluster.run_command(index, &["reload"], b"");
+        wait_for_row(&cluster, 0, &["hosts"], "daemon-2", json!({"error": null, "notes": expected_notes}));
+    }
 }

@@ -57,6 +57,9 @@ pub struct DaemonSummary {
     pub key_fingerprints: Vec<String>,
     /// Equal on daemons whose `hosts` has the same names.
     pub hosts_digest: String,
+    /// Equal on daemons whose `hosts` also has the same addresses, before any DNS lookup.
+    #[serde(default)]
+    pub addresses_digest: Option<String>,
     /// The values in the daemon's file.
     pub proposed_settings: DynamicSettings,
     pub client_count: u64,

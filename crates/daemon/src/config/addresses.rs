@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use nix::sys::signal::SigSet;
+use serde::Serialize;
 
 /// With one thread, 400 names take 400 DNS round trips.
 pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
@@ -19,7 +20,7 @@ pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) type LookupResult = anyhow::Result<Vec<SocketAddr>>;
 
 /// An address as the file has it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub(crate) enum Endpoint {
     Literal(SocketAddr),
     Dns { host_name: String, port: u16 },

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use ordercast_core::Time;
+use siphasher::sip::SipHasher24;
 
 use super::EventLoop;
 use crate::admin::{
@@ -29,7 +30,12 @@ impl EventLoop {
                 self.surveys.send_response(&mut self.network.sender, max_datagram_bytes, source, response);
             }
         }
-        if let Some(mut round) = self.surveys.round.take().or_else(|| self.begin_round(now)) {
+        if self.surveys.can_begin_round()
+            && let Some((query, topic)) = self.surveys.queries.pop_front()
+        {
+            self.surveys.rounds.push((self.begin_round(now, topic), Some(query)));
+        }
+        for (mut round, query) in std::mem::take(&mut self.surveys.rounds) {
             for (address, request) in round.poll_requests(now) {
                 if address == self.network.get_address() {
                     round.handle_response(self.build_response(now, request));
@@ -40,32 +46,33 @@ impl EventLoop {
             let deadline = round.get_deadline(now);
             self.node_deadline = self.node_deadline.min(deadline.unwrap_or(now));
             if deadline.is_some() {
-                self.surveys.round = Some(round);
-            } else if let Some((query, _)) = self.surveys.queries.pop_front() {
+                self.surveys.rounds.push((round, query));
+            } else if let Some(query) = query {
                 let incompatible_peers = self.network.get_rejections().iterate_peers(round.started_at).collect();
                 self.send_reply(query, &Reply::Survey(round.finish_round(&incompatible_peers)));
             }
+        }
+        if self.surveys.can_begin_round() {
+            self.node_deadline = now;
         }
         self.network.sender.flush_datagrams();
     }
 
     /// Queues a survey. Dropping those of closed connections bounds the queue by the number of connections.
     pub(super) fn add_survey(&mut self, query: crate::clients::Query, topic: Topic) {
-        let mut is_running = self.surveys.round.is_some();
-        self.surveys.queries.retain(|(query, _)| std::mem::take(&mut is_running) || self.clients.awaits_reply(query));
+        self.surveys.queries.retain(|(query, _)| self.clients.awaits_reply(query));
         self.surveys.queries.push_back((query, topic));
     }
 
-    fn begin_round(&self, now: Time) -> Option<Round> {
-        let (_, topic) = self.surveys.queries.front()?;
+    fn begin_round(&self, now: Time, topic: Topic) -> Round {
         let (status, config) = (self.node.get_status(), &self.config.node);
         let non_voter_sources = status.ring.into_iter().take(NON_VOTER_SOURCE_COUNT).collect();
         let retry_interval = status.settings.suspicion_timeout.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
-        let mut round = Round::new(now, draw_unique_value(), topic.clone(), non_voter_sources, retry_interval);
+        let mut round = Round::new(now, draw_unique_value(), topic, non_voter_sources, retry_interval);
         round.add_daemon(status.name, Some(self.network.get_address()));
         config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
         status.daemons.into_iter().for_each(|daemon| round.add_daemon(daemon.name, None));
-        Some(round)
+        round
     }
 
     fn build_response(&mut self, now: Time, Request { id, addressee, topic, needs_non_voters }: Request) -> Response {
@@ -93,6 +100,13 @@ impl EventLoop {
         Response { id, addressee, name: self.config.node.name.clone(), non_voters, report }
     }
 
+    fn compute_addresses_digest(&self) -> String {
+        let names: HashSet<_> = self.config.node.hosts.iter().map(|host| &host.name).collect();
+        let endpoints = Vec::from_iter(self.config.endpoints.iter().filter(|(name, _)| names.contains(name)));
+        let bytes = serde_json::to_vec(&endpoints).expect("an endpoint is representable as JSON");
+        format!("{:08x}", SipHasher24::new().hash(&bytes) as u32)
+    }
+
     fn build_summary(&mut self) -> DaemonSummary {
         let (status, counters) = (self.node.get_status(), self.clients.get_counters());
         let refusal = status.refusals.iter().find(|refusal| refusal.is_received);
@@ -107,6 +121,7 @@ impl EventLoop {
             build_info: get_build_info().clone(),
             key_fingerprints: self.config.list_key_fingerprints(),
             hosts_digest: format!("{:08x}", self.node.get_hosts_digest() as u32),
+            addresses_digest: Some(self.compute_addresses_digest()),
             proposed_settings: self.config.node.settings.get_dynamic_settings(),
             client_count: counters.client_count,
             slow_reader_count: counters.slow_reader_count,

@@ -19,7 +19,9 @@ use crate::network::Outbound;
 
 /// Further requests in one iteration are dropped, and their senders repeat them.
 const MAX_REQUEST_COUNT: usize = 16;
-const MAX_CACHED_RESPONSE_COUNT: usize = 4;
+/// Rounds overlap, because each one waits for the daemons that are down.
+const MAX_ROUND_COUNT: usize = 16;
+const MAX_CACHED_RESPONSE_COUNT: usize = MAX_ROUND_COUNT;
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -72,9 +74,10 @@ impl Transmission {
 
 #[derive(Default)]
 pub struct Surveys {
-    /// The local clients' queries. `round` answers the first.
+    /// The local clients' queries that have no round yet.
     pub queries: VecDeque<(Query, Topic)>,
-    pub round: Option<Round>,
+    /// Each with the query that it answers.
+    pub rounds: Vec<(Round, Option<Query>)>,
     /// Other daemons' requests, each with its source.
     pub requests: Vec<(SocketAddr, Request)>,
     /// A repeated request gets the same bytes, so that it repeats no effect and the chunks combine.
@@ -84,20 +87,30 @@ pub struct Surveys {
 
 impl Surveys {
     pub fn has_work(&self) -> bool {
-        !self.queries.is_empty() || !self.requests.is_empty()
+        !self.queries.is_empty() || !self.rounds.is_empty() || !self.requests.is_empty()
+    }
+
+    /// Only one round at a time sends its first requests, so that the responses stay paced.
+    pub fn can_begin_round(&self) -> bool {
+        !self.queries.is_empty()
+            && self.rounds.len() < MAX_ROUND_COUNT
+            && self.rounds.iter().all(|(round, _)| round.has_asked_every_daemon())
     }
 
     /// Ignores a message that does not decode, such as a topic of a later release.
     #[cold]
     pub fn handle_chunk(&mut self, source: SocketAddr, datagram: &[u8]) {
-        self.round.iter_mut().for_each(|round| round.record_bytes(datagram.len()));
+        self.rounds.iter_mut().for_each(|(round, _)| round.record_bytes(datagram.len()));
         let message = self.assembler.add_chunk(source, datagram).and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        match (message, &mut self.round) {
-            (Some(Message::Request(request)), _) if self.requests.len() < MAX_REQUEST_COUNT => {
+        match message {
+            Some(Message::Request(request)) if self.requests.len() < MAX_REQUEST_COUNT => {
                 self.requests.push((source, request))
             }
-            (Some(Message::Response(response)), Some(round)) if response.id == round.id => {
-                round.handle_response(response)
+            Some(Message::Response(response)) => {
+                let mut rounds = self.rounds.iter_mut().map(|(round, _)| round);
+                if let Some(round) = rounds.find(|round| round.compute_request_id(&response.addressee) == response.id) {
+                    round.handle_response(response);
+                }
             }
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! One survey: which daemon to ask next, and the reports so far.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ struct Attempt {
 }
 
 pub struct Round {
-    pub id: u64,
+    id: u64,
     pub started_at: Time,
     topic: Topic,
     entries: BTreeMap<String, SurveyEntry>,
@@ -55,6 +56,16 @@ impl Round {
         }
         let result = Err(if address.is_some() { SurveyError::Unreachable } else { SurveyError::NoAddress });
         self.entries.insert(name.clone(), SurveyEntry { name, address, result });
+    }
+
+    /// Each addressee has its own id, because two names can have one address, whose daemon caches responses by id.
+    pub fn compute_request_id(&self, addressee: &str) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one((self.id, addressee))
+    }
+
+    /// Whether only repeated requests remain.
+    pub fn has_asked_every_daemon(&self) -> bool {
+        self.attempts.front().is_none_or(|attempt| attempt.count > 0)
     }
 
     pub fn record_bytes(&mut self, byte_count: usize) {
@@ -91,7 +102,8 @@ impl Round {
             let Attempt { name, count, .. } = self.attempts.pop_front().expect("the queue has a first attempt");
             if let Some(address) = address.filter(|_| count < MAX_ATTEMPT_COUNT) {
                 let (topic, needs_non_voters) = (self.topic.clone(), self.non_voter_sources.contains(&name));
-                requests.push((address, Request { id: self.id, addressee: name.clone(), topic, needs_non_voters }));
+                let id = self.compute_request_id(&name);
+                requests.push((address, Request { id, addressee: name.clone(), topic, needs_non_voters }));
                 self.attempts.push_back(Attempt { due_at: now + self.retry_interval, name, count: count + 1 });
             }
         }
