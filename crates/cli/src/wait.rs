@@ -1,5 +1,6 @@
 //! `ordercast wait`.
 
+use std::cell::OnceCell;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,11 +27,16 @@ pub struct WaitArgs {
 }
 
 pub fn run_wait(args: WaitArgs) -> anyhow::Result<()> {
-    let start_time = Instant::now();
-    let voter_wait = retry_until_timeout(args.timeout, || check_readiness(&args))?;
     // The next stop of a rolling restart could otherwise leave a quorum that depends on this daemon, and stall all sends.
-    thread::sleep(voter_wait.min(args.timeout.saturating_sub(start_time.elapsed())));
-    Ok(())
+    let voter_deadline = OnceCell::new();
+    retry_until_timeout(args.timeout, || {
+        let voter_wait = check_readiness(&args)?;
+        // Later admissions do not extend the wait, which would otherwise never end while daemons keep restarting.
+        let remaining_time = *voter_deadline.get_or_init(|| Instant::now() + voter_wait) - Instant::now();
+        let remaining_ms = remaining_time.as_millis();
+        ensure!(remaining_time.is_zero(), "an admitted or added host counts for quorum only after {remaining_ms} ms");
+        Ok(())
+    })
 }
 
 /// Returns the first success of `attempt`, or its last error.

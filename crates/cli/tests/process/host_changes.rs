@@ -210,9 +210,12 @@ fn hosts_asks_the_retired_host_that_has_missed_its_reload() {
 }
 
 /// Only the last host has the list without it, so it can still be promoted.
-fn begin_retirement_of_labelled_host() -> TestCluster {
+fn begin_retirement_of_labelled_host(default_label: Option<&str>) -> TestCluster {
     let cluster = TestCluster::start(4, &[]);
-    cluster.edit_config(3, |config| config.hosts[3].failure_domain = Some("rack-a".into()));
+    cluster.edit_config(3, |config| {
+        (config.failure_domain, config.hosts[3].failure_domain) =
+            (default_label.map(Into::into), Some("rack-a".into()));
+    });
     cluster.run_command(3, &["reload"], b"");
     cluster.edit_config(3, |config| config.address = config.hosts.pop().map(|host| host.address));
     cluster.run_command(3, &["reload"], b"");
@@ -221,17 +224,28 @@ fn begin_retirement_of_labelled_host() -> TestCluster {
 
 #[test]
 fn host_keeps_its_failure_domain_during_its_retirement() {
-    let cluster = begin_retirement_of_labelled_host();
+    let cluster = begin_retirement_of_labelled_host(None);
     assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
 }
 
-/// Bug 1029.
 #[test]
-#[should_panic(expected = "the restarted host has no label")]
-fn host_that_restarts_during_its_retirement_keeps_its_failure_domain() {
-    let mut cluster = begin_retirement_of_labelled_host();
+fn retirement_does_not_replace_the_label_of_an_entry_with_the_default() {
+    let cluster = begin_retirement_of_labelled_host(Some("default"));
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
+}
+
+#[test]
+fn wait_fails_if_its_timeout_ends_before_a_restarted_daemon_counts_for_quorum() {
+    let mut cluster = TestCluster::start(5, &["ring_size=3"]);
+    cluster.stop_daemon(4);
     cluster.stop_daemon(3);
+    (0..4).for_each(|index| cluster.edit_config(index, |config| config.suspicion_timeout_ms = 5000));
+    (0..3).for_each(|index| _ = cluster.run_command(index, &["reload"], b""));
+    cluster.wait_for_status(0, "the raise", |report| report.status.settings.suspicion_timeout.as_secs() == 5);
     cluster.restart_daemon(3).unwrap();
-    cluster.wait_for_status(3, "the admission", |report| report.status.state == State::Active);
-    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a", "the restarted host has no label");
+    wait_until("the obstacle", || {
+        let outcome = run_short_wait(&cluster, 3);
+        outcome.expect_failure(&[]);
+        outcome.stderr.contains("counts for quorum only after")
+    });
 }
