@@ -38,3 +38,19 @@ Both builds use all CPU time with followers. The fixes were not timed one by one
 | Steal time of both workloads, in core seconds | 565, 41, 3 | 59, 20, 2 |
 
 The overloaded run refused 5% of its sends. No other run refused any. The third pair shows no further cost beyond that of 2bc6af1. Memory was not recorded.
+
+## With confirmation rounds
+
+1f108d6 and 1d8108a ran alternately with `--set duration_s=20`, in two series. Both had high steal time, so they show no reliable ratio. No run had a violation.
+
+| Figure | 1f108d6 | 1d8108a |
+| --- | --- | --- |
+| Agreed p99 | 38.4, 30.2, 17.7 | 47.6, 47.6, 109.6 |
+| Safe p99 | 75.8, 58.4, 34.3 | 104.5, 102.4, 197.6 |
+| Agreed p99 with followers | 1351.7, 75.3, 210.9 | 255.0, 85.0, 77.3 |
+| Safe p99 with followers | 1851.4, 184.3, 540.7 | 522.2, 155.7, 142.3 |
+| Steal time of both workloads, in core seconds | 213, 46, 51 | 76, 28, 31 |
+| Second series, without followers: accepted sends, in thousands per second | 60, 88, 146, 127, 150 | 84, 53, 98, 90, 150 |
+| Its steal time, in cores | 13.1, 10.1, 6.4, 7.3, 3.6 | 10.0, 12.4, 8.3, 8.5, 3.3 |
+
+In the last pair, the only one of that series without a refused send, the daemons used 19.4 and 20.2 cores, and the agreed p99 was 350 and 3,539 ms. Total memory in the first series was 3 to 7% higher without followers.
