@@ -13,3 +13,5 @@
 **Test.** `test_generated_name_outlasts_a_reconnection` fails in all six library variants without the fix. The script held in every run that completed its set-up. In one run on busy cores the set-up caused no eviction.
 
 **Runs.** With the fix of bug 822, the script held in 3 of 3 runs.
+
+**Other variants.** `test_sends_to_a_silent_daemon_fail_and_only_the_accepted_ones_precede_the_reconnection` checks the order itself in all six variants.

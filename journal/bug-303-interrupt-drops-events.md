@@ -11,3 +11,5 @@
 **Cost.** An interrupt of a busy receive usually ends the connection: 272 of 368 in one run. An event that has been returned is beyond the protection.
 
 **Test.** The four `test_interrupt*` tests raise at each point of the library where Python can run a handler, and fail without the fix. Each script holds in 3 of 3 runs.
+
+**Other variants.** The tests of receives and sends run with asyncio too. Rust has no such exception.

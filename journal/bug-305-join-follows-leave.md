@@ -9,3 +9,5 @@
 **Fix** (e5aaabc). A pending join is taken only when it can be written. Changes also use the queue of bug 301, with or without a connection.
 
 **Test.** `test_pending_join_is_not_repeated_after_the_leave_of_another_task` and `test_changes_that_wait_keep_their_order_when_the_connection_ends` fail without the fix. The script holds in 3 of 3 runs.
+
+**Other variants.** `test_leave_during_a_rejoin_is_not_followed_by_the_pending_join` checks a single caller in all six variants. Rust has no concurrent calls.

@@ -11,3 +11,5 @@
 **Cost.** One `poll` for each request on shared memory, up to 10,000 per second and connection.
 
 **Test.** `first_send_after_a_crash_fails` fails without the fix. The script holds in 3 of 3 runs.
+
+**Other variants.** `test_first_send_after_a_crash_fails` checks all six, with plain and reconnecting connections.

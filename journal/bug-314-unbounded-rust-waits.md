@@ -11,3 +11,5 @@
 **Cost.** A socket client that only sends now buffers its unreceived events itself, up to the receive limit.
 
 **Test.** `heartbeats_behind_an_unreceived_event_count_only_when_they_are_new` replaces a unit test that asserted the cause. `signals_do_not_restart_the_connect_timeout` fails without the fix. Each script holds in 3 of 3 runs.
+
+**Other variants.** `test_sends_to_a_silent_daemon_fail_and_only_the_accepted_ones_precede_the_reconnection` checks the send in all six variants, and `test_signals_do_not_restart_the_connect_timeout` the handshake in Python.

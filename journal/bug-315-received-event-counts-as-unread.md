@@ -9,3 +9,5 @@
 **Fix** (e5aaabc). The calls that return an owned event release the frame.
 
 **Test.** `received_event_does_not_count_as_unread` fails without the fix. The script holds in 3 of 3 runs.
+
+**Other variants.** `test_received_event_does_not_count_as_unread` checks all six.

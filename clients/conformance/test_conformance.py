@@ -24,12 +24,12 @@ def create_payload(index, byte_count):
     return index.to_bytes(4, "little").ljust(byte_count, b".")
 
 
-def send_until_refused(client, byte_count):
+def send_until_refused(client, byte_count, timeout=0):
     """Returns the accepted payloads and the refusal."""
     payloads = []
     for index in itertools.count():
         try:
-            client.send(["g"], create_payload(index, byte_count), timeout=0)
+            client.send(["g"], create_payload(index, byte_count), timeout=timeout)
         except ClientError as error:
             return payloads, error
         payloads.append(create_payload(index, byte_count))
@@ -379,6 +379,47 @@ def test_silent_daemon_is_reported(start_cluster, connect_client, call):
         client.send(["g"], b"unconfirmed")
         with expect_error("daemon_silent"):
             getattr(client, call)()
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_names"), [("connect", {"daemon_lost", "closing"}), ("open", {"not_connected"})]
+)
+def test_first_send_after_a_crash_fails(start_cluster, connect_client, command, expected_names):
+    cluster = start_cluster()
+    client = connect_client(cluster.socket_paths[0], command=command)
+    client.run_command("join", group="g")
+    client.receive_type("view")
+    cluster.kill_daemons()
+    payloads, error = send_until_refused(client, 4)
+    assert (payloads, error.name in expected_names) == ([], True)
+
+
+def test_sends_to_a_silent_daemon_fail_and_only_the_accepted_ones_precede_the_reconnection(
+    start_cluster, connect_client
+):
+    cluster = start_cluster(settings=SHORT_REMOVAL_TIMEOUT)
+    observer, client = (connect_client(cluster.socket_paths[0], command=name) for name in ("connect", "open"))
+    observer.join_group("g")
+    observer.send([client.receive_type("connected")["member"]["direct_address"]], b"unreceived")
+    observer.flush()
+    # Heartbeats follow the unreceived message.
+    time.sleep(0.5)
+    with cluster.pause_daemons(0):
+        payloads, error = send_until_refused(client, 100_000, timeout=TIMEOUT)
+    assert error.name == "not_connected"
+    assert client.receive_type("connection_lost")["cause"]["error"] == "daemon_silent"
+    client.receive_type("connected")
+    client.send(["g"], b"marker")
+    assert list(iter(observer.receive_payload, b"marker")) == payloads
+
+
+def test_received_event_does_not_count_as_unread(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    clients = [connect_client(socket_path), connect_client(socket_path, receive_limit_bytes=4096)]
+    for payload in (create_payload(index, 8000) for index in range(3)):
+        clients[0].send([client.member["direct_address"] for client in clients], payload)
+        # The second client makes no call until the daemon has delivered the message.
+        assert [client.receive_payload() for client in clients] == [payload] * 2
 
 
 def test_idle_daemon_is_not_silent(start_cluster, connect_client):

@@ -1,11 +1,11 @@
 """The reconnecting connection of each client."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import ordercast
 import pytest
 
-from support import TIMEOUT, ClientError
+from support import TIMEOUT, ClientError, wait_until
 
 
 def open_member(connect_client, socket_path, groups, **options):
@@ -79,6 +79,22 @@ def test_send_follows_more_rejoins_than_the_window_holds(start_cluster, connect_
     client.flush()
     assert sorted(client.receive()["group"] for _ in groups) == groups
     assert client.receive()["payload"] == b"last"
+
+
+def test_leave_during_a_rejoin_is_not_followed_by_the_pending_join(start_cluster, connect_client):
+    (socket_path,) = start_cluster(settings="[limits]\nsend_buffer_bytes = 16384").socket_paths
+    groups = [f"g{index:03}" for index in range(500)]
+    client = open_member(connect_client, socket_path, groups)
+
+    def try_leave():
+        # In Rust, a `leave` does not wait for the send window.
+        with suppress(ClientError):
+            return client.run_command("leave", group=groups[-1]) is None
+
+    wait_until(try_leave)
+    for group in (groups[-1], groups[-2]):
+        client.send([group], group.encode())
+    assert client.receive_payload() == groups[-2].encode()
 
 
 def test_refused_join_is_reported_once(start_cluster, connect_client):

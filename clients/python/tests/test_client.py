@@ -7,10 +7,12 @@ import itertools
 import os
 import pickle
 import random
+import signal
 import socket
 import struct
 import sys
 import tempfile
+import threading
 import time
 from concurrent import futures
 
@@ -361,6 +363,27 @@ def test_handshake_timeout_names_socket(daemon):
         ordercast.connect(daemon.path, timeout=0.01)
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_signals_do_not_restart_the_connect_timeout(daemon, is_async):
+    def send_signals():
+        for _ in range(TIMEOUT * 100):
+            if finished.wait(0.01):
+                return True
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGURG)
+        return False
+
+    finished, previous_handler = threading.Event(), signal.signal(signal.SIGURG, lambda *_: None)
+    is_finished_in_time = daemon.executor.submit(send_signals)
+    try:
+        with pytest.raises(TimeoutError):
+            asyncio.run((ordercast.connect_async if is_async else ordercast.connect)(daemon.path, timeout=0.3))
+    finally:
+        finished.set()
+        futures.wait([is_finished_in_time])
+        signal.signal(signal.SIGURG, previous_handler)
+    assert is_finished_in_time.result(TIMEOUT)
+
+
 def test_pickled_error_keeps_its_fields():
     error = pickle.loads(pickle.dumps(ordercast.RejectedError(ordercast.RejectReason.STOPPING, "text")))
     assert (error.reason, error.message) == (ordercast.RejectReason.STOPPING, "text")
@@ -549,6 +572,7 @@ class Interrupter:
 
     def __init__(self, point_index):
         self.remaining_count = point_index + 1
+        self.has_interrupted = False
 
     def handle_event(self, frame, event, _argument):
         if event in ("call", "c_return") and frame.f_globals["__name__"].startswith("ordercast."):
@@ -567,6 +591,7 @@ class Interrupter:
         except StopIteration as stop:
             return stop.value
         except KeyboardInterrupt:
+            self.has_interrupted = True
             return None
         finally:
             sys.setprofile(None)
@@ -600,13 +625,16 @@ def test_interrupt_at_any_point_of_a_receive_leaves_no_gap(daemon, method, is_as
     asyncio.run(run_client())
 
 
-def test_interrupt_at_any_point_of_a_reconnecting_receive_leaves_no_unreported_gap(daemon):
-    for interrupter in iterate_interrupters():
+@pytest.mark.parametrize("is_async", [False, True])
+def test_interrupt_at_any_point_of_a_reconnecting_receive_leaves_no_unreported_gap(daemon, is_async):
+    async def run_client(interrupter):
         accepted = daemon.executor.submit(daemon.accept_client, encode_welcome())
-        with ordercast.ReconnectingConnection(daemon.path) as connection:
-            connection.receive(TIMEOUT)
+        connection_class = ordercast.AsyncReconnectingConnection if is_async else ordercast.ReconnectingConnection
+        with contextlib.closing(connection_class(daemon.path)) as connection:
+            for result in (connection.receive(TIMEOUT), connection.send("g", b"")):
+                if is_async:
+                    await result
             accepted.result(TIMEOUT)
-            connection.send("g", b"")
             daemon.socket.sendall(encode_message(0) + encode_message(1))
             daemon.socket.close()
             positions = []
@@ -615,13 +643,21 @@ def test_interrupt_at_any_point_of_a_reconnecting_receive_leaves_no_unreported_g
             assert positions == [0, 1][: len(positions) if type(event.cause) is ordercast.ClosedError else 2]
             assert event.unknown_sends == range(1)
 
-
-def test_interrupted_send_is_not_delivered_on_an_open_connection(daemon):
     for interrupter in iterate_interrupters():
-        with daemon.connect_client() as connection, daemon.socket, contextlib.suppress(ordercast.ClosedError):
-            is_sent = interrupter.run_call(lambda: connection.send("g", b"") or True)
-            connection.join("g")
-            assert daemon.read_frame()[4] == (SEND if is_sent else JOIN)
+        asyncio.run(run_client(interrupter))
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_interrupted_send_is_not_delivered_on_an_open_connection(daemon, is_async):
+    async def run_client(interrupter):
+        connection = await daemon.connect_async_client() if is_async else daemon.connect_client()
+        with daemon.socket, contextlib.closing(connection), contextlib.suppress(ordercast.ClosedError):
+            interrupter.run_call(connection.send, "g", b"")
+            _result = await connection.join("g") if is_async else connection.join("g")
+            assert daemon.read_frame()[4] == (JOIN if interrupter.has_interrupted else SEND)
+
+    for interrupter in iterate_interrupters():
+        asyncio.run(run_client(interrupter))
 
 
 def test_interrupt_at_any_point_of_a_wait_leaves_other_threads_working(daemon):
