@@ -12,4 +12,4 @@ Smaller batches had already been tried, and caused [1060](bug-1060-small-batches
 **Cost.** 24 bytes for each connection. If such a client stalls after a catch-up, it is evicted up to 30 s later, or with up to one limit plus 2 MiB more. Clients that make no request are unaffected.
 
 **Tests.** `fast_socket_reader_may_work_through_a_batch_and_a_full_buffer_without_a_read` fails without the fix. `allowance_for_a_read_ahead_expires_although_the_client_keeps_sending` and `socket_reader_that_stalls_after_a_read_ahead_is_evicted_without_further_events` bound the cost.
-The script held in 3 of 3 runs, and was broken in a simultaneous run of 1d8108a.
+The script held in 3 of 3 runs, and was broken in a simultaneous run of 1d8108a. Its variant with `receive` and messages of 1 MB held in its one run.

@@ -60,6 +60,8 @@ pub struct Connection {
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
     pub allowance: BacklogAllowance,
+    /// The last request for `extra_socket_bytes`. The kernel can grant less, and the request is then not repeated.
+    pub requested_socket_bytes: usize,
     /// When the client last made space in its blocked output.
     pub read_at: Option<Time>,
     /// When the session ended.
@@ -118,6 +120,7 @@ impl Connection {
             deferred: DeferredFrames::default(),
             deferred_notice: None,
             allowance: BacklogAllowance::default(),
+            requested_socket_bytes: 0,
             read_at: None,
             ended_at: Time::NEVER,
             retry_interval: MIN_RETRY_INTERVAL,
@@ -279,7 +282,7 @@ impl Connection {
                 // It has just succeeded with another size.
                 let _ = resize_buffer(&self.stream, self.extra_socket_bytes);
             } else {
-                self.extra_socket_bytes = 0;
+                (self.extra_socket_bytes, self.requested_socket_bytes) = (0, 0);
             }
         }
     }

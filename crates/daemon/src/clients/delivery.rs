@@ -15,7 +15,7 @@ use super::connection::Phase;
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
 use super::output::Output;
-use super::socket_buffer::{ENLARGED_BUFFER_BYTES, enlarge_buffer};
+use super::socket_buffer::{BufferDemand, enlarge_buffer, is_buffer_empty};
 
 /// How often the daemon checks whether a client has read events that precede its notice.
 const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +24,8 @@ const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// They leave the daemon after this long in any case, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The writes within this time after a read from a blocked socket are its refill.
+const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
 
 impl Clients {
     /// Implements `Output::prefetch_clients`. The accesses within each pass are independent, so their misses overlap.
@@ -232,19 +234,26 @@ impl Clients {
         let connection = &mut self.connections[key];
         let Output::Socket(output) = &mut connection.output else { return Ok(()) };
         let backlog_bytes = output.get_backlog_bytes();
+        let waiting_bytes = backlog_bytes + connection.deferred.get_byte_count();
+        let is_refill = connection.deferred.is_blocked()
+            || (waiting_bytes > backlog_bytes
+                && connection.read_at.is_some_and(|time| self.now - time < MAX_REFILL_TIME));
+        let has_missed_refill = is_refill
+            && output.reported_backlog.is_none()
+            && connection.phase == Phase::Session
+            && is_buffer_empty(&connection.stream, connection.extra_socket_bytes)?;
         output.write_backlog(&connection.stream)?;
-        if connection.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes {
+        let has_read = connection.deferred.is_blocked() && output.get_backlog_bytes() < backlog_bytes;
+        if has_read {
             connection.read_at = Some(self.now);
         }
-        // Kernel memory beyond half of the budget is reserved for clients that read.
-        let limits = &self.options.limits;
-        let max_kernel_bytes =
-            if connection.read_at.is_some() { limits.get_max_queue_bytes() } else { limits.receive_budget_bytes / 2 };
-        if output.has_backlog()
-            && connection.extra_socket_bytes == 0
-            && self.receive_charge.kernel_bytes + ENLARGED_BUFFER_BYTES <= max_kernel_bytes
-        {
-            connection.extra_socket_bytes = enlarge_buffer(&connection.stream)?;
+        let demand = BufferDemand { waiting_bytes, is_full: output.has_backlog(), has_read, has_missed_refill };
+        let extra_bytes =
+            connection.plan_extra_socket_bytes(&self.options.limits, self.receive_charge.kernel_bytes, demand);
+        let Output::Socket(output) = &mut connection.output else { return Ok(()) };
+        if extra_bytes > connection.requested_socket_bytes {
+            connection.requested_socket_bytes = extra_bytes;
+            connection.extra_socket_bytes = enlarge_buffer(&connection.stream, extra_bytes)?;
             output.write_backlog(&connection.stream)?;
         }
         let has_deferred = connection.deferred.get_byte_count() > 0;

@@ -183,6 +183,41 @@ fn evicted_readers_that_stay_open_do_not_evict_a_polling_reader() {
     }
 }
 
+/// Each poll ends at the empty socket, as in a library without the capability `backlog`.
+#[test]
+fn polling_socket_readers_stay_connected_if_the_budget_has_too_few_full_buffers() {
+    let mut fixture = create_fixture(MIB, 16 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 38);
+    for _ in 0..20 {
+        fixture.deliver_messages(&mut readers, 1000, 150_000);
+        fixture.run_iterations(SECOND / 2);
+        readers.iter_mut().for_each(|reader| _ = reader.receive_messages(u64::MAX));
+        fixture.run_iterations(Duration::from_millis(2));
+        assert_eq!(fixture.clients.get_counters().slow_reader_count, 0);
+        assert!(fixture.clients.receive_charge.kernel_bytes <= 12 * MIB);
+    }
+}
+
+/// The kernel limits the buffer to `net.core.wmem_max`, so the test checks the daemon's request.
+#[test]
+fn buffer_exceeds_its_usual_size_only_if_a_client_without_backlog_frames_empties_it() {
+    for (reported_backlog, read_count, is_enlarged) in
+        [(None, u64::MAX, true), (None, 100, false), (Some(false), u64::MAX, false)]
+    {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 1);
+        let Output::Socket(output) = &mut fixture.clients.connections[readers[0].key].output else { unreachable!() };
+        output.reported_backlog = reported_backlog;
+        fixture.deliver_messages(&mut readers, 1000, 2 * MIB);
+        readers[0].receive_messages(read_count).unwrap();
+        fixture.run_iterations(SECOND);
+        let requested_bytes = fixture.clients.connections[readers[0].key].requested_socket_bytes;
+        let expected_bytes = if is_enlarged { 2 * MIB..3 * MIB } else { 0..MIB / 2 };
+        assert!(expected_bytes.contains(&requested_bytes), "{reported_backlog:?}, {read_count}: {requested_bytes}");
+        fixture.drain_reader(&mut readers[0]);
+    }
+}
+
 fn report_suspension(fixture: &mut Fixture, daemon: &str) {
     fixture
         .clients
