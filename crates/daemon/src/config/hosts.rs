@@ -91,6 +91,7 @@ pub(super) fn resolve_hosts<'a>(
     }
     let mut entries = parse_entries("hosts", &file.hosts, file.port)?;
     let mut previous_entries = parse_entries("previous_hosts", &file.previous_hosts, file.port)?;
+    check_common_names(&entries, &previous_entries)?;
     let parse_non_voter_entry = |text: &'a String| {
         let (description, name) = (format!("address = {text:?}"), own_name.unwrap_or(text.trim()));
         let endpoint = Endpoint::parse(text, file.port).context(description.clone())?;
@@ -166,6 +167,23 @@ fn parse_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> any
         entries.push(Entry { description, name, endpoint, candidates: Ok(Vec::new()) });
     }
     Ok(entries)
+}
+
+/// A quorum counts names. A new machine with a name from `previous_hosts` would count for that list beside the old one.
+fn check_common_names(entries: &[Entry], previous_entries: &[Entry]) -> anyhow::Result<()> {
+    let entries_by_name: HashMap<_, _> = entries.iter().map(|entry| (entry.name, entry)).collect();
+    for previous in previous_entries {
+        if let Some(entry) = entries_by_name.get(previous.name).filter(|entry| entry.endpoint != previous.endpoint) {
+            bail!(
+                "{} and {} have the same name, {:?}, but different addresses; \
+                 give a new machine a new name, because both would count for a quorum under one",
+                entry.description,
+                previous.description,
+                entry.name
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Sets the `candidates` of `entries`, with one lookup for each endpoint. The lookups start in the order of `entries`.
