@@ -247,6 +247,15 @@ fn short_pause_of_a_majority_explains_no_disconnect() {
 }
 
 #[test]
+fn short_pause_of_a_majority_explains_no_late_suspension() {
+    for (duration_ms, expected) in [(2000, &[Promise::HealthyIsActive][..]), (6000, &[])] {
+        let mut builder = Builder::new();
+        (0..3).for_each(|daemon| _ = builder.add_fault(Action::Pause, daemon, duration_ms));
+        builder.advance_time(12_000).add_daemon_state(4, 4, ViewCause::Suspended).assert_violations(expected);
+    }
+}
+
+#[test]
 fn a_stop_in_a_partition_must_report_its_lost_sends() {
     let mut builder = Builder::new();
     builder.add_fault(Action::Partition, 4, 20_000).add_send(4, 0).add_fault(Action::Stop, 4, 20_000);

@@ -27,12 +27,12 @@ impl FaultEntry {
     }
 
     pub fn loses_state(&self) -> bool {
-        !matches!(self.kind, FaultKind::Pause | FaultKind::Partition | FaultKind::Degraded)
+        !matches!(self.kind, FaultKind::Pause | FaultKind::Partition | FaultKind::Degraded | FaultKind::MildlyDegraded)
     }
 
     /// A daemon that lacks a payload still counts for quorum.
     fn affects_quorum(&self) -> bool {
-        self.kind != FaultKind::PayloadLoss
+        !matches!(self.kind, FaultKind::PayloadLoss | FaultKind::MildlyDegraded)
     }
 }
 
@@ -117,11 +117,15 @@ impl<'a> FaultIndex<'a> {
             merged.end = if is_contiguous { merged.end.max(next.end) } else { merged.end };
             is_contiguous
         });
-        outages.iter().filter(|outage| has_overlap(outage, &period)).any(|outage| {
-            let elapsed = outage.start..outage.end.min(period.end);
-            elapsed.end - elapsed.start >= self.scenario.removal_timeout_ns
-                || self.has_retention_overflow(daemon_key, &elapsed)
-        })
+        let has_mild_overflow = self.list_faults(daemon_key, period.clone()).any(|fault| {
+            fault.kind == FaultKind::MildlyDegraded && self.has_retention_overflow(daemon_key, &fault.impact)
+        });
+        has_mild_overflow
+            || outages.iter().filter(|outage| has_overlap(outage, &period)).any(|outage| {
+                let elapsed = outage.start..outage.end.min(period.end);
+                elapsed.end - elapsed.start >= self.scenario.removal_timeout_ns
+                    || self.has_retention_overflow(daemon_key, &elapsed)
+            })
     }
 
     /// Returns the end of the first `recovery_timeout_ns` from `time_ns` in which no fault starts. A request that exists

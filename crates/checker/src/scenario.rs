@@ -25,6 +25,8 @@ pub enum FaultKind {
     Partition,
     /// Any other impairment of the daemons: heavy loss, a one-way partition, a broken link, a late start.
     Degraded,
+    /// An impairment under which the daemons must keep their clients, however long it lasts. It can cause suspensions.
+    MildlyDegraded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,6 +56,7 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     pub(crate) faults: Vec<FaultRecord>,
     pub(crate) payload_losses: PayloadLosses,
+    pub(crate) has_reloaded_hosts: bool,
     pub(crate) rng: Rng,
     pub(crate) iteration_count: u64,
     /// The `wake_time` of each process that has one.
@@ -84,6 +85,7 @@ impl Cluster {
             clients: Clients::new(&parameters, rng.fork()),
             faults: Vec::new(),
             payload_losses: PayloadLosses::default(),
+            has_reloaded_hosts: false,
             rng,
             iteration_count: 0,
             wakeups: BTreeSet::new(),
@@ -244,6 +246,7 @@ impl Cluster {
         // The checks tolerate only as many failures as the shortest list does.
         self.parameters.configured_host_count = self.parameters.configured_host_count.min(configured_hosts.len());
         self.hosts[host].config.previous_hosts = build_host_list(previous_hosts);
+        self.has_reloaded_hosts = true;
         self.reload_hosts(host, build_host_list(configured_hosts))
     }
 

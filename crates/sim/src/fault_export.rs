@@ -10,13 +10,15 @@ use ordercast_core::status::{Event, ReformationReason, RemovalReason, Role, Stat
 
 use crate::cluster::HostState;
 use crate::faults::FaultRecord;
-use crate::{Cluster, Fault, HostIndex, get_host_name, parse_host_name};
+use crate::{Cluster, Fault, HostIndex, Impairment, LinkRule, get_host_name, parse_host_name};
 
 /// The target for 400 daemons. See `journal/cold-start.md`.
 const MAX_COLD_START_DURATION: Duration = Duration::from_secs(5);
 /// In suspicion timeouts: how long the exclusion of a failed member may take. It is below every `removal_timeout`, so one
 /// slow exclusion excuses no notice.
 const MAX_EXCLUSION_TIMEOUT_COUNT: u32 = 7;
+/// The sum of a mild fault's loss probabilities over its hosts.
+const MAX_MILD_LOSS: f64 = 0.15;
 
 /// More failures at one time than the ring of that time tolerates, which is less while it is incomplete.
 pub(crate) struct Stall {
@@ -44,7 +46,9 @@ impl Cluster {
         }
         let (mut returning_members, mut lost_count) = (Vec::new(), 0);
         for &host in ring {
-            let records = self.faults.iter().enumerate().filter(|(_, record)| record.hosts.contains(&host));
+            let records = self.faults.iter().enumerate().filter(|(_, record)| {
+                record.hosts.contains(&host) && !record.is_mild(self.parameters.settings.suspicion_timeout)
+            });
             // The ring still lists the previous incarnation of a daemon that has restarted.
             let state = self.get_node(host).map(|node| node.get_state());
             let is_ending = records.clone().any(|(_, record)| {
@@ -59,9 +63,24 @@ impl Cluster {
                 returning_members.push((Some(host), indexes));
             }
         }
-        let tolerated_count = ((ring.len() - 1) / 2).min(self.parameters.settings.commit_copies - 1);
+        let tolerated_count =
+            ((ring.len().max(self.compute_min_ring_length()) - 1) / 2).min(self.parameters.settings.commit_copies - 1);
         let excess_count = (lost_count + returning_members.len()).saturating_sub(tolerated_count);
         (excess_count > 0).then_some(Stall { returning_members, required_count: excess_count })
+    }
+
+    /// Returns the length of the generation's longest ring, less one for each host with a fault before the latest one. A ring
+    /// that has shrunk further must still tolerate what that one does. A change of `hosts` explains any length.
+    fn compute_min_ring_length(&self) -> usize {
+        let is_founding =
+            |event: &Event| matches!(event, Event::Reformation { reason: ReformationReason::Founding, .. });
+        let founding = self.events.iter().rfind(|reported| is_founding(&reported.event));
+        let Some(founding) = founding.filter(|_| !self.has_reloaded_hosts) else { return 0 };
+        let earlier_faults = &self.faults[..self.faults.len() - 1];
+        let faulty_hosts = BTreeSet::from_iter(earlier_faults.iter().flat_map(|record| &record.hosts));
+        let lengths =
+            earlier_faults.iter().filter(|record| record.start > founding.time).map(|record| record.ring_length);
+        lengths.max().unwrap_or(0).saturating_sub(faulty_hosts.len())
     }
 
     /// Returns a generation that cannot continue after `fault`, which is about to be injected.
@@ -222,6 +241,7 @@ impl Cluster {
             let kind = match record.fault {
                 _ if record.is_restore => FaultKind::Restore,
                 _ if record.is_divergence => FaultKind::Divergence,
+                _ if record.is_mild(self.parameters.settings.suspicion_timeout) => FaultKind::MildlyDegraded,
                 Fault::Pause(_) => FaultKind::Pause,
                 Fault::Crash(_) | Fault::PowerLoss(_) => FaultKind::Kill,
                 Fault::Stop(_) => FaultKind::Stop,
@@ -246,6 +266,24 @@ impl Cluster {
             }
         }
         faults
+    }
+}
+
+impl FaultRecord {
+    /// Whether the fault only duplicates datagrams, loses few, or delays a rotation by a quarter of `suspicion_timeout` at most.
+    fn is_mild(&self, suspicion_timeout: Duration) -> bool {
+        let is_short = |delay: Duration| 4 * self.hosts.len() as u32 * delay <= suspicion_timeout;
+        let is_mild_rule = |rule: &LinkRule| match rule.impairment {
+            Impairment::Duplication { .. } => true,
+            Impairment::Loss(probability) => probability * self.hosts.len() as f64 <= MAX_MILD_LOSS,
+            Impairment::Delay { max, .. } => is_short(max),
+            Impairment::BurstLoss { .. } | Impairment::RateLimit { .. } => false,
+        };
+        match &self.fault {
+            Fault::SlowCpu(_, iteration_time) => is_short(4 * *iteration_time),
+            Fault::Links(rules) => rules.iter().all(is_mild_rule),
+            _ => false,
+        }
     }
 }
 

@@ -42,6 +42,8 @@ pub(crate) struct FaultRecord {
     pub hosts: Vec<HostIndex>,
     /// Present if the generation may end because of this fault although few hosts have failed.
     pub stall: Option<Stall>,
+    /// The number of ring members at the start.
+    pub ring_length: usize,
     /// A generation that has lost at least half of its ring members for good with this fault.
     pub lost_generation: Option<u64>,
     /// Whether a crash ends with the restore of a snapshot instead of a new process.
@@ -97,6 +99,7 @@ impl Cluster {
             fault,
             hosts,
             stall: None,
+            ring_length: ring.len(),
             lost_generation,
             is_restore: false,
             failed_replicas,

@@ -10,10 +10,8 @@ use crate::{Cluster, HostIndex, get_host_name, parse_host_name};
 pub(crate) struct PayloadLosses {
     /// An upstream repeats its request, and only the first is checked.
     checked: BTreeSet<(HostIndex, PayloadId)>,
-    /// The daemons that needed a payload of which no copy existed, each with the time of that request.
+    /// The daemons that needed a payload whose origin and copies were lost, each with the time of that request.
     pub removals: Vec<(HostIndex, Time)>,
-    /// Those of these daemons for which the payload's origin was not running either.
-    pub hosts_without_origin: BTreeSet<HostIndex>,
     /// Like `removals`, for a wait that timed out while every daemon with a copy had a fault.
     pub timeouts: Vec<(HostIndex, Time)>,
 }
@@ -33,10 +31,16 @@ impl Cluster {
             };
             match (0..self.hosts.len()).find(has_copy) {
                 None => {
-                    self.payload_losses.removals.push((parse_host_name(name), self.now));
-                    if !self.iterate_nodes().any(|node| node.is_origin(payload.id)) {
-                        self.payload_losses.hosts_without_origin.insert(parse_host_name(name));
-                    }
+                    let origin = (0..self.hosts.len()).find(|&host| {
+                        self.get_node(host).is_some_and(|node| node.is_origin(payload.id))
+                            && process.node.has_admitted(&get_host_name(host))
+                            && !self.faults.iter().any(|record| record.is_restore && record.hosts.contains(&host))
+                    });
+                    let recipient = parse_host_name(name);
+                    let is_corrupt =
+                        self.faults.iter().any(|record| record.is_divergence && record.hosts.contains(&recipient));
+                    assert!(origin.is_none() || is_corrupt, "the running origin {origin:?} has no copy of {payload:?}");
+                    self.payload_losses.removals.push((recipient, self.now));
                 }
                 Some(holder) => {
                     assert!(!payload.is_lost, "d{upstream} has declared {payload:?} lost, but d{holder} has it");

@@ -164,7 +164,7 @@ fn run_holder_loss(
     let mut hosts = draw_followers(rng, &simulation.cluster, count, None);
     hosts.retain(|host| ![sender_host, recipient_host].contains(host));
     exempt_hosts.extend(&hosts);
-    simulation.cluster.payload_losses.hosts_without_origin.clear();
+    let earlier_removal_count = simulation.cluster.payload_losses.removals.len();
     let kind = rng.u8(..3);
     match kind {
         0 => _ = simulation.cluster.inject_fault(Fault::Stop(hosts.clone())),
@@ -188,7 +188,8 @@ fn run_holder_loss(
     }
     simulation.cluster.heal_fault(pause);
     simulation.run_for(removal_timeout + 10 * suspicion_timeout);
-    let has_lost_origin = kind == 1 && simulation.cluster.payload_losses.hosts_without_origin.contains(&recipient_host);
+    let removals = &simulation.cluster.payload_losses.removals[earlier_removal_count..];
+    let has_lost_origin = kind == 1 && removals.iter().any(|&(host, _)| host == recipient_host);
     if has_lost_origin { Vec::new() } else { vec![recipient] }
 }
 

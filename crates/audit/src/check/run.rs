@@ -273,7 +273,10 @@ impl Run {
             let member_count = concurrent.iter().filter(is_recent_member).count() as u32;
             if 2 * member_count >= self.scenario.ring_size || 2 * concurrent.len() as u32 >= self.scenario.daemon_count
             {
-                self.outages.push((fault.scheduled_ms, fault.end_ms.max(fault.start_ms + REMOVAL_TIMEOUT_MS) + 5000));
+                // Only a ring that has lost its state can stay down after the fault, until `removal_timeout`.
+                let loses_state = concurrent.iter().any(|other| matches!(other.action, Action::Kill | Action::Stop));
+                let min_end_ms = fault.start_ms + if loses_state { REMOVAL_TIMEOUT_MS } else { 0 };
+                self.outages.push((fault.scheduled_ms, fault.end_ms.max(min_end_ms) + 5000));
             }
         }
     }

@@ -496,6 +496,11 @@ define_tests! {
         model.time_ns += if has_defect { 5 } else { 10 } * SECOND_NS;
         model.end_connection(0, End::Notice(NoticeReason::NoQuorum), ViewCause::DaemonFailed);
     });
+    rejects_disconnect_after_long_mild_fault("P10.2", |model, has_defect| {
+        model.start_fault(if has_defect { FaultKind::MildlyDegraded } else { FaultKind::Degraded }, &[0]);
+        model.time_ns += 10 * SECOND_NS;
+        model.end_connection(0, End::Notice(NoticeReason::NoQuorum), ViewCause::DaemonFailed);
+    });
     rejects_lost_quorum_after_payload_loss("P10.2", |model, has_defect| {
         let end = if has_defect { End::Notice(NoticeReason::NoQuorum) } else { REMOVAL_NOTICE };
         end_after_fault(model, FaultKind::PayloadLoss, end);

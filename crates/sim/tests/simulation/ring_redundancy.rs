@@ -7,7 +7,7 @@ use ordercast_sim::{Fault, Filter, HostIndex, LinkRule, Parameters, Simulation, 
 
 use crate::support::{
     BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_entry_loss, build_member_loss, build_parameters,
-    build_ring_parameters,
+    build_ring_parameters, build_uniform_loss, disable_followers,
 };
 
 /// Starts enough traffic for the members to measure loss.
@@ -193,4 +193,35 @@ fn ring_outlasts_a_minority_domain_beside_small_ones() {
     loaded.run_fault(Fault::Crash(Vec::from_iter(0..5)), 12 * SECOND);
     let disconnected_hosts = loaded.finish_run().list_disconnected_hosts();
     assert!(disconnected_hosts.iter().all(|&host| host < 5), "disconnected_hosts = {disconnected_hosts:?}");
+}
+
+/// Shrinks a ring of five to three with `build_fault`, and then crashes two members.
+fn crash_members_of_a_shrunken_ring(build_fault: fn(Vec<LinkRule>) -> Fault) {
+    let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(7, 5)));
+    simulation.run_for(SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    simulation.cluster.connect_client(ring[0], "client").unwrap();
+    let transfer_loss = simulation.cluster.inject_fault(build_uniform_loss(Filter::Kind("TransferDown"), 1.0));
+    let isolation =
+        simulation.cluster.inject_fault(build_fault(vec![LinkRule::impair_outbound(&ring[3..], Filter::All, BLOCKED)]));
+    simulation.run_for(SECOND);
+    simulation.cluster.heal_fault(isolation);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.cluster.list_ring_members().len(), 3);
+    simulation.cluster.inject_fault(Fault::Crash(ring[1..3].to_vec()));
+    simulation.cluster.heal_fault(transfer_loss);
+    simulation.run_for(12 * SECOND);
+    simulation.finish_run();
+}
+
+#[test]
+fn simulator_accepts_the_loss_of_a_ring_that_faults_have_shrunk() {
+    crash_members_of_a_shrunken_ring(Fault::Links);
+}
+
+/// Noise makes no host faulty, so the ring seems to have shrunk without a cause.
+#[test]
+#[should_panic(expected = "no fault explains it")]
+fn simulator_rejects_the_loss_of_a_ring_that_has_shrunk_without_a_fault() {
+    crash_members_of_a_shrunken_ring(Fault::Noise);
 }

@@ -51,3 +51,10 @@ fn intact_origin_replaces_corrupt_copies() {
 fn recipient_gets_a_notice_if_every_copy_is_corrupt() {
     resume_after_corruption(ReplicaCluster::start_default(), |_| true, true);
 }
+
+/// A test of the simulator, which is not told of the corruption.
+#[test]
+#[should_panic(expected = "the running origin")]
+fn simulator_rejects_the_loss_of_a_payload_whose_origin_is_running() {
+    resume_after_corruption(ReplicaCluster::start_default(), |_| true, false);
+}
