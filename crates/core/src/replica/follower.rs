@@ -1,6 +1,7 @@
 //! A replica outside the ring: it gets the committed log from its feeder, and submits its records there.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ordercast_wire::frame::peek_frame;
 
@@ -27,13 +28,15 @@ struct Source {
     taken_bytes: u64,
     /// Whether the feeder has sent a status.
     has_status: bool,
+    /// The acknowledgement that proves a round trip since the last long pause. Queued datagrams show no working ring.
+    min_acked_offset: u64,
 }
 
 impl Source {
     fn new(feeder: SocketAddr, incarnation: u64, number: u64, aru: u64) -> Self {
         let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
         write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
-        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, has_status: false }
+        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, has_status: false, min_acked_offset: 0 }
     }
 }
 
@@ -46,6 +49,8 @@ pub(super) struct Follower {
     pub first_number: u64,
     pub status: FeedStatus,
     assessed_visit_count: Option<u64>,
+    /// [`Context::paused`] at the last poll.
+    paused: Option<Duration>,
 }
 
 impl Follower {
@@ -56,6 +61,7 @@ impl Follower {
             first_number: number,
             status: FeedStatus::default(),
             assessed_visit_count: None,
+            paused: None,
             ring,
             upstream,
         }
@@ -63,8 +69,19 @@ impl Follower {
 
     /// A feeder is silent while it has no working ring.
     pub fn is_working(&self, context: &Context) -> bool {
-        let timeout = self.status.conditions.get_token_timeout().max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
-        self.source.channel.heard_at.is_none_or(|heard_at| context.now - heard_at < 2 * timeout)
+        let Source { channel, min_acked_offset, .. } = &self.source;
+        channel.heard_at.is_none_or(|heard_at| context.now - heard_at < 2 * self.get_token_timeout(context))
+            && channel.sender.acked_offset >= *min_acked_offset
+            && !self.has_just_paused(context)
+    }
+
+    fn get_token_timeout(&self, context: &Context) -> Duration {
+        self.status.conditions.get_token_timeout().max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT))
+    }
+
+    /// Whether a pause since the last poll was as long as one that a ring member counts as a stall.
+    fn has_just_paused(&self, context: &Context) -> bool {
+        self.paused.is_some_and(|paused| context.paused - paused >= 5 * self.get_token_timeout(context))
     }
 
     /// Whether the applied log has made this daemon a leaf again, or has removed it.
@@ -95,6 +112,11 @@ impl Follower {
 
     /// Returns the next ring, if the feed has stated one. The caller installs it, and polls again.
     pub fn poll_output(&mut self, context: &mut Context) -> Result<Option<RingConfig>, Malformed> {
+        if self.has_just_paused(context) {
+            self.source.min_acked_offset = self.source.channel.sender.get_end_offset() + 1;
+            self.assessed_visit_count = None;
+        }
+        self.paused = Some(context.paused);
         if let Some(config) = self.receive_messages(context)? {
             context.wake_now();
             return Ok(Some(config));

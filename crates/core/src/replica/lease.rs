@@ -236,12 +236,25 @@ pub(super) struct QuorumLease {
     omitted: Option<Duration>,
     /// How long this member has had no lease, although the ring has a quorum. See [`Self::measure_lapse`].
     lapse_time: Duration,
+    /// Whether that has lasted for two leases.
+    is_lapsed: bool,
     echo_history: EchoHistory,
     /// [`Context::get_real_time`] at the previous token visit, in any epoch.
     last_visit_time: Option<Time>,
 }
 
 impl QuorumLease {
+    /// `is_lapsed` is what a promoted follower has learned from its feeder.
+    pub fn new(is_lapsed: bool) -> Self {
+        Self { is_lapsed, ..Self::default() }
+    }
+
+    /// Returns [`Streams::is_lease_lapsed`](crate::stream::Streams::is_lease_lapsed). A slow ring counts as working for
+    /// seconds after its last hop, and that time must not postpone the notices by more than one lease.
+    pub fn has_lapsed(&self, context: &Context, sequencer: &Sequencer, ring: &Ring) -> bool {
+        self.is_lapsed || context.now - ring.progress_at > get_lease_duration(context, sequencer)
+    }
+
     pub fn begin_epoch(&mut self) {
         (self.rounds, self.real_visited_at) = (None, None);
     }
@@ -291,9 +304,9 @@ impl QuorumLease {
         // A rotation that counts as a stall of the ring renews the waits too.
         let is_wait_finite = state.is_waiting && rotation_time < get_max_echo_gap(context);
         if is_valid || is_wait_finite || !sequencer.has_quorum {
-            (self.lapse_time, upstream.streams.is_lease_lapsed) = (Duration::ZERO, false);
+            (self.lapse_time, self.is_lapsed) = (Duration::ZERO, false);
         } else if self.measure_lapse(rotation_time, lease_duration)
-            && !std::mem::replace(&mut upstream.streams.is_lease_lapsed, true)
+            && !std::mem::replace(&mut self.is_lapsed, true)
             && is_leader
         {
             context.output.report_event(Event::SlowRing { lease_ms: lease_duration.as_millis() as u64 });

@@ -53,7 +53,7 @@ impl Member {
             reformation: Reformation::new(context, index),
             forwarding: Forwarding::default(),
             batcher: StateChangeBatcher::default(),
-            lease: QuorumLease::default(),
+            lease: QuorumLease::new(upstream.streams.is_lease_lapsed),
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
@@ -175,6 +175,10 @@ impl Member {
             .flatten();
         if let Some(decision) = self.reformation.poll_decision(context, &mut self.ring, &self.circulation) {
             return Some(decision);
+        }
+        if self.is_working(context) {
+            let Upstream { streams, replicated, .. } = &mut self.upstream;
+            streams.is_lease_lapsed = self.lease.has_lapsed(context, &replicated.sequencer, &self.ring);
         }
         self.apply_entries(context);
         self.infer_commit(context);

@@ -48,7 +48,7 @@ impl Replica {
         let sequencer = &upstream.replicated.sequencer;
         match sequencer.find_slot(incarnation) {
             Some(slot) => {
-                if sequencer.has_quorum && is_working {
+                if sequencer.has_quorum && is_working && !upstream.streams.is_lease_lapsed {
                     context.send_control(address, &Control::Admitted { incarnation });
                 }
                 let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);

@@ -226,6 +226,32 @@ fn late_token_hop_in_a_lost_ring_does_not_postpone_the_notices() {
     }
 }
 
+/// Returns a configuration with three ring members, two followers and two leaves.
+fn build_follower_parameters() -> Parameters {
+    let mut parameters = build_parameters(7);
+    (parameters.settings.ring_size, parameters.tuning.replica_count) = (3, Some(5));
+    parameters
+}
+
+/// Bug 902, seed 96000895. The slow rotation raises the token timeout, for several of which the streams continue.
+#[test]
+fn loss_of_a_slow_ring_gives_notices_within_two_removal_timeouts() {
+    let mut parameters = build_follower_parameters();
+    (parameters.settings.removal_timeout, parameters.network.delay) = (2 * SECOND, 30 * MILLISECOND);
+    let mut simulation = Simulation::form_cluster(parameters);
+    simulation.wait_until("the followers are complete", 10 * SECOND, has_all_replicas);
+    simulation.run_for(2 * SECOND);
+    let crashed_hosts = simulation.cluster.list_ring_members()[1..].to_vec();
+    let hosts = (0..7).filter(|host| !crashed_hosts.contains(host));
+    let clients = Vec::from_iter(hosts.map(|host| simulation.cluster.connect_client(host, "client").unwrap()));
+    simulation.cluster.inject_fault(Fault::PowerLoss(crashed_hosts));
+    let delay = simulation.wait_until("every client has a notice", 10 * SECOND, |cluster| {
+        clients.iter().all(|&client| !cluster.is_open(client))
+    });
+    println!("notice delay: {delay:?}");
+    assert!(delay < 4 * SECOND, "the last notice came after {delay:?}");
+}
+
 /// Bug 1070. The member reads its queued datagrams before any poll has seen the stall.
 #[test]
 fn paused_survivor_of_a_lost_ring_does_not_postpone_the_notices() {
@@ -245,6 +271,24 @@ fn paused_survivor_of_a_lost_ring_does_not_postpone_the_notices() {
         simulation.run_for(4 * SECOND);
         assert!(!simulation.cluster.is_open(client), "no notice after 12 s, with paused_index = {paused_index}");
     }
+}
+
+/// Bug 1100. The queued datagrams of the feed show no working ring.
+#[test]
+fn paused_follower_of_a_lost_ring_does_not_postpone_the_notices() {
+    let mut simulation = Simulation::form_cluster(build_follower_parameters());
+    simulation.run_for(2 * SECOND);
+    let ring = simulation.cluster.list_ring_members();
+    let follower = simulation.cluster.list_hosts_with_role(Role::Replica)[0];
+    let hosts = (0..7).filter(|host| *host != follower && !ring[1..].contains(host));
+    let clients = Vec::from_iter(hosts.map(|host| simulation.cluster.connect_client(host, "client").unwrap()));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![follower]));
+    simulation.run_for(20 * MILLISECOND);
+    simulation.cluster.inject_fault(Fault::PowerLoss(ring[1..].to_vec()));
+    simulation.run_for(8 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(4 * SECOND);
+    assert!(clients.iter().all(|&client| !simulation.cluster.is_open(client)), "a client has no notice after 12 s");
 }
 
 /// Bug 902, seed 96002559. The promotion completes after `removal_timeout`, just before the members would give up.
