@@ -10,4 +10,5 @@
 
 **Earlier attempts.** Neither 130 replicas nor fewer leaves for the relays raised the rate.
 
-**Test.** None: it would assert speed, and needs 400 hosts.
+**Test.** None. A test with real daemons would need 400 hosts, and would assert a rate in wall-clock time.
+No simulation was tried. While the cause is unknown, one would have to assume the hosts' stalls and CPU costs, so its failure would show those assumptions instead of this bug.
