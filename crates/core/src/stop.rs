@@ -237,14 +237,7 @@ impl Lifecycle {
         // The daemons that are still draining detect their own stalls.
         let has_stalled =
             (!is_drained || state.is_none()) && stop.check_stall(context, progress_count, ordering_timeout);
-        let has_last_message = is_last && state.is_some_and(|state| state.stage != StopStage::Draining);
-        let idle_since = match () {
-            _ if !is_drained || replacement_progress_at.is_some() => None,
-            _ if is_departing => Some(self.available_at),
-            // The ring can exit before `StopStage::Complete` has reached every daemon. A replica can still have a late leaf.
-            _ if has_last_message && participant.replica.get_upstream().is_none() => Some(participant.heard_at),
-            _ => None,
-        };
-        has_stalled || idle_since.is_some_and(|since| context.check_deadline(since + get_short_timeout(context)))
+        let is_idle = is_departing && is_drained && replacement_progress_at.is_none();
+        has_stalled || (is_idle && context.check_deadline(self.available_at + get_short_timeout(context)))
     }
 }

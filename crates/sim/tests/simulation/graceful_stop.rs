@@ -525,3 +525,24 @@ fn repeated_suspensions_of_a_running_daemon_do_not_block_the_stop_of_a_majority(
     assert_eq!(members.simulation.cluster.list_running_hosts(), members.leaves);
     members.assert_lossless_stop(&ring);
 }
+
+/// Bug 1141. The late leaf's catch-up outlasts `removal_timeout`, so it needs the quorum of the other leaves.
+#[test]
+fn leaves_keep_the_quorum_for_a_late_leaf_after_an_outage_during_a_cluster_stop() {
+    let mut parameters = disable_followers(build_ring_parameters(5, 1));
+    parameters.settings.removal_timeout = 4 * SECOND;
+    let mut members = Members::connect_clients(parameters);
+    let (leaf, hosts) = (members.leaves[0], Vec::from_iter(0..5));
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, BLOCKED);
+    let stall = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    members.send_messages(members.ring[0], 300, 20_000);
+    members.stop_daemons(&hosts);
+    members.simulation.run_for(500 * MILLISECOND);
+    let outage = members.simulation.cluster.inject_fault(Fault::Partition(members.ring.clone()));
+    members.simulation.run_for(2500 * MILLISECOND);
+    let capacity = LinkCapacity { bytes_per_microsecond: 2, transmit_queue_bytes: 64 << 10 };
+    members.simulation.cluster.inject_fault(Fault::SlowLink(members.ring.clone(), capacity));
+    [stall, outage].into_iter().for_each(|fault| members.simulation.cluster.heal_fault(fault));
+    members.wait_for_exits(&hosts, 30 * SECOND);
+    members.assert_lossless_stop(&hosts);
+}
