@@ -1,5 +1,6 @@
 //! The UDP transport between daemons. See `journal/udp-transport.md`.
 
+mod closed_ports;
 mod fan_out;
 mod outbound;
 mod receiver;
@@ -21,6 +22,7 @@ use anyhow::{Context, bail, ensure};
 use ordercast_core::{Node, Time};
 use socket2::Socket;
 
+pub use self::closed_ports::find_closed_ports;
 pub use self::outbound::Outbound;
 use self::receiver::Receiver;
 use self::rejections::Rejections;
