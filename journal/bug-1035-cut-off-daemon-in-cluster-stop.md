@@ -32,6 +32,8 @@ A majority that stops with a backlog, beside running daemons, exits up to 2.2 s 
 `cluster_stop_waits_for_a_crashed_daemon_only_until_its_removal` and `repeated_suspensions_of_a_running_daemon_do_not_block_the_stop_of_a_majority` bound the cost.
 A sweep that was not kept passed all its 1,428 schedules: 3 to 12 hosts, and a pause, a partition or outbound loss of 1 or 7 s, for each role and several times.
 
+**Script runs.** `fuzz_stop_faults`, with a pause, a partition or outbound loss of 5 s from before the first signal, held in 9 of 9 runs. On 1d8108a all 9 lost messages.
+
 **Replaced tests,** in `replicas/handover.rs`. Each required an exit while a recipient was still paused, which is the bug.
 
 | Test | Now |

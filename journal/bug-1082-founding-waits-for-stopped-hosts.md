@@ -15,7 +15,7 @@ Repeated probes were rejected. Linux sends each destination about one such reply
 
 **Limit.** The wait remains if a silent host is powered off, if a firewall drops the probe or its reply, or if its daemon exits after the majority's start. The first two are indistinguishable from a partition.
 
-**Tests.** `generation_continuity::restarted_majority_does_not_wait_for_a_host_that_has_ended_too` was an expected failure, and now states the probe's result.
+**Tests.** `graceful_stop::restarted_majority_waits_only_for_silent_hosts_whose_port_is_not_closed` states the probe's result, because the simulator has no ICMP.
 The process test `stops::restarted_majority_does_not_wait_for_a_host_with_a_closed_port` covers the probe.
 
 **Script runs.** It held in 3 of 3, after 1.6 to 1.8 s: with SIGTERM, with SIGKILL, and with 21 hosts.
