@@ -1,7 +1,8 @@
 //! Keeps the daemon's own delay from counting against a client's receive limit.
 //!
 //! After a pause or a partition, the missed events arrive at the speed of the link, which no reader has to match.
-//! So do the sends that another daemon has accepted during its own, or that it reports as delayed.
+//! So do the sends that another daemon has accepted during its own, or that it reports as delayed, and the views of a
+//! daemon's change of state.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, State};
-use ordercast_wire::event::{MESSAGE_FRAME, Message};
+use ordercast_wire::event::{MESSAGE_FRAME, Message, VIEW_FRAME, View, ViewCause};
 use ordercast_wire::frame::split_frame;
 use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 
@@ -84,12 +85,20 @@ struct DelayedOrigin {
     delayed_until: Time,
 }
 
+/// A daemon's suspension, resumption or removal causes a view in each group of its clients at once.
+#[inline]
+fn is_daemon_state_view(frame: &[u8]) -> bool {
+    use ViewCause::{DaemonFailed, DaemonStopped, Resumed, Suspended};
+    let Ok((VIEW_FRAME, body)) = split_frame(frame) else { return false };
+    View::decode(body).is_ok_and(|view| matches!(view.cause, Suspended | Resumed | DaemonStopped | DaemonFailed))
+}
+
 impl CatchUp {
     /// Returns what can have delayed `frame`.
     #[inline]
     pub fn find_delay_cause(&self, now: Time, frame: &[u8]) -> Option<DelayCause> {
         match () {
-            _ if self.is_active => Some(DelayCause::Fault),
+            _ if self.is_active || is_daemon_state_view(frame) => Some(DelayCause::Fault),
             _ if now >= self.origins_delayed_until && self.reporting_origins.is_empty() => None,
             _ => self.find_origin_delay(now, frame),
         }

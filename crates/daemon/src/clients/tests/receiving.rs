@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use ordercast::{Error, NoticeReason, Transport};
 use ordercast_core::CopyBacklog;
 use ordercast_core::status::{Event, RemovalReason, State, SuspensionReason};
+use ordercast_wire::event::{Member, Members, View, ViewCause};
 
 use super::fixture::*;
 use crate::clients::ClientLimits;
@@ -462,6 +463,30 @@ fn burst_is_a_catch_up_only_just_after_the_resumption_of_its_origin() {
             }
         }
     });
+}
+
+#[test]
+fn views_are_a_catch_up_only_if_the_state_of_a_daemon_causes_them() {
+    use ViewCause::*;
+    let mut members = Vec::new();
+    (0..100).for_each(|connection_id| {
+        Member { connection_id, is_suspended: false, name: "client@other" }.write(&mut members)
+    });
+    let (changed, snapshot) = (Members(&members), Members::default());
+    for transport in TRANSPORTS {
+        for cause in [Suspended, Resumed, DaemonStopped, DaemonFailed, Join, Leave] {
+            let mut fixture = create_fixture(MIB, 512 * MIB);
+            let reader = fixture.connect_reader(transport);
+            for position in 1..1000 {
+                let mut frame = Vec::new();
+                View { position, generation: 1, cause, group: "g", changed, snapshot }.write(&mut frame);
+                fixture.clients.deliver_frame(reader.key, &frame);
+            }
+            assert_eq!(fixture.is_connected(&reader), !matches!(cause, Join | Leave), "{transport}, {cause:?}");
+            (0..7).for_each(|_| fixture.run_iterations(SECOND));
+            assert!(!fixture.is_connected(&reader), "{transport}, {cause:?}: the stalled reader is still connected");
+        }
+    }
 }
 
 #[test]
