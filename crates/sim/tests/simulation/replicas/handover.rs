@@ -58,6 +58,8 @@ impl Backlog {
     #[track_caller]
     fn assert_delivery_from_new_holders(mut self, hosts: &[HostIndex], stop: FaultId) {
         self.cluster.run_for(5 * SECOND);
+        let holders = self.cluster.simulation.cluster.list_payload_hosts();
+        assert!(holders.iter().any(|host| !hosts.contains(host)), "only stopping hosts have payloads: {holders:?}");
         self.cluster.inject_fault(Fault::PowerLoss(self.payload_hosts.clone()));
         self.cluster.heal_fault(self.pause);
         self.restart_after_exit(hosts, stop);
@@ -243,6 +245,16 @@ fn stop_of_a_cluster_waits_for_no_new_holder() {
     let wait = backlog.wait_until_exited(&hosts);
     assert!(wait < 5 * SECOND, "wait = {wait:?}");
     backlog.restart_after_exit(&hosts, stop);
+}
+
+#[test]
+fn stop_of_a_cluster_waits_for_a_paused_recipient_only_until_its_removal() {
+    let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
+    let absent_hosts = [backlog.recipient.host, backlog.cluster.sender.host];
+    let hosts = Vec::from_iter((0..24).filter(|host| !absent_hosts.contains(host)));
+    backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    let wait = backlog.wait_until_exited(&hosts);
+    assert!((9 * SECOND..12 * SECOND).contains(&wait), "wait = {wait:?}");
 }
 
 #[test]
