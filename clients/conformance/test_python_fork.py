@@ -2,9 +2,12 @@
 
 import asyncio
 import ctypes
+import errno
 import os
+import platform
 import signal
 import socket
+import struct
 import subprocess
 import time
 import traceback
@@ -146,7 +149,25 @@ def test_child_cannot_reconnect(start_cluster):
             assert isinstance(connection.receive(TIMEOUT), expected_type)
 
 
-def restart_in_pid_namespace(cluster):
+def disable_peer_pidfd():
+    """Installs a seccomp filter with which `SO_PEERPIDFD` fails in this process, as it does before Linux 6.5."""
+    getsockopt_number = {"x86_64": 55}.get(platform.machine(), 209)
+    load, jump_if_equal, return_action = 0x20, 0x15, 0x06
+    instructions = [
+        (load, 0, 0, 0),  # seccomp_data.nr
+        (jump_if_equal, 0, 3, getsockopt_number),
+        (load, 0, 0, 32),  # seccomp_data.args[2]
+        (jump_if_equal, 0, 1, SO_PEERPIDFD),
+        (return_action, 0, 0, 0x5_0000 | errno.ENOPROTOOPT),  # SECCOMP_RET_ERRNO
+        (return_action, 0, 0, 0x7FFF_0000),  # SECCOMP_RET_ALLOW
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *fields) for fields in instructions))
+    prctl, set_no_new_privs, set_seccomp, filter_mode = ctypes.CDLL(None).prctl, 38, 22, ctypes.c_ulong(2)
+    assert prctl(set_no_new_privs, *map(ctypes.c_ulong, (1, 0, 0, 0))) == 0
+    assert prctl(set_seccomp, filter_mode, struct.pack("HP", len(instructions), ctypes.addressof(code))) == 0
+
+
+def restart_in_pid_namespace(cluster, prepare_process):
     """The daemon then has no id for the test's processes."""
     prefix = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
     try:
@@ -157,18 +178,15 @@ def restart_in_pid_namespace(cluster):
     except (OSError, subprocess.CalledProcessError) as error:
         pytest.skip(f"needs user namespaces and Linux 6.5: {error}")
     cluster.kill_daemon(0)
-    cluster.processes[0] = subprocess.Popen([*prefix, *cluster.processes[0].args])
+    cluster.processes[0] = subprocess.Popen([*prefix, *cluster.processes[0].args], preexec_fn=prepare_process)
     cluster.wait_until_formed()
 
 
-@FORK_FUNCTIONS
-@pytest.mark.parametrize("is_reaped", [True, False], ids=["reaped", "zombie"])
-@pytest.mark.parametrize("is_visible", [True, False], ids=["visible", "other-namespace"])
-def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped, is_visible):
+def check_exit_while_child_lives(start_cluster, fork, is_reaped, is_visible, prepare_daemon=None):
     cluster = start_cluster()
     (socket_path,) = cluster.socket_paths
     if not is_visible:
-        restart_in_pid_namespace(cluster)
+        restart_in_pid_namespace(cluster, prepare_daemon)
 
     def exit_without_close():
         with connect_member(socket_path) as connection:
@@ -186,6 +204,23 @@ def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped, is_v
         join_view, message, last_view = (observer.receive(TIMEOUT) for _ in range(3))
         assert type(last_view) is ordercast.View
         assert (join_view.cause.name, message.payload, last_view.cause.name) == ("JOIN", b"last", "DISCONNECT")
+
+
+@FORK_FUNCTIONS
+@pytest.mark.parametrize("is_reaped", [True, False], ids=["reaped", "zombie"])
+@pytest.mark.parametrize("is_visible", [True, False], ids=["visible", "other-namespace"])
+def test_exit_disconnects_while_child_lives(start_cluster, fork, is_reaped, is_visible):
+    check_exit_while_child_lives(start_cluster, fork, is_reaped, is_visible)
+
+
+BUG_317 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317: the daemon cannot check the process")
+
+
+@pytest.mark.parametrize("fork", [os.fork, pytest.param(ctypes.PyDLL(None).fork, marks=BUG_317)], ids=["python", "c"])
+def test_exit_in_another_namespace_disconnects_without_peer_pidfd(start_cluster, fork):
+    check_exit_while_child_lives(
+        start_cluster, fork, is_reaped=True, is_visible=False, prepare_daemon=disable_peer_pidfd
+    )
 
 
 def test_connection_without_the_capability_outlasts_its_process(start_cluster):
