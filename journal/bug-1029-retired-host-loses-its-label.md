@@ -1,4 +1,4 @@
-# 1029: a host lost its failure domain during its retirement (partly open)
+# 1029: a host lost its failure domain during its retirement
 
 **Found by** an independent test of the operator's tools (a model), with the script `retired_host_loses_its_rack`.
 
@@ -6,10 +6,13 @@
 
 **Cause.** The label was in the deleted entry, and a reload applies `failure_domain` at once. The host stays eligible until the cluster adopts the list.
 
-**Fix.** A reload that has neither an entry nor a label for the daemon keeps its present label.
+**Fix.** A reload without an entry for the daemon keeps its present label, unless it changes the top-level `failure_domain`. A daemon that is admitted without an entry, while the cluster's list has its name, gets the label of its previous incarnation.
 
-**Cost.** None.
+**First attempt.** It covered only a reload without a top-level label. That default still replaced the entry's label, and a restart lost it.
 
-**Still open.** A host that restarts before the adoption has no source for its label, unless `previous_hosts` has its entry. No fix was tried.
+**Cost.** The sequencer stores the label with each removal. An admission request has one more byte.
 
-**Tests.** `host_changes::host_keeps_its_failure_domain_during_its_retirement`, which fails without the fix, and the expected failure `host_that_restarts_during_its_retirement_keeps_its_failure_domain`.
+**Limits.** After such a restart, the host's own `status` shows the label of its file. A generation that the host was never in has no label for it.
+
+**Tests.** `host_keeps_its_failure_domain_during_its_retirement`, `retirement_does_not_replace_the_label_of_an_entry_with_the_default` and, in the simulator, `host_that_restarts_during_its_retirement_keeps_its_failure_domain`. Each fails without its fix.
+The last checks the ring itself. It replaces an expected failure of that name, which checked the label in `status`.

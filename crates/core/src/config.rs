@@ -131,3 +131,10 @@ pub struct Config {
     /// Zero, except in tests of counter overflow.
     pub initial_counter: u64,
 }
+
+impl Config {
+    /// Whether `hosts` or `previous_hosts` lists this daemon.
+    pub fn has_own_entry(&self) -> bool {
+        self.hosts.iter().chain(&self.previous_hosts).any(|host| host.name == self.name)
+    }
+}

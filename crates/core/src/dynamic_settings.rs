@@ -81,8 +81,8 @@ pub(crate) struct ProposalRecord {
     pub proposal: SettingsProposal,
     /// During a decrease: a `suspicion_timeout` that has been in use for its own duration, so that the next step is due.
     pub elapsed_timeout: Option<Duration>,
-    /// Takes effect at once, because it describes only this daemon.
-    pub failure_domain: String,
+    /// A changed label. It takes effect at once, because it describes only this daemon.
+    pub failure_domain: Option<String>,
 }
 
 /// A proposal of a longer `suspicion_timeout`, for a ring that cannot renew its lease and thus orders no origin's record.

@@ -80,6 +80,7 @@ impl Participant {
             process_id: applicant.process_id,
             address: config.address,
             failure_domain: config.failure_domain.clone(),
+            has_own_entry: config.has_own_entry(),
             hosts_digest: applicant.hosts_digest,
             first_origin_seq: clients.origin.first_seq,
             first_connection_id: clients.first_id,

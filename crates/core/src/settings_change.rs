@@ -148,8 +148,8 @@ impl Lifecycle {
         let is_step_due = exchange.step_at.take_if(|step_at| context.check_deadline(*step_at)).is_some();
         let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain;
         if exchange.sent_proposal != proposal || exchange.needs_record || is_step_due || is_domain_changed {
-            let failure_domain = context.config.failure_domain.clone();
-            participant.identity.failure_domain.clone_from(&failure_domain);
+            let failure_domain = is_domain_changed.then(|| context.config.failure_domain.clone());
+            participant.identity.failure_domain.clone_from(&context.config.failure_domain);
             let elapsed_timeout = is_step_due.then_some(exchange.state.current.suspicion_timeout);
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();

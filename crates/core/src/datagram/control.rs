@@ -28,6 +28,8 @@ pub(crate) struct Identity {
     pub process_id: u64,
     pub address: SocketAddr,
     pub failure_domain: String,
+    /// See [`Config::has_own_entry`](crate::Config::has_own_entry).
+    pub has_own_entry: bool,
     pub hosts_digest: u64,
     /// The `origin_seq` of the incarnation's first record.
     pub first_origin_seq: u64,
@@ -52,6 +54,7 @@ impl Identity {
             process_id: incarnation,
             address: ([192, 0, 2, incarnation as u8], 4803).into(),
             failure_domain: String::new(),
+            has_own_entry: true,
             hosts_digest: 0,
             first_origin_seq: 0,
             first_connection_id: 0,

@@ -19,6 +19,7 @@ pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Removal {
     name: String,
+    failure_domain: String,
     position: u64,
     /// See [`Daemon::is_host_list_checked`].
     is_host_list_checked: bool,
@@ -179,8 +180,13 @@ impl Sequencer {
         identity.presence_position = identity.presence_position.min(self.position + 1);
         self.continuity.record_admission(identity.presence_position);
         let has_current_list = identity.hosts_digest == self.hosts.digest;
+        let removal = self.removals.iter().rfind(|removal| removal.name == identity.name);
+        // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
+        if let Some(removal) = removal.filter(|_| !identity.has_own_entry && self.hosts.contains(&identity.name)) {
+            identity.failure_domain.clone_from(&removal.failure_domain);
+        }
         // Such a restart with another list is equivalent to a reload.
-        let inherits_check = (self.removals.iter().rfind(|removal| removal.name == identity.name))
+        let inherits_check = removal
             .is_some_and(|removal| removal.is_host_list_checked && identity.presence_position <= removal.position);
         self.daemons[index] = Some(Daemon {
             admitted_position: self.position + 1,
@@ -384,7 +390,7 @@ impl Sequencer {
     fn free_slot(&mut self, slot: Slot) {
         let Some(daemon) = self.daemons[usize::from(slot)].take() else { return };
         let bound_connection_id = daemon.get_bound_connection_id();
-        let Identity { name, incarnation, address, .. } = daemon.identity;
+        let Identity { name, incarnation, address, failure_domain, .. } = daemon.identity;
         self.slots_by_incarnation.remove(&incarnation);
         self.slots_by_name.remove(&name);
         self.acked_positions[usize::from(slot)] = u64::MAX;
@@ -397,6 +403,7 @@ impl Sequencer {
         }
         self.removals.push_back(Removal {
             name,
+            failure_domain,
             position: self.position,
             bound_connection_id,
             is_host_list_checked: daemon.is_host_list_checked,

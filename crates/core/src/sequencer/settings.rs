@@ -44,8 +44,8 @@ impl Sequencer {
         let identity = &mut self.get_daemon_mut(slot).identity;
         identity.proposal = record.proposal;
         identity.proposal.discard_previous_timeout(state);
-        if identity.failure_domain != record.failure_domain {
-            identity.failure_domain = record.failure_domain;
+        if let Some(failure_domain) = record.failure_domain {
+            identity.failure_domain = failure_domain;
             self.update_holder_order();
         }
         // The daemon must learn of an adoption before it considers its proposal confirmed.

@@ -172,7 +172,7 @@ impl EventLoop {
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
         self.check_reload(&config.node)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
-        if config.node.failure_domain.is_empty() && config.node.hosts.iter().all(|host| host.name != config.node.name) {
+        if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {
             config.node.failure_domain = self.node.get_status().failure_domain;
         }
         if !config.file.hosts.is_empty() {
@@ -193,6 +193,7 @@ impl EventLoop {
         self.network.set_cluster_keys(config.keys.clone());
         self.pending_network.iter_mut().for_each(|network| network.set_cluster_keys(config.keys.clone()));
         self.config.keys = config.keys;
+        self.config.file.failure_domain = config.file.failure_domain;
         tracing::info!(
             host_count = self.config.node.hosts.len(),
             key_fingerprints = self.config.list_key_fingerprints().join(","),

@@ -419,6 +419,30 @@ fn ring_is_uneven_until_a_returned_failure_domain_has_a_member() {
 }
 
 #[test]
+fn host_that_restarts_during_its_retirement_keeps_its_failure_domain() {
+    for seed in 0..3 {
+        let parameters = Parameters { seed, failure_domain_count: 3, ..build_ring_parameters(12, 5) };
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(3 * SECOND);
+        let count_members = |ring: &[HostIndex], domain| ring.iter().filter(|&host| host % 3 == domain).count();
+        let ring = simulation.cluster.list_ring_members();
+        let retired = (0..12).find(|host| !ring.contains(host) && count_members(&ring, host % 3) == 2).unwrap();
+        let fault = simulation.cluster.inject_fault(Fault::Stop(vec![retired]));
+        simulation.run_for(SECOND);
+        let config = simulation.cluster.get_config_mut(retired);
+        config.hosts.remove(retired);
+        config.failure_domain.clear();
+        simulation.cluster.heal_fault(fault);
+        simulation.run_for(3 * SECOND);
+        let member = ring.into_iter().find(|host| host % 3 != retired % 3).unwrap();
+        simulation.cluster.inject_fault(Fault::Stop(vec![member]));
+        simulation.run_for(3 * SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        assert_eq!((ring.len(), count_members(&ring, retired % 3)), (5, 2), "seed {seed}: {ring:?}");
+    }
+}
+
+#[test]
 fn voter_wait_of_a_remaining_host_lasts_until_the_added_hosts_count_for_quorum() {
     let mut simulation = form_partial_cluster(build_parameters(7), 3);
     (3..7).for_each(|host| simulation.cluster.start_daemon(host));
