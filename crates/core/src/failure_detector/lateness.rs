@@ -268,6 +268,7 @@ impl LatenessMeter {
             RecentRounds {
                 late_permille: (1000 * late_count / delays.len().max(MIN_RECENT_ROUND_COUNT)) as u16,
                 delay_us: replied.last().unwrap_or_default().as_micros() as u32,
+                min_round_trip: peer.min_round_trip.unwrap_or_default(),
             }
         };
         self.iterate_established_peers().map(measure_peer).min().unwrap_or_default()
@@ -280,6 +281,8 @@ pub(crate) struct RecentRounds {
     pub late_permille: u16,
     /// The excess delay of the last reply.
     pub delay_us: u32,
+    /// The length of the path to that peer.
+    pub min_round_trip: Duration,
 }
 
 impl RecentRounds {

@@ -29,6 +29,8 @@ const SATURATED_RATE_PERCENT: u64 = 95;
 const NEGLIGIBLE_RATE: u32 = 1000;
 /// A full queue can drop every report. A replica counts as lossy once the others have each sent this many more.
 const MAX_MISSED_REPORT_COUNT: u64 = 5;
+/// A follower whose feed has stalled reports only once per [`Timeouts::IDLE_PING_INTERVAL`], in which another sends up to six.
+const MAX_MISSED_FOLLOWER_REPORT_COUNT: u64 = 6;
 
 fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
     let mut values = Vec::from_iter(values);
@@ -126,9 +128,13 @@ impl SlowReplicaDetector {
         is_ring_busy: bool,
     ) -> Vec<SlowReplica> {
         self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
-        let max_age = MAX_MISSED_REPORT_COUNT * self.reports.len() as u64;
-        for report in self.reports.values_mut().filter(|report| self.report_count - report.number > max_age) {
-            report.lateness.sustained.loss_permille = 1000;
+        let replica_count = self.reports.len() as u64;
+        for (&slot, report) in &mut self.reports {
+            let is_follower = sequencer.replicas.followers.contains(slot);
+            let max_count = if is_follower { MAX_MISSED_FOLLOWER_REPORT_COUNT } else { MAX_MISSED_REPORT_COUNT };
+            if self.report_count - report.number > max_count * replica_count {
+                report.lateness.sustained.loss_permille = 1000;
+            }
         }
         // Of two replicas, each is as late as the other.
         if self.reports.len() < (sequencer.replicas.all.count_slots() as usize / 2 + 1).max(3) {

@@ -155,6 +155,7 @@ impl Follower {
                 DownMessage::Status(status, total_bytes) => {
                     (self.status, *taken_bytes, *has_status) = (status, total_bytes, true);
                     self.status.conditions.is_link_late = self.ring.recent_rounds.is_late();
+                    self.status.conditions.ping_round_trip = self.ring.recent_rounds.min_round_trip;
                     self.upstream.set_lease_round(status.lease_round);
                     self.upstream.streams.is_lease_lapsed = status.is_lease_lapsed;
                 }

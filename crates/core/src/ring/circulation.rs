@@ -59,6 +59,8 @@ pub(crate) struct Circulation {
     hop_time: Duration,
     /// See [`RingConditions::is_link_late`].
     is_link_late: bool,
+    /// See [`RingConditions::ping_round_trip`].
+    ping_round_trip: Duration,
     /// Consecutive tokens that were retransmitted. Their acknowledgements give no round-trip sample, so each lengthens
     /// the next token's timeout instead, as in Karn's algorithm.
     backoff_count: u32,
@@ -99,6 +101,7 @@ impl Circulation {
                     previous.hop_time
                 }),
             is_link_late: false,
+            ping_round_trip: Duration::ZERO,
             backoff_count: 0,
             request_at: None,
             is_requested: false,
@@ -128,6 +131,7 @@ impl Circulation {
             silence_limit: self.load.get_silence_limit(context),
             rotation_time: self.get_rotation_time(),
             is_link_late: self.is_link_late,
+            ping_round_trip: self.ping_round_trip,
             own_path_delay: self.get_rotation_time() / 2,
             is_ring_busy: self.is_ring_busy,
             has_learners: self.has_learners,
@@ -344,6 +348,7 @@ impl Circulation {
             context.output.report_event(Event::MulticastFallback);
         }
         self.is_link_late = ring.recent_rounds.is_late();
+        self.ping_round_trip = ring.recent_rounds.min_round_trip;
         ring.max_member_delay = Duration::from_micros(self.summary.map_or(0, |summary| summary.max_delay_us).into());
         let report = self.build_report(context, ring, progress_seq, load);
         token.partial_summary = Some(token.partial_summary.map_or(report, |summary| summary.merge(report)));

@@ -22,6 +22,9 @@ pub(crate) struct RingConditions {
     /// Whether many of this daemon's latest pings were lost or late. A follower measures that itself.
     #[serde(skip)]
     pub is_link_late: bool,
+    /// The shortest round trip of this daemon's pings to its best peer.
+    #[serde(skip)]
+    pub ping_round_trip: Duration,
     /// The delay of this upstream's own path to the ring: half a rotation, or the peak delay of its feed.
     pub own_path_delay: Duration,
     /// See [`Token::is_ring_busy`](super::Token::is_ring_busy).
@@ -45,6 +48,8 @@ impl RingConditions {
         let is_path_new =
             channel.heard_at.is_none() || context.now - opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
         let min_limit = context.get_duration(Timeouts::NEW_PATH_SILENCE_LIMIT) * u32::from(is_path_new && !is_suspect);
+        // A channel has no round trip of its own before its first answer.
+        let min_limit = min_limit.max(2 * self.ping_round_trip * u32::from(channel.heard_at.is_none()));
         limit.max(min_limit) + 2 * channel.sender.round_trip.get_min()
     }
 
