@@ -10,6 +10,6 @@
 
 **Cost.** Each round starts one more thread. At most 256 lookups are pending.
 
-**Limit.** By reading, such a name still delays each start by 15 s.
+**Sequel.** Such a name also delayed each start, which is [1129](bug-1129-slow-name-delays-a-restart.md).
 
 **Test.** `lookup_that_never_ends_delays_no_other_name_and_is_repeated_only_after_its_timeout`. It injects the lookup function, which the earlier resolver did not allow. It fails if a round waits for the pending ones.

@@ -11,3 +11,5 @@
 **Cost.** A daemon caches 16 responses instead of 4.
 
 **Test.** `diagnosis::concurrent_reports_succeed_while_a_host_is_down`, which fails without the fix.
+
+A later independent test reported it as 1127, with the script `concurrent_reports_time_out`.

@@ -82,6 +82,7 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         fields.push(("unresolved", join_names(&report.unresolved_hosts)));
     }
     fields.extend(report.faults.iter().map(|fault| ("cannot serve", escape_message(fault))));
+    fields.extend(describe_joint_cold_start(report).map(|description| ("cold start", description)));
     fields.extend(describe_host_change(status).map(|description| ("host list", description)));
     fields.extend(abbreviate_list(&status.refusals, ToString::to_string).map(|line| ("admission", line)));
     let describe_peer = |IncompatiblePeer { name, address, cause }: &IncompatiblePeer| {
@@ -95,6 +96,13 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         fields.push(("reload failed", escape_message(error).replace('\n', " ")));
     }
     fields
+}
+
+/// Returns `None` unless the daemon searches with `previous_hosts`.
+pub fn describe_joint_cold_start(report: &StatusReport) -> Option<String> {
+    let host_count = report.previous_host_count;
+    (report.status.state == State::Searching && host_count > 0)
+        .then(|| format!("a new cluster also needs a majority of the {host_count} hosts in previous_hosts"))
 }
 
 /// Returns `None` if the cluster and all of its active daemons use this daemon's host list.

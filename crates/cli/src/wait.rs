@@ -10,7 +10,7 @@ use ordercast_daemon::admin::State;
 use crate::escape::join_names;
 use crate::output::VariantName;
 use crate::socket::SocketArgs;
-use crate::status::{describe_host_change, describe_settings_change};
+use crate::status::{describe_host_change, describe_joint_cold_start, describe_settings_change};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -55,8 +55,11 @@ pub fn retry_until_timeout<T>(timeout: Duration, attempt: impl Fn() -> anyhow::R
 fn check_readiness(args: &WaitArgs) -> anyhow::Result<Duration> {
     let report = args.daemon.query_status()?;
     ensure!(!report.is_reloading, "the daemon is reloading its configuration");
-    if let Some(error) = report.reload_error {
+    if let Some(error) = &report.reload_error {
         bail!("the daemon refused its last reload: {error}");
+    }
+    if let Some(description) = describe_joint_cold_start(&report) {
+        bail!("the daemon's state is searching, expected active; {description}");
     }
     let status = report.status;
     let (active_count, expected_count) = (status.active_daemon_count, args.daemons);

@@ -138,6 +138,15 @@ fn find_host_at(context: &Context, name: &str, address: SocketAddr) -> Option<us
     find_host(context, name).filter(|&index| context.config.hosts[index].address == Some(address))
 }
 
+/// Whether the daemon `name` at `address` is `previous_host`. If `hosts` gives that name another address, a new machine
+/// can have it while the previous one still runs.
+fn is_previous_host(context: &Context, previous_host: &Host, name: &str, address: SocketAddr) -> bool {
+    previous_host.name == name
+        && (previous_host.address == Some(address)
+            || find_host(context, name)
+                .is_none_or(|index| context.config.hosts[index].address == previous_host.address))
+}
+
 impl Discovery {
     pub fn new(now: Time, host_count: usize) -> Self {
         Self {
@@ -161,6 +170,20 @@ impl Discovery {
         }
     }
 
+    /// Restarts the election, but keeps all evidence of a running cluster. Both lists are sorted by name.
+    pub fn change_hosts(&mut self, old_hosts: &[Host], new_hosts: &[Host]) {
+        let find_new_index =
+            |index: usize| new_hosts.binary_search_by(|host| host.name.cmp(&old_hosts[index].name)).ok();
+        *self = Self {
+            vetoes: self.vetoes.iter().filter_map(|(&index, &time)| Some((find_new_index(index)?, time))).collect(),
+            contested_at: self.contested_at,
+            yielded_at: self.yielded_at,
+            redirected_at: self.redirected_at,
+            first_redirected_at: self.first_redirected_at,
+            ..Self::new(self.started_at, new_hosts.len())
+        };
+    }
+
     pub fn handle_probe(
         &mut self,
         context: &mut Context,
@@ -175,7 +198,11 @@ impl Discovery {
             let (received_at, is_list_confirmed) = (context.now, applicant.is_list_confirmed);
             self.founding_votes[index] = Some(FoundingVote { received_at, is_list_confirmed, has_veto, has_surveyed });
         }
-        let previous_index = context.config.previous_hosts.iter().position(|host| host.name == applicant.name);
+        let previous_index = context
+            .config
+            .previous_hosts
+            .iter()
+            .position(|host| is_previous_host(context, host, &applicant.name, source));
         self.previous_founding_votes.extend(previous_index.filter(|_| is_valid_vote).map(|index| (index, context.now)));
         let (name, state) = (context.config.name.clone(), Suffix(self.get_state()));
         let silent_hosts = Suffix(is_valid_vote.then(|| DaemonSet::clone(&self.silent_hosts)));
@@ -313,7 +340,7 @@ impl Discovery {
     fn has_previous_majority(&self, context: &Context) -> bool {
         let previous_hosts = &context.config.previous_hosts;
         let has_voted = |index: &usize| {
-            previous_hosts[*index].name == context.config.name
+            is_previous_host(context, &previous_hosts[*index], &context.config.name, context.config.address)
                 || is_recent(context, self.previous_founding_votes.get(index).copied())
         };
         let vote_count = (0..previous_hosts.len()).filter(has_voted).count();

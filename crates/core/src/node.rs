@@ -10,7 +10,7 @@ use ordercast_wire::request::{Content, Request};
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::datagram::Reassembly;
-use crate::discovery::{Discovery, QuorumMark, compute_quorum_mark};
+use crate::discovery::{QuorumMark, compute_quorum_mark};
 use crate::dynamic_settings::SettingsProposal;
 use crate::group_table::GroupCursor;
 use crate::host_change::{HostChangeError, find_mismatch};
@@ -347,7 +347,7 @@ impl Node {
         self.lifecycle.hosts = HostList::new(&hosts);
         self.lifecycle.admission.set_hosts(&hosts, &previous_hosts);
         if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
-            discovery.started_at = std::mem::replace(&mut **discovery, Discovery::new(Time(0), hosts.len())).started_at;
+            discovery.change_hosts(&self.config.hosts, &hosts);
         }
         (self.config.hosts, self.config.previous_hosts) = (hosts, previous_hosts);
         Ok(())
@@ -579,12 +579,15 @@ impl Node {
         self.lifecycle.hosts.digest
     }
 
-    /// Returns the names and addresses of the daemons that some host list in use omits. Only a ring member knows them.
-    pub fn list_non_voters(&self) -> Vec<(String, SocketAddr)> {
-        let member = self.lifecycle.get_participant().and_then(|participant| participant.replica.get_member());
-        let daemons =
-            member.into_iter().flat_map(|member| member.upstream.replicated.sequencer.iterate_unlisted_daemons());
-        daemons.map(|daemon| (daemon.identity.name.clone(), daemon.identity.address)).collect()
+    /// Returns the names and addresses that the cluster uses: of all daemons on a ring member, and else of the ring's.
+    pub fn list_daemon_addresses(&self) -> Vec<(String, SocketAddr)> {
+        let Some(participant) = self.lifecycle.get_participant() else { return Vec::new() };
+        match participant.replica.get_member() {
+            Some(member) => (member.upstream.replicated.sequencer.iterate_daemons())
+                .map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address))
+                .collect(),
+            None => participant.delivery.ring.as_ref().map_or(Vec::new(), |ring| ring.members.clone()),
+        }
     }
 
     /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.

@@ -237,3 +237,46 @@ fn hosts_names_the_daemon_that_has_missed_the_reload_of_an_address() {
         wait_for_row(&cluster, 0, &["hosts"], "daemon-2", json!({"error": null, "notes": expected_notes}));
     }
 }
+
+#[test]
+fn hosts_reaches_an_active_daemon_whose_configured_address_is_outdated() {
+    let cluster = TestCluster::start(5, &["ring_size=3"]);
+    for index in 0..4 {
+        cluster.edit_config(index, |config| config.hosts[4].address = "127.2.0.1:9".into());
+        cluster.run_command(index, &["reload"], b"");
+        wait_for_row(&cluster, index, &["hosts"], "daemon-5", json!({"error": null}));
+    }
+}
+
+#[test]
+fn hosts_reaches_the_retired_daemons_if_they_include_every_other_ring_member() {
+    let cluster = TestCluster::start(5, &["ring_size=3"]);
+    let index = wait_for_value("a leaf", || {
+        (0..5).find(|&index| cluster.query_status(index).unwrap().status.upstream.is_some())
+    });
+    cluster.edit_config(index, |config| {
+        config.previous_hosts = config.hosts.clone();
+        config.hosts = vec![config.hosts[index].clone()];
+    });
+    cluster.run_command(index, &["reload"], b"");
+    for number in 1..=5 {
+        wait_for_row(&cluster, index, &["hosts"], &format!("daemon-{number}"), json!({"error": null}));
+    }
+}
+
+#[test]
+fn cold_start_names_previous_hosts_as_its_obstacle() {
+    let mut cluster = TestCluster::start(3, &[]);
+    for index in 0..3 {
+        cluster.send_signal(index, Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    cluster.edit_config(0, |config| {
+        config.previous_hosts = config.hosts.clone();
+        config.hosts.truncate(1);
+    });
+    cluster.restart_daemon(0).unwrap();
+    wait_for_line(&cluster, 0, &["status"], "unreachable: daemon-2, daemon-3");
+    assert_contains(&cluster.run_command(0, &["status"], b""), &["3 hosts in previous_hosts"]);
+    run_command(&mut cluster.build_command(0, &["wait", "--timeout", "0s"]), b"").expect_failure(&["previous_hosts"]);
+}

@@ -106,6 +106,10 @@ fn searching_daemon_accepts_a_lower_timeout_only_with_a_change_that_its_admissio
     cluster.edit_config(0, |config| config.suspicion_timeout_ms = 100);
     run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["previous_suspicion_timeout_ms"]);
 
+    let key_path = cluster.directory.path().join(cluster.read_config(0).key_file.unwrap());
+    fs::write(&key_path, fs::read_to_string(&key_path).unwrap() + &ordercast_daemon::generate_key().unwrap()).unwrap();
+    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["previous_suspicion_timeout_ms"]);
+
     ordercast_daemon::create_key_file(&cluster.directory.path().join("next.key")).unwrap();
     cluster.edit_config(0, |config| config.key_file = Some("next.key".into()));
     cluster.run_command(0, &["reload"], b"");
@@ -121,6 +125,37 @@ fn start_renumbered_cluster() -> TestCluster {
         cluster.run_command(index, &["reload"], b"");
     }
     cluster
+}
+
+#[test]
+fn daemon_without_a_free_descriptor_does_not_move() {
+    let cluster = start_renumbered_cluster();
+    let report = cluster.query_status(0).unwrap();
+    let set_limit = |limit: u32| {
+        let arguments = [format!("--pid={}", report.process_id), format!("--nofile={limit}:")];
+        run_command(std::process::Command::new("prlimit").args(arguments), b"").expect_success()
+    };
+    set_limit(8);
+    wait_until("the fault", || cluster.read_log(0).contains("descriptor"));
+    // The daemon checks its address twice a second.
+    thread::sleep(Duration::from_secs(1));
+    set_limit(1024);
+    assert!(!cluster.read_log(0).contains("cannot move"), "the daemon has tried to move");
+    assert_eq!(cluster.query_status(0).unwrap().address, report.address);
+}
+
+#[test]
+fn reload_refuses_a_name_with_different_addresses_in_the_two_lists() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.edit_config(0, |config| {
+        config.previous_hosts = config.hosts.clone();
+        config.hosts[2].address = "127.2.0.1".into();
+    });
+    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["daemon-3", "a new name"]);
+    cluster.stop_daemon(0);
+    cluster.restart_daemon(0).unwrap();
+    cluster.run_command(0, &["wait"], b"");
+    cluster.run_command(0, &["reload"], b"");
 }
 
 #[test]

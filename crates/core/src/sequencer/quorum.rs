@@ -1,7 +1,5 @@
 //! Which daemons count for quorum, and changes of the host list. See `journal/host-list-changes.md`.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Daemon, Sequencer};
@@ -108,16 +106,6 @@ impl Sequencer {
             |daemon: &&Daemon| hosts.contains(&daemon.identity.name) && self.continuity.covers_daemon(daemon);
         let count_listed = || self.iterate_voting_daemons().filter(is_listed).count();
         (is_unanimous && hosts.is_majority(count_listed())).then(|| hosts.clone())
-    }
-
-    /// Iterates over the daemons that the cluster's list or a proposed one omits.
-    pub fn iterate_unlisted_daemons(&self) -> impl Iterator<Item = &Daemon> {
-        let daemons = || self.iterate_daemons().map(|(_, daemon)| daemon);
-        let lists = daemons().filter_map(|daemon| daemon.proposed_hosts.as_ref());
-        let lists = BTreeMap::from_iter(lists.map(|hosts| (hosts.digest, hosts)));
-        daemons().filter(move |daemon| {
-            !daemon.is_configured || lists.values().any(|hosts| !hosts.contains(&daemon.identity.name))
-        })
     }
 
     fn list_host_list_users(&self) -> Vec<HostListUsers> {

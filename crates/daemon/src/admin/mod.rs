@@ -116,6 +116,9 @@ pub struct StatusReport {
     pub absent_hosts: Vec<String>,
     /// The names in this daemon's `hosts` for which it has no address.
     pub unresolved_hosts: Vec<String>,
+    /// The length of this daemon's `previous_hosts`.
+    #[serde(default)]
+    pub previous_host_count: usize,
     /// Why the daemon cannot serve clients, whatever its state in the cluster.
     pub faults: Vec<String>,
     /// Whether a SIGHUP has been sent whose reload has not ended.

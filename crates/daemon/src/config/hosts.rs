@@ -3,6 +3,8 @@
 //! An error in the file is fatal. A peer's DNS record that is missing or unusable is not, because it can change at any
 //! time: the host then has no address until the daemon resolves it again.
 
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -46,6 +48,8 @@ pub(super) struct ResolvedHosts {
     pub identity: Identity,
     pub hosts: Vec<Host>,
     pub previous_hosts: Vec<Host>,
+    /// The names that can denote different machines in `hosts` and `previous_hosts`.
+    pub replaced_names: Vec<String>,
     pub endpoints: Vec<(String, Endpoint)>,
     pub warnings: Vec<String>,
     pub version_addresses: Vec<VersionAddresses>,
@@ -86,12 +90,19 @@ pub(super) fn resolve_hosts<'a>(
         // Port 0: a cluster of one daemon has no peer that needs to know the port.
         let identity = build_identity(file, own_name.unwrap_or("localhost"), (Ipv4Addr::LOCALHOST, 0).into(), None)?;
         let hosts = vec![Host { name: identity.name.clone(), address: Some(identity.address) }];
-        let (previous_hosts, endpoints, warnings, version_addresses) = Default::default();
-        return Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses });
+        let (previous_hosts, replaced_names, endpoints, warnings, version_addresses) = Default::default();
+        return Ok(ResolvedHosts {
+            identity,
+            hosts,
+            previous_hosts,
+            replaced_names,
+            endpoints,
+            warnings,
+            version_addresses,
+        });
     }
     let mut entries = parse_entries("hosts", &file.hosts, file.port)?;
     let mut previous_entries = parse_entries("previous_hosts", &file.previous_hosts, file.port)?;
-    check_common_names(&entries, &previous_entries)?;
     let parse_non_voter_entry = |text: &'a String| {
         let (description, name) = (format!("address = {text:?}"), own_name.unwrap_or(text.trim()));
         let endpoint = Endpoint::parse(text, file.port).context(description.clone())?;
@@ -112,6 +123,16 @@ pub(super) fn resolve_hosts<'a>(
     let mut warnings = Vec::new();
     let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
+    let listed_hosts: BTreeMap<_, _> = entries.iter().zip(&hosts).map(|pair| (pair.0.name, pair)).collect();
+    let is_replaced = |&(previous_entry, previous_host): &(&Entry, &Host)| {
+        listed_hosts.get(previous_entry.name).is_some_and(|(entry, host)| {
+            entry.endpoint != previous_entry.endpoint
+                && (host.address.is_none() || host.address != previous_host.address)
+        })
+    };
+    let replaced_hosts = previous_entries.iter().zip(&previous_hosts).filter(is_replaced);
+    let replaced_names = Vec::from_iter(replaced_hosts.map(|(_, host)| host.name.clone()));
+    warnings.extend(replaced_names.first().map(|name| describe_replaced_name(name)));
     let own_entry =
         non_voter_entry.iter().chain(&entries).chain(&previous_entries).find(|entry| entry.name == identity.name);
     let version_addresses = (own_entry.filter(|_| is_start && find_written_address(file, &entries).is_none()))
@@ -121,7 +142,7 @@ pub(super) fn resolve_hosts<'a>(
     let mut endpoints = Vec::from_iter(all_entries.map(|entry| (entry.name.to_owned(), entry.endpoint)));
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
-    Ok(ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses })
+    Ok(ResolvedHosts { identity, hosts, previous_hosts, replaced_names, endpoints, warnings, version_addresses })
 }
 
 /// Returns an IP address in `file`, which determines the cluster's IP version.
@@ -169,23 +190,6 @@ fn parse_entries<'a>(key: &str, list: &'a [HostEntry], default_port: u16) -> any
     Ok(entries)
 }
 
-/// A quorum counts names. A new machine with a name from `previous_hosts` would count for that list beside the old one.
-fn check_common_names(entries: &[Entry], previous_entries: &[Entry]) -> anyhow::Result<()> {
-    let entries_by_name: HashMap<_, _> = entries.iter().map(|entry| (entry.name, entry)).collect();
-    for previous in previous_entries {
-        if let Some(entry) = entries_by_name.get(previous.name).filter(|entry| entry.endpoint != previous.endpoint) {
-            bail!(
-                "{} and {} have the same name, {:?}, but different addresses; \
-                 give a new machine a new name, because both would count for a quorum under one",
-                entry.description,
-                previous.description,
-                entry.name
-            );
-        }
-    }
-    Ok(())
-}
-
 /// Sets the `candidates` of `entries`, with one lookup for each endpoint. The lookups start in the order of `entries`.
 fn resolve_entries(entries: Vec<&mut Entry>, timeout: Duration) {
     let mut seen_endpoints = HashSet::new();
@@ -215,9 +219,28 @@ fn select_hosts(entries: &[Entry], own_address: SocketAddr, warnings: &mut Vec<S
         {
             warnings.push(format!("{}: {name:?} has the same address, {address}", entry.description));
         }
+        if let (Some(address), Ok(candidates)) = (address, &entry.candidates)
+            && candidates.iter().any(|other| {
+                *other != address
+                    && other.is_ipv4() == address.is_ipv4()
+                    && other.ip().is_loopback() == address.ip().is_loopback()
+            })
+        {
+            warnings.push(format!(
+                "{}: of several addresses, that host must have the lowest, {address}",
+                entry.description
+            ));
+        }
         hosts.push(Host { name: entry.name.to_owned(), address });
     }
     Ok(hosts)
+}
+
+pub(super) fn describe_replaced_name(name: &str) -> String {
+    format!(
+        "{name:?} has different addresses in hosts and previous_hosts, so two machines could vote as one host; \
+         give a new machine a new name, or write a moved machine's new address in both lists"
+    )
 }
 
 /// Returns the label of the entry with `name`.
@@ -393,6 +416,11 @@ pub(crate) fn is_local(ip: IpAddr) -> bool {
     UdpSocket::bind((ip, 0)).is_ok()
 }
 
+/// Whether this machine certainly lacks `ip`. Other errors, such as a lack of descriptors, prove nothing.
+pub(crate) fn is_unassigned(ip: IpAddr) -> bool {
+    UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -422,6 +450,30 @@ mod tests {
         let both_records = &["192.0.2.2", "2001:db8::2"][..];
         assert!(select_own_address([&["2001:db8::1"], both_records, &["192.0.2.3"]]).unwrap().is_ipv6());
         assert!(select_own_address([&["2001:db8::1"], &["192.0.2.2"], &["192.0.2.3"]]).is_err());
+    }
+
+    /// Bug 1128. Even a top-level `address` does not select the record.
+    #[test]
+    #[should_panic(expected = "conflicts with the host")]
+    fn host_with_a_second_record_selects_its_own_address() {
+        let addresses: [SocketAddr; 2] = ["192.0.2.2:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+        let [own_entry, listed_entry] = [&addresses[..1], &addresses].map(|addresses| Entry {
+            description: "h0".to_owned(),
+            name: "h0",
+            endpoint: Endpoint::parse("h0", 1).unwrap(),
+            candidates: Ok(addresses.into()),
+        });
+        let identity = find_identity(&ConfigFile::default(), &[listed_entry], &[], Some(&own_entry)).unwrap();
+        assert_eq!(identity.address, addresses[0]);
+    }
+
+    #[test]
+    fn name_with_several_addresses_gets_a_warning_with_the_selected_one() {
+        let addresses = ["192.0.2.2:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+        let (endpoint, mut warnings) = (Endpoint::parse("h0", 1).unwrap(), Vec::new());
+        let entry = Entry { description: "h0".to_owned(), name: "h0", endpoint, candidates: Ok(addresses.into()) };
+        select_hosts(&[entry], addresses[0], &mut warnings).unwrap();
+        assert_eq!(warnings, ["h0: of several addresses, that host must have the lowest, 192.0.2.1:1"]);
     }
 
     #[test]

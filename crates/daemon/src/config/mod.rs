@@ -23,7 +23,7 @@ pub(crate) use addresses::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
-pub(crate) use hosts::{VersionAddresses, is_local};
+pub(crate) use hosts::{VersionAddresses, is_local, is_unassigned};
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
@@ -66,6 +66,8 @@ pub struct Config {
     pub node: ordercast_core::Config,
     /// The address of each host as written, and that of this daemon if it is a non-voter, sorted by daemon name.
     pub(crate) endpoints: Vec<(String, Endpoint)>,
+    /// See [`hosts::ResolvedHosts::replaced_names`].
+    pub(crate) replaced_names: Vec<String>,
     /// The host names that do not resolve, or resolve to an unusable or duplicate address.
     pub warnings: Vec<String>,
     /// One for each IP version that this daemon's name has. Empty after a reload, and if the file determines the version.
@@ -212,8 +214,15 @@ impl ConfigSource {
     ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
         check_ranges(&file)?;
-        let hosts::ResolvedHosts { identity, hosts, previous_hosts, endpoints, warnings, version_addresses } =
-            hosts::resolve_hosts(&file, running_address)?;
+        let hosts::ResolvedHosts {
+            identity,
+            hosts,
+            previous_hosts,
+            replaced_names,
+            endpoints,
+            warnings,
+            version_addresses,
+        } = hosts::resolve_hosts(&file, running_address)?;
         let address = identity.address;
         let keys = match &file.key_file {
             Some(path) => keys::read_key_file(&directory.join(path)).with_context(|| format!("key_file = {path:?}"))?,
@@ -260,6 +269,7 @@ impl ConfigSource {
             path,
             node,
             endpoints,
+            replaced_names,
             warnings,
             version_addresses,
             keys,

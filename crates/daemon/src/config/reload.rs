@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 
+use super::hosts::describe_replaced_name;
 use super::{Config, ConfigFile, ConfigSource, check_ranges};
 
 const RELOADED_KEYS: &[&str] = &[
@@ -38,6 +39,10 @@ impl ConfigSource {
             file.metrics_address = Some("off".to_owned());
             Ok(())
         })?;
+        // A stored file must still start a daemon, and that daemon must accept it again.
+        if let Some(name) = config.replaced_names.iter().find(|name| !initial.replaced_names.contains(name)) {
+            bail!(describe_replaced_name(name));
+        }
         Ok((config, restart_keys))
     }
 }

@@ -140,11 +140,6 @@ fn errors_name_the_file_the_key_and_the_value() {
             "key_file = 'cluster.key'\nhosts = ['127.0.0.1']\nprevious_hosts = ['::1', '::1']",
             "previous_hosts[0] has the same name",
         ),
-        (
-            "key_file = 'cluster.key'\nhosts = [{ name = 'a', address = '127.0.0.1' }]\n\
-             previous_hosts = [{ name = 'a', address = '127.0.0.2' }]",
-            "have the same name, \"a\", but different addresses",
-        ),
         ("hosts = ['depot-1, depot-2']", "expected a host name"),
         ("hosts = ['127.0.0.010']", "leading zeros"),
         ("hosts = ['0.0.0.0']", "not a unicast address"),

@@ -7,7 +7,7 @@ use ordercast_core::status::State;
 
 use super::EventLoop;
 use super::output::NodeOutput;
-use crate::config::{Config, Endpoint, is_local, select_address, select_reachable_address};
+use crate::config::{Config, Endpoint, is_local, is_unassigned, select_address, select_reachable_address};
 use crate::network::Readable;
 use crate::resolver::{Lookup, Priorities};
 use crate::survey::CHUNK_MARKER;
@@ -131,7 +131,8 @@ impl EventLoop {
         if daemon == node_config.name {
             self.configured_address = address;
         }
-        let hosts = node_config.hosts.iter_mut().chain(&mut node_config.previous_hosts);
+        let is_replaced = self.config.replaced_names.contains(&daemon);
+        let hosts = node_config.hosts.iter_mut().chain(node_config.previous_hosts.iter_mut().filter(|_| !is_replaced));
         let mut has_changed = false;
         for host in hosts.filter(|host| host.name == daemon) {
             has_changed |= host.address.replace(address) != Some(address);
@@ -147,7 +148,7 @@ impl EventLoop {
         let (previous_address, address) = (self.config.node.address, self.configured_address);
         if address == previous_address
             || self.is_stopping
-            || (self.node.get_state() != State::Searching && is_local(previous_address.ip()))
+            || (self.node.get_state() != State::Searching && !is_unassigned(previous_address.ip()))
         {
             return Ok(());
         }
@@ -166,7 +167,9 @@ impl EventLoop {
     /// Gives the hosts of a reloaded `config` whose names did not resolve their last known addresses.
     pub(super) fn keep_known_addresses(&self, config: &mut Config) {
         let known_hosts = || self.config.node.hosts.iter().chain(&self.config.node.previous_hosts);
-        for host in config.node.hosts.iter_mut().chain(&mut config.node.previous_hosts) {
+        let previous_hosts =
+            config.node.previous_hosts.iter_mut().filter(|host| !config.replaced_names.contains(&host.name));
+        for host in config.node.hosts.iter_mut().chain(previous_hosts) {
             host.address = host.address.or_else(|| known_hosts().find(|known| known.name == host.name)?.address);
         }
     }

@@ -71,6 +71,10 @@ impl EventLoop {
         let mut round = Round::new(now, draw_unique_value(), topic, non_voter_sources, retry_interval);
         round.add_daemon(status.name, Some(self.network.get_address()));
         config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
+        self.node.list_daemon_addresses().into_iter().for_each(|(name, address)| round.add_daemon(name, Some(address)));
+        // A cold start needs a majority of these too.
+        let previous_hosts = config.previous_hosts.iter().filter(|_| status.state == State::Searching);
+        previous_hosts.for_each(|host| round.add_daemon(host.name.clone(), host.address));
         status.daemons.into_iter().for_each(|daemon| round.add_daemon(daemon.name, None));
         round
     }
@@ -96,7 +100,7 @@ impl EventLoop {
                 Report::MemberCounts(groups.iter().map(|group| self.node.count_local_members(group)).collect())
             }
         };
-        let non_voters = if needs_non_voters { self.node.list_non_voters() } else { Vec::new() };
+        let non_voters = if needs_non_voters { self.node.list_daemon_addresses() } else { Vec::new() };
         Response { id, addressee, name: self.config.node.name.clone(), non_voters, report }
     }
 

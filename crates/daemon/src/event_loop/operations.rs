@@ -83,6 +83,7 @@ impl EventLoop {
         StatusReport {
             absent_hosts: absent_names.cloned().collect(),
             unresolved_hosts: unresolved_hosts.map(|host| host.name.clone()).collect(),
+            previous_host_count: self.config.node.previous_hosts.len(),
             faults: self.maintenance.faults.clone(),
             incompatible_peers: self.list_incompatible_peers(&status),
             status,
@@ -156,11 +157,14 @@ impl EventLoop {
     pub fn prepare_reload(&mut self, config: &Config) -> bool {
         let is_acceptable = self.check_reload(&config.node).is_ok();
         if !is_acceptable {
-            let [own_identity, next_identity] = [&self.config, config].map(|config| {
-                let names = std::collections::BTreeSet::from_iter(config.node.hosts.iter().map(|host| &host.name));
-                (names, config.list_key_fingerprints())
-            });
-            match own_identity == next_identity {
+            let (own, hosts) = (&self.config, &config.node.hosts);
+            let names: HashSet<_> = hosts.iter().map(|host| &host.name).collect();
+            let common_count = own.node.hosts.iter().filter(|host| names.contains(&host.name)).count();
+            // A cluster that has `config` then admits this daemon with its present files.
+            let is_admissible = own.keys.contains(&config.keys[0])
+                && config.keys.contains(&own.keys[0])
+                && 2 * common_count > own.node.hosts.len();
+            match is_admissible {
                 true => self.node.prepare_reload(&config.node),
                 false => self.node.prepare_reload_without_admission(&config.node),
             }
@@ -181,7 +185,7 @@ impl EventLoop {
             config.log_warnings();
             self.config.node.hosts = std::mem::take(&mut config.node.hosts);
             self.config.node.previous_hosts = std::mem::take(&mut config.node.previous_hosts);
-            self.config.endpoints = config.endpoints;
+            (self.config.endpoints, self.config.replaced_names) = (config.endpoints, config.replaced_names);
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         self.node.set_settings(&config.node)?;

@@ -38,6 +38,7 @@ pub struct Response {
     pub id: u64,
     pub addressee: String,
     pub name: String,
+    /// The addresses that the cluster uses, including those of voters.
     pub non_voters: Vec<(String, SocketAddr)>,
     pub report: Report,
 }

@@ -1,6 +1,6 @@
 //! One survey: which daemon to ask next, and the reports so far.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -22,6 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 struct Attempt {
     due_at: Time,
     name: String,
+    address: SocketAddr,
     /// The requests so far.
     count: u8,
 }
@@ -31,7 +32,9 @@ pub struct Round {
     pub started_at: Time,
     topic: Topic,
     entries: BTreeMap<String, SurveyEntry>,
-    /// The ring members that are asked for the addresses of the non-voters.
+    /// Each name and address that has had an attempt.
+    destinations: HashSet<(String, SocketAddr)>,
+    /// The ring members that are asked for the addresses that the cluster uses.
     non_voter_sources: Vec<String>,
     /// By `due_at`.
     attempts: VecDeque<Attempt>,
@@ -41,21 +44,39 @@ pub struct Round {
 
 impl Round {
     pub fn new(now: Time, id: u64, topic: Topic, non_voter_sources: Vec<String>, retry_interval: Duration) -> Self {
-        let (entries, attempts) = Default::default();
-        Self { id, started_at: now, topic, entries, non_voter_sources, attempts, retry_interval, batch_at: now }
+        let (entries, destinations, attempts) = Default::default();
+        Self {
+            id,
+            started_at: now,
+            topic,
+            entries,
+            destinations,
+            non_voter_sources,
+            attempts,
+            retry_interval,
+            batch_at: now,
+        }
     }
 
-    /// Has no effect on a daemon that already has an address.
+    /// A daemon is asked at each of its addresses, because DNS, the file and the cluster can each have an outdated one.
+    /// Its entry has the first.
     pub fn add_daemon(&mut self, name: String, address: Option<SocketAddr>) {
-        let is_known = self.entries.get(&name).is_some_and(|entry| entry.address.is_some());
-        if is_known || self.entries.len() >= 2 * MAX_DAEMON_COUNT {
+        if self.entries.len().max(self.destinations.len()) >= 2 * MAX_DAEMON_COUNT {
             return;
         }
-        if address.is_some() {
-            self.attempts.push_front(Attempt { due_at: self.started_at, name: name.clone(), count: 0 });
+        let entry = self.entries.entry(name.clone());
+        let entry = entry.or_insert_with(|| SurveyEntry {
+            name: name.clone(),
+            address: None,
+            result: Err(SurveyError::NoAddress),
+        });
+        let Some(address) = address.filter(|&address| self.destinations.insert((name.clone(), address))) else {
+            return;
+        };
+        if entry.address.is_none() {
+            (entry.address, entry.result) = (Some(address), Err(SurveyError::Unreachable));
         }
-        let result = Err(if address.is_some() { SurveyError::Unreachable } else { SurveyError::NoAddress });
-        self.entries.insert(name.clone(), SurveyEntry { name, address, result });
+        self.attempts.push_front(Attempt { due_at: self.started_at, name, address, count: 0 });
     }
 
     /// Each addressee has its own id, because two names can have one address, whose daemon caches responses by id.
@@ -75,7 +96,9 @@ impl Round {
     /// The source can differ from the request's destination: a daemon with a pending move answers from its old address.
     pub fn handle_response(&mut self, response: Response) {
         let Response { addressee, name, non_voters, report, .. } = response;
-        let Some(entry) = self.entries.get_mut(&addressee).filter(|entry| entry.address.is_some()) else {
+        let Some(entry) =
+            self.entries.get_mut(&addressee).filter(|entry| entry.address.is_some() && entry.result.is_err())
+        else {
             return;
         };
         if name != addressee {
@@ -94,8 +117,7 @@ impl Round {
     pub fn poll_requests(&mut self, now: Time) -> Vec<(SocketAddr, Request)> {
         let mut requests = Vec::new();
         while let Some(attempt) = self.attempts.front() {
-            let entry = &self.entries[&attempt.name];
-            let address = entry.address.filter(|_| entry.result == Err(SurveyError::Unreachable));
+            let address = self.entries[&attempt.name].result.is_err().then_some(attempt.address);
             if address.is_some() && (now < attempt.due_at.max(self.batch_at) || requests.len() == BATCH_REQUEST_COUNT) {
                 break;
             }
@@ -104,7 +126,7 @@ impl Round {
                 let (topic, needs_non_voters) = (self.topic.clone(), self.non_voter_sources.contains(&name));
                 let id = self.compute_request_id(&name);
                 requests.push((address, Request { id, addressee: name.clone(), topic, needs_non_voters }));
-                self.attempts.push_back(Attempt { due_at: now + self.retry_interval, name, count: count + 1 });
+                self.attempts.push_back(Attempt { due_at: now + self.retry_interval, name, address, count: count + 1 });
             }
         }
         if !requests.is_empty() {
@@ -115,8 +137,7 @@ impl Round {
 
     /// Returns when to call [`Self::poll_requests`] again, or `None` if the survey has ended.
     pub fn get_deadline(&self, now: Time) -> Option<Time> {
-        let attempt =
-            self.attempts.iter().find(|attempt| self.entries[&attempt.name].result == Err(SurveyError::Unreachable));
+        let attempt = self.attempts.iter().find(|attempt| self.entries[&attempt.name].result.is_err());
         let attempt = attempt.filter(|_| now < self.started_at + TIMEOUT)?;
         Some(attempt.due_at.max(self.batch_at))
     }

@@ -176,6 +176,43 @@ fn retired_host_with_a_veto_does_not_vote_for_one_without() {
     start_retired_hosts_with_a_broken_link(0);
 }
 
+#[test]
+fn veto_outlasts_a_reload_during_a_pause_of_the_running_host() {
+    let (retired_hosts, current_hosts) = ([0, 1], [2, 3, 4]);
+    let mut simulation = build_simulation(5, 0);
+    configure_cluster(&mut simulation.cluster, &retired_hosts, &[0, 1, 2], &[0, 1, 2]);
+    configure_cluster(&mut simulation.cluster, &current_hosts, &current_hosts, &current_hosts);
+    start_daemons(&mut simulation, &current_hosts);
+    wait_for_cluster(&mut simulation, &current_hosts, 2 * SECOND);
+    start_daemons(&mut simulation, &retired_hosts);
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.inject_fault(Fault::Pause(vec![2]));
+    simulation.run_for(SECOND / 10);
+    for host in retired_hosts {
+        let hosts = simulation.cluster.get_config_mut(host).hosts.clone();
+        simulation.cluster.reload_hosts(host, hosts).unwrap();
+    }
+    simulation.run_for(3 * SECOND);
+    assert_eq!(retired_hosts.map(|host| simulation.cluster.get_status(host).state), [State::Searching; 2]);
+}
+
+#[test]
+fn new_machines_with_the_names_of_previous_hosts_are_no_majority_of_them() {
+    for (replaced_count, expected_state) in [(1, State::Active), (2, State::Searching), (3, State::Searching)] {
+        let mut simulation = build_simulation(3, 0);
+        for host in 0..3 {
+            let config = simulation.cluster.get_config_mut(host);
+            config.previous_hosts = config.hosts.clone();
+            config.previous_hosts[..replaced_count]
+                .iter_mut()
+                .for_each(|host| host.address.as_mut().unwrap().set_port(1));
+        }
+        start_daemons(&mut simulation, &[0, 1, 2]);
+        simulation.run_for(3 * SECOND);
+        assert_eq!([0, 1, 2].map(|host| simulation.cluster.get_status(host).state), [expected_state; 3]);
+    }
+}
+
 /// A voter's one random probe in each round misses the running host with about 1 seed in 50.
 #[test]
 fn retired_host_asks_the_running_one_before_its_vote_takes_effect() {
