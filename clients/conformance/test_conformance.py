@@ -347,13 +347,15 @@ def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
     assert readers[1].receive_type("connection_lost")["cause"]["reason"] == "daemon_stopped"
 
 
-def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client):
+def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client, implementation):
     cluster = start_cluster()
     readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
     for index, payload in enumerate(payloads):
         assert [reader.receive_payload() for reader in readers] == [payload] * 2
         # 25 KB/s for 13 s. The daemon does not wait for a client that reads nothing for 10 s.
         time.sleep(0.4 if index < 33 else 0)
+        if index == 32 and "shared-memory" not in implementation:
+            assert cluster.processes[0].poll() is None, "the daemon has not waited for its readers"
 
 
 def test_crash_differs_from_notice_and_loses_no_delivered_event(start_cluster, connect_client):
