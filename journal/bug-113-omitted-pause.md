@@ -23,12 +23,21 @@ A second reading (a model) found two gaps in the first version:
 | Gap | Correction |
 | --- | --- |
 | With 9 hosts and a ring of 7, no round ran, because 5 members commit. But 4 commit too, by a reformation | The exemption counts the smaller of `commit_copies` and a majority of the ring |
-| Every daemon that was suspended for a missing payload counted without an acknowledgement, so one of them could complete a minority | They count only if the active daemons are no quorum |
+| Every daemon that was suspended for a missing payload counted without an acknowledgement, so one of them could complete a minority | They count only with a [reply](#daemons-that-wait-for-a-payload) |
+
+## Daemons that wait for a payload
+
+Such a daemon cannot get the round's item, and without it a `flush` waited 5.7 s for paused holders. 8efc600 therefore counted it without an acknowledgement if the active daemons were no quorum.
+If the pause began in that state, the old side confirmed requests and delivered safe messages.
+
+- Its upstream now sends it a query with the round's position, outside the stream, every 10 ms until the log has the reply. Only the same incarnation replies.
+- In that state, a safe message is released only by the end of a round that began after its payload.
+
+The cost arises only in that state: two datagrams for each waiting leaf and round, and one more round for a safe message.
 
 ## What remains
 
-- The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery.
-- If the pause begins while the quorum depends on daemons that wait for a payload, the old side confirms too, also safe messages. Those daemons cannot get the round's item, and without them a `flush` waited 5.7 s for paused holders. An acknowledgement outside the stream would close this, and was not built.
+The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery.
 
 The `stateright` model has no generations, so it does not cover rounds.
 
@@ -72,8 +81,9 @@ That version lacked the rule for transfers, the two corrections and the fix of b
 
 ## Checks
 
-**Tests.** In `omitted_pauses`: `request_after_a_pause_that_every_clock_omits_is_not_confirmed`, `confirmation_does_not_wait_for_a_paused_minority` and `safe_message_after_a_pause_that_every_clock_omits_is_not_ordered`. In `payload_loss`: `waiting_minority_does_not_count_for_a_confirmation`.
+**Tests.** In `omitted_pauses`: `request_after_a_pause_that_every_clock_omits_is_not_confirmed`, `confirmation_does_not_wait_for_a_paused_minority` and `safe_message_after_a_pause_that_every_clock_omits_is_not_ordered`. In `payload_loss`: `waiting_minority_does_not_count_for_a_confirmation` and `waiting_majority_that_answers_confirms_requests`.
+`waiting_majority_does_not_count_for_a_confirmation` and `waiting_majority_does_not_count_for_the_release_of_a_safe_message` fail without the queries.
 
-**Expected failures.** `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered` and `waiting_majority_does_not_count_for_a_confirmation`.
+**Expected failure.** `agreed_message_after_a_pause_that_every_clock_omits_is_not_ordered`.
 
 **Script runs.** On 693cd65 it held in 1 of 3. In the other two, the resumed daemons confirmed 1 of 5 sends. With the rounds it held in 3 of 3.

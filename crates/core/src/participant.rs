@@ -289,6 +289,14 @@ impl Participant {
             (Control::RaiseTimeout(raise), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_timeout_raise(raise))
             }
+            (Control::RoundQuery(query), _)
+                if query.incarnation == self.identity.incarnation && !self.is_rolled_back && !self.is_removed =>
+            {
+                context.send_control(source, &Control::RoundReply(query))
+            }
+            (Control::RoundReply(query), _) => {
+                self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_round_reply(query))
+            }
             // The request keeps its identity, so another member can take it over without evicting an admission.
             (Control::Offer { generation, .. }, _) if generation == self.generation && is_contact_silent => {
                 self.contact = source

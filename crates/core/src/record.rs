@@ -11,7 +11,7 @@ use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
-use crate::daemon_set::Slot;
+use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{Identity, Malformed, append_encoded};
 use crate::digest::Digest;
 use crate::dynamic_settings::TimeoutRaise;
@@ -207,6 +207,8 @@ pub(crate) enum ControlRecord {
         removal_number: u64,
         elapsed: Duration,
     },
+    /// These daemons have answered a query for the confirmation round at this position.
+    ReportRoundReplies(u64, DaemonSet),
 }
 
 impl ControlRecord {

@@ -17,7 +17,7 @@ use crate::record::StopReport;
 use crate::reformation::{ReformationMessage, WitnessRequest};
 use crate::retransmission_limit::QueueProbe;
 use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
-use crate::sequencer::TokenTable;
+use crate::sequencer::{RoundQuery, TokenTable};
 
 /// What a daemon states about itself when it asks for admission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,6 +192,9 @@ pub(crate) enum Control {
     QueueProbe(QueueProbe),
     /// From a leaf to its upstream.
     RaiseTimeout(TimeoutRaise),
+    /// From an upstream to a leaf that waits for a payload.
+    RoundQuery(RoundQuery),
+    RoundReply(RoundQuery),
 }
 
 impl Control {

@@ -12,14 +12,14 @@ use super::payload_wait::{assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
 use crate::Time;
 use crate::context::Context;
-use crate::daemon_set::Slot;
-use crate::datagram::{DeliveryState, Identity};
+use crate::daemon_set::{DaemonSet, Slot};
+use crate::datagram::{Control, DeliveryState, Identity};
 use crate::dynamic_settings::TimeoutRaise;
 use crate::founder_load::MAX_UNCONFIRMED_COUNT;
 use crate::record::{ControlRecord, StateChange, StopReport};
 use crate::replica::ReplicatedState;
 use crate::ring::{ChangeRequests, Load, RingConditions};
-use crate::sequencer::Sequencer;
+use crate::sequencer::{RoundQuery, Sequencer};
 use crate::status::RemovalReason;
 use crate::stream::{Archive, DaemonStream, Streams};
 use crate::timeouts::Timeouts;
@@ -50,6 +50,7 @@ pub(crate) struct LeafFailureDetector {
     urgent_round_position: Option<u64>,
     /// The earliest time at which those of the next round are.
     urgent_round_at: Time,
+    round_query_at: Time,
     visited_at: Time,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
     link_busy_until: Time,
@@ -84,6 +85,7 @@ impl LeafFailureDetector {
             ack_at: now,
             urgent_round_position: None,
             urgent_round_at: now,
+            round_query_at: now,
             visited_at: now,
             link_busy_until: now,
             many_lagging_until: now,
@@ -125,6 +127,17 @@ impl LeafFailureDetector {
             ControlRecord::RaiseTimeout(raise),
             |record| matches!(record, ControlRecord::RaiseTimeout(queued) if *queued == raise),
         );
+    }
+
+    pub fn queue_round_reply(&mut self, position: u64, slot: Slot) {
+        let queued_slots = self.requests.iter_mut().find_map(|record| match record {
+            ControlRecord::ReportRoundReplies(queued_position, slots) if *queued_position == position => Some(slots),
+            _ => None,
+        });
+        match queued_slots {
+            Some(slots) => slots.insert(slot),
+            None => self.queue_request(ControlRecord::ReportRoundReplies(position, DaemonSet::from_slot(slot))),
+        }
     }
 
     /// Moves a suspended daemon that makes no progress with its upstream to the one with incarnation `upstream`.
@@ -186,6 +199,23 @@ impl LeafFailureDetector {
         }
     }
 
+    /// Repeats each query until the log has its reply.
+    fn send_round_queries(&mut self, context: &mut Context, sequencer: &Sequencer, streams: &Streams) {
+        let Some((position, slots)) = sequencer.find_missing_replies(&streams.served) else { return };
+        if !context.check_interval(&mut self.round_query_at, ACK_INTERVAL) {
+            return;
+        }
+        for stream in streams.as_slice().iter().filter(|stream| slots.contains(stream.attachment.slot)) {
+            let Identity { incarnation, address, .. } = sequencer.get_daemon(stream.attachment.slot).identity;
+            if stream.is_local {
+                self.queue_round_reply(position, stream.attachment.slot);
+                context.wake_now();
+            } else {
+                context.send_control(address, &Control::RoundQuery(RoundQuery { incarnation, position }));
+            }
+        }
+    }
+
     /// Sends heartbeats, tracks the progress of suspended daemons, and enforces the retention limit.
     pub fn poll_timers(
         &mut self,
@@ -198,6 +228,7 @@ impl LeafFailureDetector {
         let now = context.now;
         let ReplicatedState { sequencer, store, .. } = replicated;
         self.poll_confirmation_round(context, sequencer, conditions.has_learners);
+        self.send_round_queries(context, sequencer, streams);
         let is_needed =
             streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
         if !is_needed {

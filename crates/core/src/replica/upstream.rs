@@ -20,7 +20,7 @@ use crate::founder_load::is_loaded_founder;
 use crate::payload::PayloadExchange;
 use crate::record::{Attachment, ControlRecord, StopReport};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
-use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL};
+use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL, RoundQuery};
 use crate::stream::{AwaitedPayload, DaemonStream, Streams};
 use crate::timeouts::Timeouts;
 
@@ -143,6 +143,15 @@ impl Upstream {
     pub fn handle_timeout_raise(&mut self, raise: TimeoutRaise) {
         if self.replicated.sequencer.find_raising_slot(raise).is_some() {
             self.leaf_detector.queue_timeout_raise(raise);
+        }
+    }
+
+    pub fn handle_round_reply(&mut self, RoundQuery { incarnation, position }: RoundQuery) {
+        let sequencer = &self.replicated.sequencer;
+        if sequencer.confirmation_rounds.get_awaited_position() == Some(position)
+            && let Some(slot) = sequencer.find_slot(incarnation)
+        {
+            self.leaf_detector.queue_round_reply(position, slot);
         }
     }
 

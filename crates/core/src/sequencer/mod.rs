@@ -55,6 +55,7 @@ use crate::status::{ReformationReason, RemovalReason};
 use crate::version::append_versioned;
 pub use claims::TokenTable;
 use confirmation_rounds::ConfirmationRounds;
+pub(crate) use confirmation_rounds::RoundQuery;
 use continuity::Continuity;
 pub use corruption::Corruption;
 use daemons::Removal;
@@ -309,6 +310,9 @@ impl Sequencer {
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
+            ControlRecord::ReportRoundReplies(position, slots) => {
+                self.confirmation_rounds.record_replies(position, &slots)
+            }
             ControlRecord::RaiseTimeout(raise) => self.raise_timeout(raise),
             _ => {}
         }

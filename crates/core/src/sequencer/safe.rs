@@ -178,11 +178,25 @@ impl Sequencer {
         }
     }
 
+    fn can_release_through(&self, position: u64) -> bool {
+        self.has_quorum && self.safe.unreleased.front().is_some_and(|message| message.required_position <= position)
+    }
+
+    /// Whether every active daemon has a message that only the end of a confirmation round can release.
+    pub(super) fn has_release_awaiting_round(&self) -> bool {
+        self.can_release_through(self.acked_floor) && self.needs_round_before_release()
+    }
+
     pub(super) fn release_safe_messages(&mut self) {
         self.confirm_safe_messages();
-        while self.has_quorum
-            && self.safe.unreleased.front().is_some_and(|message| message.required_position <= self.acked_floor)
-        {
+        if !self.has_release_awaiting_round() {
+            self.release_safe_messages_through(self.acked_floor);
+        }
+    }
+
+    /// Releases the messages whose `required_position` is at most `position`.
+    pub(super) fn release_safe_messages_through(&mut self, position: u64) {
+        while self.can_release_through(position) {
             let Some(UnreleasedMessage { id, origin, connection_id, body, is_detached, .. }) =
                 self.safe.unreleased.pop_front()
             else {

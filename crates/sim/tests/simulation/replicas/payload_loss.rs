@@ -153,14 +153,19 @@ fn pause_of_every_holder_keeps_the_quorum_and_the_lease_and_removes_nobody() {
 }
 
 /// Makes the recipients wait for a payload, and then pauses every leaf but the sender's, so that no majority runs.
-fn expect_no_confirmation_by_minority(mut cluster: ReplicaCluster) {
-    fail_holders(&mut cluster, Fault::Pause);
+fn pause_majority(cluster: &mut ReplicaCluster) {
+    fail_holders(cluster, Fault::Pause);
     cluster.run_for(5 * SECOND);
     let sender = cluster.sender;
     let mut leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
     leaves.retain(|host| *host != sender.host && !cluster.holders.contains(host));
     assert!(leaves.len() + cluster.holders.len() >= 12, "leaves = {leaves:?}");
     cluster.inject_fault(Fault::Pause(leaves));
+}
+
+fn expect_no_confirmation_by_minority(mut cluster: ReplicaCluster) {
+    pause_majority(&mut cluster);
+    let sender = cluster.sender;
     cluster.simulation.cluster.join_group(sender.connection, "empty");
     cluster.run_for(50 * MILLISECOND);
     assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 0, "the join has no position");
@@ -174,13 +179,36 @@ fn waiting_minority_does_not_count_for_a_confirmation() {
     expect_no_confirmation_by_minority(cluster);
 }
 
-/// Bug 113: the paused daemons could have founded another generation.
+/// The paused daemons could have founded another generation.
 #[test]
-#[should_panic(expected = "a minority has confirmed")]
 fn waiting_majority_does_not_count_for_a_confirmation() {
     let mut cluster = ReplicaCluster::start_default();
     add_majority_recipients(&mut cluster);
     expect_no_confirmation_by_minority(cluster);
+}
+
+#[test]
+fn waiting_majority_does_not_count_for_the_release_of_a_safe_message() {
+    let mut cluster = ReplicaCluster::start_default();
+    add_majority_recipients(&mut cluster);
+    pause_majority(&mut cluster);
+    let sender = cluster.sender.connection;
+    assert!(cluster.simulation.cluster.send_message(sender, Service::Safe, &["empty"], 100));
+    cluster.run_for(50 * MILLISECOND);
+    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender), 1, "a minority has released the message");
+}
+
+#[test]
+fn waiting_majority_that_answers_confirms_requests() {
+    let mut cluster = ReplicaCluster::start_default();
+    add_majority_recipients(&mut cluster);
+    fail_holders(&mut cluster, Fault::Pause);
+    cluster.run_for(3 * SECOND);
+    let sender = cluster.sender.connection;
+    for service in [Service::Agreed, Service::Safe] {
+        assert!(cluster.simulation.cluster.send_message(sender, service, &["empty"], 100));
+        cluster.simulation.wait_until("the send is confirmed", 50 * MILLISECOND, |cluster| cluster.is_flushed(sender));
+    }
 }
 
 /// The recipient makes no progress for 27 s, although no pause is as long as `removal_timeout`.
