@@ -1,19 +1,8 @@
 # 417: slow rings, blocked restarts and short removal timeouts
 
-**Partly open.** The table has the open cases.
+**Partly open:** see [a daemon in a replaced generation](bug-417-replaced-generation.md), and the parts without a test below.
 
 **Found by** a review of the journal's known limits and of the simulator's failed seeds.
-
-The tests are expected failures of the simulator suite, in `open_bugs.rs` unless another module is named.
-
-| Symptom | Cause | Test |
-| --- | --- | --- |
-| A daemon whose generation was replaced during its pause disconnects even the clients that connect after the pause. | Generations have no order, so it stays in its own for `removal_timeout`. | `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` |
-
-Two fixes for that case were considered, and not built:
-
-- A notice as soon as another generation answers would cut short the exchange of committed items among the survivors, which needs the time before the notice.
-- Holding new hellos from then on would help only in part. A hello waits at most 9 s, so a client that connects in the first second, or under a longer `removal_timeout`, would still get the notice.
 
 **A short `removal_timeout` disconnected healthy leaves** of an upstream whose stream datagrams were lost. At 200 ms they gave `no_quorum` with 24 of 24 seeds, at 300 ms they were removed with 5 of 24, and from 400 ms with none.
 Both decisions now wait at least 5 × `suspicion_timeout`, which delays `daemon_failed` for such files. Raising the setting itself was rejected, because clients derive their silence timeout from it.

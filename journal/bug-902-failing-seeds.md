@@ -45,8 +45,17 @@ All three have `commit_copies = 1`, with which a ring tolerates no failure, and 
 | --- | --- | --- |
 | 96002559 | A partition stalled a promotion for longer than `removal_timeout`, after which the learner had discarded its snapshot. The members give up about 0.5 s later, so they completed the promotion, and lost the ring | Fixed. A learner keeps its snapshot twice as long, which costs that memory for another 10 s after an abandoned transfer. `ring_loss::learner_keeps_its_snapshot_while_a_stalled_ring_can_promote_it` fails without the fix |
 | 96001515 | A follower crashed with the only copy of a payload, so the removals as `payload_lost` were correct. The simulator checks each request for such a removal after the upstream's poll. A ring of one requests and applies it within one poll, so two requests were neither checked nor excused | The simulator was wrong. An upstream now also reports the requests that its last poll has applied. The excuse has the same conditions, and the seed is a regression seed |
-| 96000895 | A member crashed, which lost the ring, so the notice was correct. It came 4.6 s after a pause of the other members had ended, with a `removal_timeout` of 0.97 s. Members count as working for five token timeouts after the last hop, and followers for two more. Earlier faults had raised that timeout to 0.5 s | Open, without a test: the seed passes since later changes of timing. A shorter period was not tried, because it would also disconnect the clients of an overloaded ring sooner. With the default `removal_timeout`, the same 3.6 s stay within the documented bound |
+| 96000895 | A member crashed, which lost the ring, so the notice was correct. It came 4.6 s after a pause of the other members had ended, with a `removal_timeout` of 0.97 s. Members count as working for five token timeouts after the last hop, and followers for two more. Earlier faults had raised that timeout to 0.5 s | Fixed: see [below](#late-notices-after-the-loss-of-a-slow-ring) |
 
 Of 2,000 seeds from 97,000,000 on 22dced1, one failed: 97000784, which also fails on b5949a3. A daemon with a slow CPU stayed in a lost generation for 7.6 s after the faults had ended, probably because it does not count its own stalls.
 One of the other three hosts was stopped meanwhile, which ended the new generation's quorum. The late daemon could not restore that, so the clients got `no_quorum`.
-No fix was tried. The expected failure `seeds::daemon_that_returns_in_time_keeps_its_clients` runs this seed.
+It is [fixed](bug-417-replaced-generation.md), and the seed is a regression seed.
+
+## Late notices after the loss of a slow ring
+
+A member that has seen no hop for one lease now states a lapse of the lease to its daemons and followers, and confirms no quorum to others. It keeps serving its streams as before.
+The notices thus come at most about one lease and one `removal_timeout` after the loss. The cost is that a slow ring which stalls for that long disconnects its clients, where it had up to seven token timeouts instead of the lease.
+
+The first version lacked the rule for other daemons' requests, and the followers of a crashed feeder were as late as before.
+
+`ring_loss::loss_of_a_slow_ring_gives_notices_within_two_removal_timeouts` has a `removal_timeout` of 2 s. Without the fix, its last notice comes after 4.5 s. Seed 96000895 passed before the fix too, because its course had changed, and is a regression seed.

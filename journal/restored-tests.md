@@ -9,3 +9,7 @@
 | Two tests of a lost decision | e3a877e selected the coordinator | Each also runs with any coordinator, and passes. The excluded member's upstream then lacks the decision, so the original wait for its stream could never end. That case waits 100 ms instead |
 | Random runs with slow links | e3a877e removed the delay of the slow member's token and streams, and shortened a wait | Both are restored, and the slow member is again a target of the further fault. The faults during moves of leaves have no equivalent, since leaves no longer move |
 | `record_waits_about_four_hops_for_a_token_holder` | 40430c3 raised the limit from 19 ms | Not restored. The design needs up to 11 hops of 2 ms, so that limit was wrong. Without forwarding, the median wait is 21.7 ms and fails the present limit of 17 ms |
+
+Since 1f108d6, the fix of [842](bug-842-undone-change-revives-generation.md) has ended a generation at the reboot of half of the hosts, and its test changed to restarts and to reboots of a minority.
+`reboots_of_one_half_after_the_other_keep_the_generation` has the earlier fault, as an expected failure of [bug 740](bug-740-restart-ends-generation.md).
+No fix exists without state that outlasts a reboot: the other half has the same inputs if the rebooted one has ordered under a list that differs by one name.

@@ -211,6 +211,11 @@ impl Lifecycle {
         if self.stop.is_some() {
             return self.poll_stop(context);
         }
+        if let Phase::Participating(participant) = &mut self.phase
+            && participant.poll_replacement(context, self.available_at)
+        {
+            self.abandon_generation(context, NoticeReason::NoQuorum);
+        }
         if context.check_deadline(self.available_at + context.get_absence_limit()) {
             self.available_at = context.now;
             if self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum) {

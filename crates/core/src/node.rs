@@ -217,12 +217,15 @@ impl Node {
     }
 
     /// Whether a new connection would be bound to this incarnation, whose stream has every later message for it.
+    /// That excludes a generation that is known to be replaced.
     ///
     /// An unbound connection can outlive a generation that has ordered a message for it. The caller therefore neither
     /// tells a client its connection id nor accepts its requests before this holds.
     #[inline]
     pub fn can_bind_connections(&self) -> bool {
-        self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum)
+        self.lifecycle.get_participant().is_some_and(|participant| {
+            participant.delivery.has_seen_quorum && !participant.replacement_survey.is_replaced(self.config.hosts.len())
+        })
     }
 
     /// Whether connections of an earlier incarnation are still in groups. A new connection could have the name of one, so

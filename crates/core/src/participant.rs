@@ -1,5 +1,7 @@
 //! One incarnation of a daemon, from its request for admission until it leaves the generation.
 
+mod replacement_survey;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,6 +23,7 @@ use crate::sequencer::Sequencer;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
+use replacement_survey::ReplacementSurvey;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
 const CONTACT_CANDIDATE_COUNT: usize = 3;
@@ -61,6 +64,7 @@ pub(crate) struct Participant {
     is_rolled_back: bool,
     /// The generations whose [`Control::ActiveGeneration`] has ended this ring member's lease, latest first.
     other_generations: VecDeque<u64>,
+    pub replacement_survey: ReplacementSurvey,
 }
 
 impl Participant {
@@ -112,6 +116,7 @@ impl Participant {
             is_removed: false,
             is_rolled_back: false,
             other_generations: VecDeque::new(),
+            replacement_survey: ReplacementSurvey::default(),
         }
     }
 
@@ -231,6 +236,12 @@ impl Participant {
 
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
         let is_contact_silent = self.is_contact_silent(context);
+        // The members of a working ring without a quorum send no `Reattach`.
+        if matches!(message, Control::ActiveGeneration(generation) if generation != self.generation)
+            && !self.has_quorum()
+        {
+            context.send_control(source, &self.build_generation_query());
+        }
         match (message, self.replica.get_member_mut()) {
             (Control::Ring { generation, .. }, _) if generation != self.generation => {
                 self.announce_generation(context, source)
@@ -288,6 +299,17 @@ impl Participant {
             }
             (Control::RaiseTimeout(raise), _) => {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_timeout_raise(raise))
+            }
+            (
+                Control::GenerationQuery { generation, incarnation }
+                | Control::Reattach { generation, incarnation, is_forwarded: false, .. },
+                _,
+            ) if generation != self.generation && self.delivery.has_quorum() && !self.is_rolled_back => context
+                .send_control(source, &Control::OtherGeneration { incarnation, name: self.identity.name.clone() }),
+            (Control::OtherGeneration { incarnation, name }, _)
+                if incarnation == self.identity.incarnation && self.delivery.has_seen_quorum =>
+            {
+                self.replacement_survey.record_reply(context, name)
             }
             (Control::RoundQuery(query), _)
                 if query.incarnation == self.identity.incarnation && !self.is_rolled_back && !self.is_removed =>
@@ -356,6 +378,25 @@ impl Participant {
             self.other_generations.push_front(generation);
             context.expire_leases();
         }
+    }
+
+    fn build_generation_query(&self) -> Control {
+        Control::GenerationQuery { generation: self.generation, incarnation: self.identity.incarnation }
+    }
+
+    /// Returns whether the generation was replaced, and no other daemon of it can supply or need an item any longer.
+    pub fn poll_replacement(&mut self, context: &mut Context, available_at: Time) -> bool {
+        let (query, survey, config) = (self.build_generation_query(), &mut self.replacement_survey, context.config);
+        survey.record_contact(context, available_at);
+        survey.send_queries(context, &query);
+        if !survey.is_replaced(config.hosts.len()) || self.delivery.position != self.delivery.get_consumed_position() {
+            return false;
+        }
+        let host_names = config.hosts.iter().map(|host| host.name.as_str());
+        let mut names = host_names.chain(self.delivery.groups.iterate_daemons().map(|(name, _)| name));
+        let has_peer = names.any(|name| survey.may_remain(&config.name, name));
+        context.check_deadline(self.progress_at + context.get_duration(Timeouts::UPSTREAM_SILENCE))
+            && (!has_peer || context.check_deadline(survey.compute_deadline(context)))
     }
 
     pub fn is_rolled_back(&self) -> bool {

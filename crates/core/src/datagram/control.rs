@@ -195,6 +195,16 @@ pub(crate) enum Control {
     /// From an upstream to a leaf that waits for a payload.
     RoundQuery(RoundQuery),
     RoundReply(RoundQuery),
+    /// Asks whether the receiver is in another generation than the sender.
+    GenerationQuery {
+        generation: u64,
+        incarnation: u64,
+    },
+    /// Answers that query or a [`Control::Reattach`] of `incarnation`: the host `name` is, and that generation has a quorum.
+    OtherGeneration {
+        incarnation: u64,
+        name: String,
+    },
 }
 
 impl Control {

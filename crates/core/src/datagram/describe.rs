@@ -50,6 +50,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Origin(_) => "Link",
         Control::RaiseTimeout(_) | Control::RoundReply(_) => "StreamUp",
         Control::RoundQuery(_) => "StreamDown",
+        Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
         Control::LatenessReport { .. } => "LatenessReport",

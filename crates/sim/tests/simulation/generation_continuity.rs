@@ -1,8 +1,10 @@
 //! A connection that stays open has missed nothing, neither in another generation nor before its daemon's admission.
 
+use std::time::Duration;
+
 use ordercast_core::status::{Event, State};
 use ordercast_core::{Node, Time};
-use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Simulation, WorkloadParameters};
+use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::quorum_lease::send_periodically;
@@ -169,6 +171,13 @@ fn reboots_of_one_minority_after_the_other_keep_the_generation() {
     restart_four_leaves_twice(9, Cluster::reboot_hosts);
 }
 
+/// Bug 740. The other half has the same inputs if the rebooted one has ordered under a list that differs by one name.
+#[test]
+#[should_panic(expected = "disconnected clients of")]
+fn reboots_of_one_half_after_the_other_keep_the_generation() {
+    restart_four_leaves_twice(8, Cluster::reboot_hosts);
+}
+
 fn restart_four_leaves_twice(host_count: usize, restart_hosts: fn(&mut Cluster, &[HostIndex])) {
     let mut loaded = LoadedCluster::start_default(build_ring_parameters(host_count, 3));
     let leaves = loaded.leaves.clone();
@@ -307,8 +316,7 @@ fn daemon_that_is_restored_into_a_later_generation_ends_its_connections() {
     let generation = simulation.cluster.get_status(4).generation;
     simulation.cluster.restart_daemons(&[0, 1, 2, 3]);
     simulation.restore_snapshot(snapshot, SECOND);
-    // The daemon is bound to the earlier generation, whose end it cannot tell from a partition before `removal_timeout`.
-    simulation.wait_until("the client has a notice", 11 * SECOND, |cluster| {
+    simulation.wait_until("the client has a notice", SECOND, |cluster| {
         assert!(!cluster.is_open(0) || cluster.get_status(4).generation == generation, "the connection has continued");
         !cluster.is_open(0)
     });
@@ -383,4 +391,93 @@ fn founding_waits_for_a_silent_host_only_while_that_can_keep_the_previous_genera
 fn restarted_majority_does_not_wait_for_a_host_that_has_ended_too() {
     let duration = measure_founding_after_stop(&[1, 2], SECOND / 10);
     assert!(duration < 3 * SECOND, "the founding has waited {duration:?}");
+}
+
+/// Injects `build_fault` on a leaf of five hosts for `duration`, while the others found a new generation, and returns that
+/// leaf. The other leaf stays down if `has_silent_host`.
+fn replace_generation(
+    seed: u64,
+    build_fault: fn(Vec<HostIndex>) -> Fault,
+    duration: Duration,
+    has_silent_host: bool,
+) -> (Simulation, HostIndex) {
+    let parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+    let LoadedCluster { mut simulation, ring, leaves, .. } = LoadedCluster::start_default(parameters);
+    let fault = simulation.cluster.inject_fault(build_fault(vec![leaves[1]]));
+    // Datagrams of the old generation are then queued for a paused leaf.
+    simulation.run_for(50 * MILLISECOND);
+    let crash = simulation.cluster.inject_fault(Fault::Crash(vec![leaves[0]]));
+    simulation.cluster.restart_daemons(&ring);
+    if !has_silent_host {
+        simulation.cluster.heal_fault(crash);
+    }
+    simulation.run_for(duration);
+    simulation.cluster.heal_fault(fault);
+    (simulation, leaves[1])
+}
+
+fn assert_new_client_is_served(seed: u64, connection_delay: Duration) {
+    let (mut simulation, host) = replace_generation(seed, Fault::Pause, 5 * SECOND, false);
+    simulation.run_for(connection_delay);
+    let client = simulation.cluster.connect_client(host, "new").unwrap();
+    simulation.run_for(15 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the new client was disconnected");
+    simulation.finish_run();
+}
+
+#[test]
+fn daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client() {
+    (0..8).for_each(|seed| assert_new_client_is_served(seed, SECOND));
+}
+
+/// Bug 417. The daemon has not yet learned of the replacement.
+#[test]
+#[should_panic(expected = "the new client was disconnected")]
+fn client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation() {
+    assert_new_client_is_served(0, Duration::ZERO);
+}
+
+/// The silent host could still have or need items.
+#[test]
+fn daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host() {
+    let (mut simulation, host) = replace_generation(0, Fault::Pause, 5 * SECOND, true);
+    let generation = simulation.cluster.get_status(host).generation;
+    simulation.run_for(500 * MILLISECOND);
+    assert!(!simulation.cluster.can_bind_connections(host), "a new client would get a notice");
+    simulation.run_for(4 * SECOND);
+    assert_eq!(simulation.cluster.get_status(host).generation, generation);
+    let client = connect_earliest_client(&mut simulation, host);
+    simulation.run_for(11 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the new client was disconnected");
+    simulation.finish_run();
+}
+
+/// Bug 902, seed 97000784. The daemon's timers omit most of each iteration.
+#[test]
+fn daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time() {
+    let (mut simulation, host) = replace_generation(0, |hosts| Fault::SlowCpu(hosts, SECOND), 10 * SECOND, true);
+    simulation.wait_until("the daemon is in the new generation", 3 * SECOND, |cluster| {
+        cluster.iterate_nodes().all(|node| node.get_status().generation == cluster.get_status(host).generation)
+    });
+    simulation.finish_run();
+}
+
+/// The two paused ring members still state a quorum of their replaced generation.
+#[test]
+fn replies_from_a_replaced_generation_end_no_later_one() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(7, 3));
+    simulation.run_for(SECOND);
+    let old_hosts = simulation.cluster.list_ring_members()[..2].to_vec();
+    let new_hosts = Vec::from_iter((0..7).filter(|host| !old_hosts.contains(host)));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(old_hosts.clone()));
+    simulation.cluster.reboot_hosts(&new_hosts);
+    simulation.run_for(3 * SECOND);
+    let host = new_hosts[4];
+    let client = simulation.cluster.connect_client(host, "client").unwrap();
+    simulation.cluster.inject_fault(Fault::Partition([&old_hosts[..], &[host]].concat()));
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(3 * SECOND);
+    assert!(simulation.cluster.is_open(client) && simulation.cluster.can_bind_connections(host));
+    simulation.finish_run();
 }

@@ -12,23 +12,6 @@ fn start_clusters(parameters: Parameters) -> impl Iterator<Item = LoadedCluster>
     (0..8).map(move |seed| LoadedCluster::start_default(Parameters { seed, ..parameters.clone() }))
 }
 
-/// Bug 417. The daemon remains in its generation until `removal_timeout` has passed.
-#[test]
-#[should_panic(expected = "the new client was disconnected")]
-fn daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client() {
-    for mut loaded in start_clusters(build_ring_parameters(5, 3)) {
-        let paused_host = loaded.leaves[1];
-        let pause = loaded.simulation.cluster.inject_fault(Fault::Pause(vec![paused_host]));
-        loaded.simulation.cluster.restart_daemons(&[&loaded.ring[..], &loaded.leaves[..1]].concat());
-        loaded.simulation.run_for(5 * SECOND);
-        loaded.simulation.cluster.heal_fault(pause);
-        loaded.simulation.run_for(SECOND);
-        let client = loaded.simulation.cluster.connect_client(paused_host, "new").unwrap();
-        loaded.simulation.run_for(15 * SECOND);
-        assert!(loaded.simulation.cluster.is_open(client), "the new client was disconnected");
-    }
-}
-
 /// Bug 419. The first daemons to stall cannot be distinguished from paused ones.
 #[test]
 #[should_panic(expected = "faults on {} suspended or excluded")]

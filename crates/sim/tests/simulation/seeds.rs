@@ -36,13 +36,6 @@ fn slow_seeds_that_once_failed_pass() {
     std::thread::scope(|scope| list_regression_seeds(true).for_each(|seed| _ = scope.spawn(move || run_seeds([seed]))));
 }
 
-/// See `journal/bug-902-failing-seeds.md`. A change of timing can give the seeds other courses.
-#[test]
-#[should_panic(expected = "but no fault explains it")]
-fn daemon_that_returns_in_time_keeps_its_clients() {
-    run_seeds([97_000_784]);
-}
-
 #[test]
 #[ignore = "a flat ring of 327 takes about a minute to simulate"]
 fn slow_seed_forms_a_lossy_flat_ring_under_bulk_clients() {

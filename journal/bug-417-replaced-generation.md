@@ -1,0 +1,32 @@
+# 417 and 902: a daemon stayed in a generation that had been replaced
+
+**Found by** the simulator, in the seeds 6896669 and 97000784.
+
+**Symptom.** A daemon resumes after the others have founded a new generation. It stays in its own for a whole `removal_timeout`, and then disconnects even the clients that have connected meanwhile.
+In seed 97000784 a slow CPU had the same effect. The daemon was 7.6 s late, so the stop of another host ended the new generation's quorum.
+
+**Cause.** No timer counts a daemon's own pauses. Generations have no order, so one answer from another generation does not show which of the two is outdated.
+
+**Fix.** A daemon of a generation with a quorum answers a request for an upstream from any other generation. After one such answer, the requester asks every host.
+Its own generation has had a majority of them, so a majority that is elsewhere now proves the replacement. From then on it holds new hellos, as a searching daemon does.
+
+| Other daemons | It leaves |
+| --- | --- |
+| All have answered | At once, since none can supply or need an item |
+| Some are silent, or in its generation | After `removal_timeout` including its pauses, which is when the others leave. It first runs for 2 s, so that daemons that have paused together exchange their last items |
+
+Leaving early cannot let two generations order: for the lease and the continuity proof it equals a reboot.
+
+**Rejected.** Leaving at the proof in every case would cut short the [exchange of committed items](bug-109-survivors-differ.md) with a survivor that returns within `removal_timeout`.
+
+**What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s. Closing the first would need a round trip to a majority for each hello.
+
+**Cost.** Only while two generations exist: up to 128 queries in 100 ms from each daemon without a working ring.
+
+**Tests.** In `generation_continuity`:
+
+- `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` was the expected failure.
+- `daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host` and `daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time` also fail without the fix.
+- `daemon_that_is_restored_into_a_later_generation_ends_its_connections` requires the notice within 1 s. a006c47 had allowed 11 s.
+- `replies_from_a_replaced_generation_end_no_later_one` has answers from an outdated minority.
+- `client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation` is the expected failure of the remainder.
