@@ -1,4 +1,4 @@
-# 1029: a host lost its failure domain during its retirement
+# 1029: a host lost its failure domain during its retirement (partly open)
 
 **Found by** an independent test of the operator's tools (a model), with the script `retired_host_loses_its_rack`.
 
@@ -15,4 +15,4 @@
 **Limits.** After such a restart, the host's own `status` shows the label of its file. A generation that the host was never in has no label for it.
 
 **Tests.** `host_keeps_its_failure_domain_during_its_retirement`, `retirement_does_not_replace_the_label_of_an_entry_with_the_default` and, in the simulator, `host_that_restarts_during_its_retirement_keeps_its_failure_domain`. Each fails without its fix.
-The last checks the ring itself. It replaces an expected failure of that name, which checked the label in `status`.
+The last checks the ring itself. `status_has_the_failure_domain_of_a_host_that_restarts_during_its_retirement` is an expected failure.

@@ -234,6 +234,17 @@ fn retirement_does_not_replace_the_label_of_an_entry_with_the_default() {
     assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
 }
 
+/// Bug 1029.
+#[test]
+#[should_panic(expected = "the restarted host has no label")]
+fn status_has_the_failure_domain_of_a_host_that_restarts_during_its_retirement() {
+    let mut cluster = begin_retirement_of_labelled_host(None);
+    cluster.stop_daemon(3);
+    cluster.restart_daemon(3).unwrap();
+    cluster.wait_for_status(3, "the admission", |report| report.status.state == State::Active);
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a", "the restarted host has no label");
+}
+
 #[test]
 fn wait_fails_if_its_timeout_ends_before_a_restarted_daemon_counts_for_quorum() {
     let mut cluster = TestCluster::start(5, &["ring_size=3"]);
