@@ -1,4 +1,4 @@
-# 1129: one slow host name made a restart exceed `removal_timeout`
+# 1129: one slow host name made a restart exceed `removal_timeout` (open)
 
 **Found by** an independent test of the operator's tools (a model), with the script `slow_name_delays_restart`.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A start waited 15 s for every name.
 
-**Fix.** It waits 2 s more once it has its own address and those of a majority. That needs the daemon's entry to be known by `name` or by the host name.
+**Failed attempt.** With 4ba9f4c, a start waited only 2 s more once it had its own address and those of a majority. An independent test of that fix (a model) found two regressions, so it was undone:
 
-**Cost.** A name that takes longer is resolved in the background, from 5 s after the start.
+- 1200, with the script `slow_lookup_skips_veto`: after one lost DNS query, retired hosts started without the address of the host that would veto them, and founded a second cluster.
+- 1206, with `slow_lookup_is_discarded`: a lookup of 7 s was abandoned and repeated, so a restart took over 10 s.
 
-**Test.** `start_with_its_own_address_and_a_majority_omits_a_lookup_that_ends_within_the_grace_period`, which fails without the fix.
+**Left to try.** Let the lookups continue after the start, and found nothing while one is pending.
+
+**Test.** `start_does_not_wait_for_a_lookup_that_exceeds_the_removal_timeout` is an expected failure. It also fails CI if a start abandons such a lookup again.

@@ -280,3 +280,15 @@ fn cold_start_names_previous_hosts_as_its_obstacle() {
     assert_contains(&cluster.run_command(0, &["status"], b""), &["3 hosts in previous_hosts"]);
     run_command(&mut cluster.build_command(0, &["wait", "--timeout", "0s"]), b"").expect_failure(&["previous_hosts"]);
 }
+
+#[test]
+fn hosts_does_not_report_a_previous_machine_at_the_address_of_its_replacement() {
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(0);
+    cluster.edit_config(0, |config| {
+        config.previous_hosts = config.hosts.clone();
+        config.hosts.iter_mut().for_each(|host| host.address = host.address.replacen("127.0.", "127.3.", 1));
+    });
+    cluster.restart_daemon(0).unwrap();
+    wait_for_line(&cluster, 0, &["status"], "unreachable: daemon-2, daemon-3");
+}

@@ -216,3 +216,17 @@ fn survivor_exits_once_the_restarted_hosts_use_the_other_ip_version() {
         cluster.daemons[0].as_mut().unwrap().wait_for_exit().expect_failure(&["10.0.1.2", "must start again"]);
     }
 }
+
+#[test]
+fn cold_start_resolves_previous_hosts_after_a_dns_outage() {
+    let entries = [1, 2, 3].map(|host| format!("{{ name = 'h{host}', address = 'old{host}' }}"));
+    let Some(mut cluster) = RoutedCluster::create(&format!("previous_hosts = [{}]", entries.join(", "))) else {
+        return;
+    };
+    for host in 1..=3 {
+        cluster.start_daemon(host);
+        wait_until("the start", || cluster.run_command(host, &["status"]).stdout.contains("searching"));
+    }
+    cluster.publish_records("10.0.1.2 h1 old1\n10.0.2.2 h2 old2\n10.0.3.2 h3 old3\n");
+    cluster.wait_for_daemons(&[1, 2, 3]);
+}

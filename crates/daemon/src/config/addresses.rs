@@ -9,8 +9,6 @@ use anyhow::{anyhow, bail, ensure};
 use nix::sys::signal::SigSet;
 use serde::Serialize;
 
-use super::is_local;
-
 /// With one thread, 400 names take 400 DNS round trips.
 pub(crate) const RESOLVER_THREAD_COUNT: usize = 16;
 /// While names wait for a thread, the number of threads doubles at this interval, because each lookup can take seconds.
@@ -18,9 +16,6 @@ const THREAD_GROWTH_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const MAX_RESOLVER_THREAD_COUNT: usize = 256;
 /// For all lookups of a start or a round. With a silent name server, a successful lookup can take 5 s for each search domain.
 pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// A restart that the quorum needs must end well within `removal_timeout`.
-const MAJORITY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 pub(crate) type LookupResult = anyhow::Result<Vec<SocketAddr>>;
 
@@ -71,7 +66,6 @@ impl Endpoint {
 
 /// Returns the result of [`Endpoint::resolve_candidates`] for each of `endpoints`, or an error after `timeout`.
 /// The lookups start in the order of `endpoints`. Once the first one has ended, the others have `grace_period` left.
-/// If `timeout` is longer, that shortens to [`MAJORITY_GRACE_PERIOD`] once it has an address of this machine, and a majority has succeeded.
 pub(crate) fn resolve_endpoints(
     endpoints: &[&Endpoint],
     timeout: Duration,
@@ -107,13 +101,6 @@ pub(crate) fn run_lookups(
     while missing_count > 0 && Instant::now() < deadline {
         if results[0].is_some() {
             deadline = deadline.min(Instant::now() + grace_period);
-        }
-        // Only a start has a longer `timeout`.
-        if timeout > grace_period
-            && 2 * results.iter().flatten().flatten().count() > results.len()
-            && results[0].iter().flatten().flatten().any(|address| is_local(address.ip()))
-        {
-            deadline = deadline.min(Instant::now() + MAJORITY_GRACE_PERIOD);
         }
         let target_count = (2 * thread_count).clamp(RESOLVER_THREAD_COUNT, MAX_RESOLVER_THREAD_COUNT);
         let new_count = target_count.min(missing_count).saturating_sub(thread_count);
@@ -184,16 +171,18 @@ mod tests {
         assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, false]);
     }
 
+    /// Bug 1129. The default `removal_timeout` is 10 s.
     #[test]
-    fn start_with_its_own_address_and_a_majority_omits_a_lookup_that_ends_within_the_grace_period() {
+    #[should_panic(expected = "the start has waited for the slow lookup")]
+    fn start_does_not_wait_for_a_lookup_that_exceeds_the_removal_timeout() {
         let resolve = |endpoint: &Endpoint| {
             if *endpoint == build_endpoints(3)[2] {
-                thread::sleep(LOOKUP_TIMEOUT / 2);
+                thread::sleep(Duration::from_secs(10));
             }
             Ok(vec![(Ipv4Addr::LOCALHOST, 1).into()])
         };
         let results = run_lookups(&Vec::from_iter(&build_endpoints(3)), 2 * LOOKUP_TIMEOUT, LOOKUP_TIMEOUT, resolve);
-        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, true, false]);
+        assert!(results[2].is_err(), "the start has waited for the slow lookup");
     }
 
     #[test]

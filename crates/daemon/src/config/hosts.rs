@@ -124,14 +124,15 @@ pub(super) fn resolve_hosts<'a>(
     let hosts = select_hosts(&entries, identity.address, &mut warnings)?;
     let previous_hosts = select_hosts(&previous_entries, identity.address, &mut warnings)?;
     let listed_hosts: BTreeMap<_, _> = entries.iter().zip(&hosts).map(|pair| (pair.0.name, pair)).collect();
-    let is_replaced = |&(previous_entry, previous_host): &(&Entry, &Host)| {
-        listed_hosts.get(previous_entry.name).is_some_and(|(entry, host)| {
-            entry.endpoint != previous_entry.endpoint
-                && (host.address.is_none() || host.address != previous_host.address)
-        })
-    };
-    let replaced_hosts = previous_entries.iter().zip(&previous_hosts).filter(is_replaced);
-    let replaced_names = Vec::from_iter(replaced_hosts.map(|(_, host)| host.name.clone()));
+    let (mut previous_endpoints, mut replaced_names) = (Vec::new(), Vec::new());
+    for (previous_entry, Host { name, address }) in previous_entries.iter().zip(&previous_hosts) {
+        if let Some((entry, host)) = listed_hosts.get(previous_entry.name)
+            && entry.endpoint != previous_entry.endpoint
+        {
+            previous_endpoints.push((name.clone(), previous_entry.endpoint.clone()));
+            replaced_names.extend((address.is_none() || *address != host.address).then(|| name.clone()));
+        }
+    }
     warnings.extend(replaced_names.first().map(|name| describe_replaced_name(name)));
     let own_entry =
         non_voter_entry.iter().chain(&entries).chain(&previous_entries).find(|entry| entry.name == identity.name);
@@ -142,6 +143,8 @@ pub(super) fn resolve_hosts<'a>(
     let mut endpoints = Vec::from_iter(all_entries.map(|entry| (entry.name.to_owned(), entry.endpoint)));
     endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     endpoints.dedup_by(|later, earlier| later.0 == earlier.0);
+    endpoints.extend(previous_endpoints);
+    endpoints.sort_by(|first, second| first.0.cmp(&second.0));
     Ok(ResolvedHosts { identity, hosts, previous_hosts, replaced_names, endpoints, warnings, version_addresses })
 }
 

@@ -65,6 +65,7 @@ pub struct Config {
     pub(crate) path: Option<String>,
     pub node: ordercast_core::Config,
     /// The address of each host as written, and that of this daemon if it is a non-voter, sorted by daemon name.
+    /// A name has a second element if `previous_hosts` writes its address differently.
     pub(crate) endpoints: Vec<(String, Endpoint)>,
     /// See [`hosts::ResolvedHosts::replaced_names`].
     pub(crate) replaced_names: Vec<String>,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{bail, ensure};
 
 use super::hosts::describe_replaced_name;
-use super::{Config, ConfigFile, ConfigSource, check_ranges};
+use super::{Config, ConfigFile, ConfigSource, Endpoint, check_ranges};
 
 const RELOADED_KEYS: &[&str] = &[
     "access",
@@ -39,11 +39,25 @@ impl ConfigSource {
             file.metrics_address = Some("off".to_owned());
             Ok(())
         })?;
-        // A stored file must still start a daemon, and that daemon must accept it again.
-        if let Some(name) = config.replaced_names.iter().find(|name| !initial.replaced_names.contains(name)) {
-            bail!(describe_replaced_name(name));
-        }
         Ok((config, restart_keys))
+    }
+}
+
+impl Config {
+    /// Refuses a name that `next` newly gives to two machines. A start must accept it, because stored files can have one.
+    pub(crate) fn check_replaced_names(&self, next: &Config) -> anyhow::Result<()> {
+        for name in &next.replaced_names {
+            if self.get_endpoints(name) != next.get_endpoints(name) {
+                bail!(describe_replaced_name(name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the elements of `endpoints` with `name`.
+    pub(crate) fn get_endpoints(&self, name: &str) -> &[(String, Endpoint)] {
+        let rest = &self.endpoints[self.endpoints.partition_point(|(other, _)| other.as_str() < name)..];
+        &rest[..rest.partition_point(|(other, _)| other == name)]
     }
 }
 

@@ -116,7 +116,9 @@ impl EventLoop {
     /// Returns whether a host's address has changed. After a failed lookup, the host keeps its last address.
     fn apply_lookup(&mut self, Lookup { request, candidates }: Lookup) -> bool {
         // A reload can have replaced the entry since the request.
-        if !self.config.endpoints.contains(&request) {
+        let endpoints = self.config.get_endpoints(&request.0);
+        let [is_current, is_previous] = [endpoints.first(), endpoints.last()].map(|each| each == Some(&request));
+        if !is_current && !is_previous {
             return false;
         }
         let (daemon, node_config) = (request.0, &mut self.config.node);
@@ -128,11 +130,11 @@ impl EventLoop {
                 return false;
             }
         };
-        if daemon == node_config.name {
+        if is_current && daemon == node_config.name {
             self.configured_address = address;
         }
-        let is_replaced = self.config.replaced_names.contains(&daemon);
-        let hosts = node_config.hosts.iter_mut().chain(node_config.previous_hosts.iter_mut().filter(|_| !is_replaced));
+        let hosts = node_config.hosts.iter_mut().filter(|_| is_current);
+        let hosts = hosts.chain(node_config.previous_hosts.iter_mut().filter(|_| is_previous));
         let mut has_changed = false;
         for host in hosts.filter(|host| host.name == daemon) {
             has_changed |= host.address.replace(address) != Some(address);
@@ -167,11 +169,16 @@ impl EventLoop {
     /// Gives the hosts of a reloaded `config` whose names did not resolve their last known addresses.
     pub(super) fn keep_known_addresses(&self, config: &mut Config) {
         let known_hosts = || self.config.node.hosts.iter().chain(&self.config.node.previous_hosts);
-        let previous_hosts =
-            config.node.previous_hosts.iter_mut().filter(|host| !config.replaced_names.contains(&host.name));
-        for host in config.node.hosts.iter_mut().chain(previous_hosts) {
+        let mut previous_hosts = std::mem::take(&mut config.node.previous_hosts);
+        let (separate_hosts, other_hosts): (Vec<_>, Vec<_>) =
+            previous_hosts.iter_mut().partition(|host| config.get_endpoints(&host.name).len() > 1);
+        for host in config.node.hosts.iter_mut().chain(other_hosts) {
             host.address = host.address.or_else(|| known_hosts().find(|known| known.name == host.name)?.address);
         }
+        for host in separate_hosts {
+            host.address = host.address.or_else(|| known_hosts().rfind(|known| known.name == host.name)?.address);
+        }
+        config.node.previous_hosts = previous_hosts;
     }
 
     /// Returns this daemon's address in the current configuration, unless that has none or only an unresolved name.

@@ -72,8 +72,10 @@ impl EventLoop {
         round.add_daemon(status.name, Some(self.network.get_address()));
         config.hosts.iter().for_each(|host| round.add_daemon(host.name.clone(), host.address));
         self.node.list_daemon_addresses().into_iter().for_each(|(name, address)| round.add_daemon(name, Some(address)));
-        // A cold start needs a majority of these too.
-        let previous_hosts = config.previous_hosts.iter().filter(|_| status.state == State::Searching);
+        // A cold start needs a majority of these too. One with a listed name can be another machine.
+        let names: HashSet<_> = config.hosts.iter().map(|host| &host.name).collect();
+        let previous_hosts =
+            config.previous_hosts.iter().filter(|host| status.state == State::Searching && !names.contains(&host.name));
         previous_hosts.for_each(|host| round.add_daemon(host.name.clone(), host.address));
         status.daemons.into_iter().for_each(|daemon| round.add_daemon(daemon.name, None));
         round

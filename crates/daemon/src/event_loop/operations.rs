@@ -174,6 +174,7 @@ impl EventLoop {
     }
 
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
+        self.config.check_replaced_names(&config)?;
         self.check_reload(&config.node)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
         if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {
@@ -185,7 +186,7 @@ impl EventLoop {
             config.log_warnings();
             self.config.node.hosts = std::mem::take(&mut config.node.hosts);
             self.config.node.previous_hosts = std::mem::take(&mut config.node.previous_hosts);
-            (self.config.endpoints, self.config.replaced_names) = (config.endpoints, config.replaced_names);
+            self.config.endpoints = config.endpoints;
             self.configured_address = self.find_configured_address().unwrap_or(self.config.node.address);
         }
         self.node.set_settings(&config.node)?;
