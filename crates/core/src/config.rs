@@ -130,6 +130,8 @@ pub struct Config {
     /// The first value of each sequence number and position in a generation that this node founds.
     /// Zero, except in tests of counter overflow.
     pub initial_counter: u64,
+    /// Makes the order of the groups in a transfer reproducible. `None`, which selects a random seed, except in simulations.
+    pub hash_seed: Option<u64>,
 }
 
 impl Config {

@@ -6,7 +6,9 @@ use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::ops::Range;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use foldhash::SharedSeed;
+use foldhash::fast::SeedableRandomState;
+use hashbrown::HashTable;
 use smallvec::{SmallVec, smallvec};
 
 use crate::routing::GroupName;
@@ -20,7 +22,7 @@ const PREFETCH_STEP_COUNT: usize = 128;
 
 pub(crate) struct GroupTable<G> {
     shards: SmallVec<[HashTable<(GroupName, G)>; 1]>,
-    hasher: DefaultHashBuilder,
+    hasher: SeedableRandomState,
     group_count: usize,
 }
 
@@ -33,11 +35,18 @@ pub struct GroupCursor {
 
 impl<G> Default for GroupTable<G> {
     fn default() -> Self {
-        Self { shards: smallvec![HashTable::new()], hasher: DefaultHashBuilder::default(), group_count: 0 }
+        Self::new(None)
     }
 }
 
 impl<G> GroupTable<G> {
+    /// Without a `hash_seed`, the order of a traversal is random.
+    pub fn new(hash_seed: Option<u64>) -> Self {
+        let create_hasher = |seed| SeedableRandomState::with_seed(seed, SharedSeed::global_fixed());
+        let hasher = hash_seed.map_or_else(SeedableRandomState::random, create_hasher);
+        Self { shards: smallvec![HashTable::new()], hasher, group_count: 0 }
+    }
+
     pub fn count_groups(&self) -> usize {
         self.group_count
     }

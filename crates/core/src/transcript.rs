@@ -82,6 +82,7 @@ impl Default for Environment {
             settings: Settings::default(),
             tuning: Tuning::default(),
             initial_counter: 0,
+            hash_seed: None,
         };
         let (output, counters, retransmission_limit) = Default::default();
         Self {

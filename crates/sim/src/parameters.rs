@@ -83,6 +83,7 @@ impl Parameters {
             settings: self.settings.clone(),
             tuning: self.tuning.clone(),
             initial_counter: self.initial_counter,
+            hash_seed: Some(self.seed.rotate_left(16) ^ host as u64),
         }
     }
 }

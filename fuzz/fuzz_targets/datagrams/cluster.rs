@@ -97,6 +97,7 @@ fn create_node(index: usize, now: Time, has_follower: bool) -> Node {
         tuning: Tuning { replica_count: Some(3 + usize::from(has_follower)), ..Tuning::default() },
         previous_hosts: Vec::new(),
         initial_counter: 0,
+        hash_seed: Some(0),
     };
     Node::new(config, now.0 + index as u64, now)
 }

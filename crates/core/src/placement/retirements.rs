@@ -20,7 +20,7 @@ impl Retirements {
         let progress = slots.iter().find_map(|&slot| sequencer.get_handover_progress(slot));
         self.progress.take_if(|(previous, _)| Some(*previous) != progress);
         self.progress = self.progress.or(progress.map(|progress| (progress, context.now)));
-        if self.progress.is_some_and(|(_, since)| context.now - since < context.config.settings.removal_timeout) {
+        if self.progress.is_some_and(|(_, since)| context.now - since < context.get_absence_limit()) {
             slots.retain(|&slot| sequencer.get_handover_progress(slot).is_none());
         }
         slots

@@ -180,7 +180,7 @@ impl Replica {
             witness: None,
             reason: ReformationReason::Founding,
         };
-        let mut sequencer = Sequencer::new(generation, counter, hosts);
+        let mut sequencer = Sequencer::new(generation, counter, hosts).with_hash_seed(context.config.hash_seed);
         sequencer.settings = GenerationSettings::new(identity.proposal.target);
         sequencer.confirmation_rounds.commit_copies = context.config.settings.commit_copies;
         sequencer.set_previous_hosts(&context.config.previous_hosts);
@@ -204,13 +204,13 @@ impl Replica {
     fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
         self.lateness_meter.clear_samples();
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
-        self.former_exchange = Some((upstream.exchange, context.now + 2 * context.config.settings.removal_timeout));
+        self.former_exchange = Some((upstream.exchange, context.now + 2 * context.get_absence_limit()));
     }
 
     /// Postpones the expiry of the payloads of this daemon's last term, because their handover continues.
     pub fn keep_former_payloads(&mut self, context: &Context) {
         if let Some((_, expires_at)) = &mut self.former_exchange {
-            *expires_at = (*expires_at).max(context.now + context.config.settings.removal_timeout);
+            *expires_at = (*expires_at).max(context.now + context.get_absence_limit());
         }
     }
 
@@ -519,7 +519,8 @@ impl Replica {
         let is_follower = matches!(self.stage, Stage::Follower(_));
         if header.incarnation == self.incarnation && number >= self.min_transfer_number && !is_follower {
             self.min_transfer_number = number.saturating_add(1);
-            self.replace_stage(context, Stage::Learner(Box::new(Learner::new(source, self.incarnation, number))));
+            let learner = Learner::new(source, self.incarnation, number, context.config.hash_seed);
+            self.replace_stage(context, Stage::Learner(Box::new(learner)));
         }
         match &mut self.stage {
             Stage::Learner(learner) if learner.channel.is_addressed_by(header) => {
@@ -552,7 +553,6 @@ impl Replica {
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {
-        let removal_timeout = context.config.settings.removal_timeout;
         let has_ended = match &mut self.stage {
             Stage::None => false,
             Stage::Learner(learner) => {
@@ -587,7 +587,7 @@ impl Replica {
                     ring.poll_repair(context, voter.circulation.get_rotation_time());
                     voter.reformation.poll_acceptance(context, ring, &voter.circulation);
                 }
-                context.check_deadline(*since + removal_timeout)
+                context.check_deadline(*since + context.get_absence_limit())
             }
         };
         if has_ended {

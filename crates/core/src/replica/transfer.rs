@@ -304,13 +304,13 @@ pub(super) struct Learner {
 }
 
 impl Learner {
-    pub fn new(leader: SocketAddr, incarnation: u64, number: u64) -> Self {
+    pub fn new(leader: SocketAddr, incarnation: u64, number: u64, hash_seed: Option<u64>) -> Self {
         Self {
             channel: Channel::new(Kind::TransferUp, leader, incarnation, number),
             ring: None,
             snapshot_seq: 0,
             state: Vec::new(),
-            importer: Sequencer::new(0, 0, HostList::default()),
+            importer: Sequencer::new(0, 0, HostList::default()).with_hash_seed(hash_seed),
             replicated: None,
             older_items: Some(Archive::default()),
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::Sequencer;
 use super::groups::{ConnectionKey, Group, remove_membership};
 use crate::datagram::{Malformed, append_encoded};
-use crate::group_table::GroupCursor;
+use crate::group_table::{GroupCursor, GroupTable};
 use crate::member_list::locate_members;
 use crate::routing::GroupName;
 
@@ -45,6 +45,11 @@ impl Export {
 }
 
 impl Sequencer {
+    /// Applies [`Config::hash_seed`](crate::Config::hash_seed) to a sequencer that has no groups yet.
+    pub fn with_hash_seed(self, hash_seed: Option<u64>) -> Self {
+        Self { groups: GroupTable::new(hash_seed), ..self }
+    }
+
     /// Returns the number of groups.
     pub fn begin_export(&mut self) -> usize {
         self.export = Some(Export { cursor: Some(self.groups.create_cursor()), ..Export::default() });

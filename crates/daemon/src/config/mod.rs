@@ -261,6 +261,7 @@ impl ConfigSource {
             settings: derive_settings(&file, address),
             tuning: derive_tuning(&file),
             initial_counter: 0,
+            hash_seed: None,
         };
         let socket_mode = parse_socket_mode(&file.socket_mode)?;
         let metrics_address = parse_metrics_address(file.metrics_address.as_deref())?;

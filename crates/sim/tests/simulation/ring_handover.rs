@@ -98,6 +98,24 @@ fn stopping_member_repeats_the_decision_until_its_successor_has_it() {
     assert_generation_survives(loaded, &member);
 }
 
+/// Bug 1142. The successor waits for 5 suspicion timeouts, however short `removal_timeout` is.
+#[test]
+fn stopping_member_repeats_the_decision_beyond_a_short_removal_timeout() {
+    let mut parameters = disable_followers(build_ring_parameters(3, 1));
+    parameters.settings.removal_timeout = 200 * MILLISECOND;
+    let mut loaded = LoadedCluster::start_default(parameters);
+    let member = loaded.ring.clone();
+    let rule = LinkRule::impair_all(Filter::Kind("Decided"), BLOCKED);
+    let loss = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    loaded.simulation.cluster.inject_fault(Fault::Stop(member.clone()));
+    let has_retired = |cluster: &Cluster| cluster.get_status(member[0]).role != Role::RingMember;
+    loaded.simulation.wait_until("the member has left the ring", SECOND, has_retired);
+    loaded.simulation.run_for(300 * MILLISECOND);
+    loaded.simulation.cluster.heal_fault(loss);
+    wait_for_exits(&mut loaded.simulation, &member, SECOND);
+    assert_generation_survives(loaded, &member);
+}
+
 #[test]
 fn stopping_members_wait_while_a_transfer_advances() {
     let mut parameters = disable_followers(build_ring_parameters(7, 3));
@@ -465,6 +483,28 @@ fn restart_of_a_majority_waits_for_a_long_transfer() {
     restart_after_exits(&mut simulation, &mut stops);
     simulation.run_for(12 * SECOND);
     assert_eq!(simulation.cluster.get_status(survivor).generation, generation);
+}
+
+/// Bug 1140. The names differ in length, so their order determines the sizes of the datagrams.
+#[test]
+fn transfers_of_a_founder_and_of_a_former_learner_are_deterministic() {
+    let digests = [(); 2].map(|()| {
+        let mut parameters = disable_followers(build_ring_parameters(5, 1));
+        parameters.tuning.max_membership_count = 50_000;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.run_for(SECOND);
+        fill_group_table(&mut simulation, 4);
+        let client = simulation.cluster.connect_client(4, "short-names").unwrap();
+        (0..1000).for_each(|number| simulation.cluster.join_group(client, &number.to_string()));
+        for _ in 0..2 {
+            simulation.run_for(SECOND);
+            let member = simulation.cluster.list_ring_members();
+            simulation.cluster.inject_fault(Fault::Stop(member.clone()));
+            wait_for_exits(&mut simulation, &member, SECOND);
+        }
+        simulation.finish_run().digest
+    });
+    assert_eq!(digests[0], digests[1]);
 }
 
 /// Restarts `distant_host` with a `delay` on its snapshot, and during its transfer `healthy_host`, which must regain `role`.
