@@ -248,6 +248,8 @@ pub enum SuspensionReason {
     ExcludedFromRing,
     /// Its upstream cannot get the payload of its next message from any replica.
     PayloadUnavailable,
+    /// It is behind but advances, and the quorum needs it. This replaces the reason of an earlier suspension.
+    CatchingUp,
 }
 
 /// Why a replica outside the ring has become a leaf again, without a suspension.

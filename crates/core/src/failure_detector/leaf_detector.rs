@@ -8,7 +8,7 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use super::leaf_verdict::{
     Congestion, LeafVerdict, MAX_LAG_LIMIT_COUNT, assess_active_leaf, assess_suspended_daemon, compute_late_threshold,
 };
-use super::payload_wait::{assess_payload_wait, plan_move};
+use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
 use crate::Time;
 use crate::context::Context;
@@ -52,6 +52,8 @@ pub(crate) struct LeafFailureDetector {
     urgent_round_at: Time,
     round_query_at: Time,
     visited_at: Time,
+    /// The last visit with a quorum.
+    quorum_at: Option<Time>,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
     link_busy_until: Time,
     /// Until when a lag of many daemons explains that of one.
@@ -87,6 +89,7 @@ impl LeafFailureDetector {
             urgent_round_at: now,
             round_query_at: now,
             visited_at: now,
+            quorum_at: None,
             link_busy_until: now,
             many_lagging_until: now,
             link_late_until: now,
@@ -363,6 +366,8 @@ impl LeafFailureDetector {
         if has_stalled {
             self.progress_tracker.record_ring_stall(context, visited_at);
         }
+        self.quorum_at = self.quorum_at.max(sequencer.has_quorum.then_some(now));
+        let outage_time = now - self.quorum_at.unwrap_or(now);
         let is_active_leaf =
             |stream: &DaemonStream| !stream.is_local && !sequencer.suspended_daemons.contains(stream.attachment.slot);
         let leaves = || streams.as_slice().iter().filter(|stream| is_active_leaf(stream));
@@ -399,21 +404,25 @@ impl LeafFailureDetector {
                 self.queue_request(record);
             }
             let stall_time = self.progress_tracker.get_stall_time(context, slot);
-            let assessment =
-                if let Some(verdict) = assess_payload_wait(context, sequencer, conditions, stream, stall_time) {
-                    if sequencer.waiting_daemons.contains(slot) || !matches!(verdict, LeafVerdict::Unchanged) {
-                        stream.healthy_since = None;
-                    }
-                    verdict
-                } else if sequencer.suspended_daemons.contains(slot) {
-                    assess_suspended_daemon(context, sequencer, stream, late_threshold, stall_time)
-                } else {
+            let assessment = if let Some(verdict) =
+                assess_payload_wait(context, sequencer, conditions, stream, stall_time)
+            {
+                if sequencer.waiting_daemons.contains(slot) || !matches!(verdict, LeafVerdict::Unchanged) {
                     stream.healthy_since = None;
-                    if stream.is_local {
-                        continue;
-                    }
-                    assess_active_leaf(context, sequencer, conditions, stream, late_threshold, congestion)
-                };
+                }
+                verdict
+            } else if sequencer.suspended_daemons.contains(slot) {
+                match assess_suspended_daemon(context, sequencer, stream, late_threshold, stall_time) {
+                    verdict @ LeafVerdict::Due(_) => verdict,
+                    verdict => assess_catch_up(context, sequencer, stream, outage_time, stall_time).unwrap_or(verdict),
+                }
+            } else {
+                stream.healthy_since = None;
+                if stream.is_local {
+                    continue;
+                }
+                assess_active_leaf(context, sequencer, conditions, stream, late_threshold, congestion)
+            };
             match assessment {
                 LeafVerdict::Unchanged => {}
                 LeafVerdict::Imminent(kind) => requests.is_imminent[kind as usize] = true,

@@ -1,4 +1,6 @@
 //! An upstream's rules for a daemon whose next item lacks its payload. See `journal/payload-loss.md`.
+//!
+//! Such a daemon counts for quorum until it has caught up. So does any that is catching up when the quorum needs it.
 
 use std::time::Duration;
 
@@ -47,8 +49,8 @@ pub(super) fn assess_payload_wait(
         };
     }
     let is_expired = stall_time > MAX_WAIT_COUNT * context.config.settings.removal_timeout;
-    let is_stalled =
-        stream.get_lag(now).min(stream.measure_stall_time(now)) > MAX_STALL_COUNT * conditions.silence_limit;
+    let is_stalled = stream.get_lag(now).min(stream.measure_stall_time(now)).min(stall_time)
+        > MAX_STALL_COUNT * conditions.silence_limit;
     match wait {
         _ if is_silent => suspend(SuspensionReason::Silent),
         Some(wait) if wait.is_lost || is_expired => {
@@ -59,6 +61,21 @@ pub(super) fn assess_payload_wait(
         None if stream.is_current(now, conditions.silence_limit) => None,
         _ => Some(LeafVerdict::Unchanged),
     }
+}
+
+/// Lets a suspended daemon that advances count for quorum, if the generation has had none for `outage_time`. A short
+/// catch-up ends with a resumption before that.
+pub(super) fn assess_catch_up(
+    context: &Context,
+    sequencer: &Sequencer,
+    stream: &DaemonStream,
+    outage_time: Duration,
+    stall_time: Duration,
+) -> Option<LeafVerdict> {
+    let delay = context.get_absence_limit() / 4;
+    let is_advancing = stream.channel.heard_at.is_some() && !stream.are_records_lost && stall_time < delay / 4;
+    (outage_time > delay && is_advancing && !sequencer.waiting_daemons.contains(stream.attachment.slot))
+        .then_some(LeafVerdict::Due(StateChange::Suspend(SuspensionReason::CatchingUp)))
 }
 
 /// Returns the record that moves a waiting leaf, in case its upstream's links are the cause. A move also restarts a fetch

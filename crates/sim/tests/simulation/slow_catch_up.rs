@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
-use ordercast_sim::{Fault, Filter, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, WorkloadParameters};
+use ordercast_sim::{
+    ConnectionIndex, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
+    WorkloadParameters,
+};
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
@@ -72,10 +75,13 @@ fn leaf_with_a_slow_uplink_resumes() {
 }
 
 /// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
-fn assert_slow_delivery_keeps_leaf(groups: &[&str], read_budget: usize) {
-    let mut simulation = Simulation::form_cluster(Parameters { read_budget, ..build_ring_parameters(7, 3) });
+/// Returns the sender and one reader.
+fn start_slow_delivery(
+    simulation: &mut Simulation,
+    [member, leaf]: [HostIndex; 2],
+    groups: &[&str],
+) -> [ConnectionIndex; 2] {
     let cluster = &mut simulation.cluster;
-    let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
     let sender = cluster.connect_client(member, "sender").unwrap();
     let readers =
         Vec::from_iter((0..300).map(|index| cluster.connect_client(leaf, &format!("reader{index}")).unwrap()));
@@ -90,8 +96,15 @@ fn assert_slow_delivery_keeps_leaf(groups: &[&str], read_budget: usize) {
         simulation.run_for(400 * MILLISECOND);
     }
     simulation.cluster.heal_fault(pause);
+    [sender, readers[0]]
+}
+
+fn assert_slow_delivery_keeps_leaf(groups: &[&str], read_budget: usize) {
+    let mut simulation = Simulation::form_cluster(Parameters { read_budget, ..build_ring_parameters(7, 3) });
+    let hosts = [simulation.cluster.list_ring_members()[0], simulation.cluster.list_hosts_with_role(Role::Leaf)[0]];
+    let [_, reader] = start_slow_delivery(&mut simulation, hosts, groups);
     simulation.run_for(40 * SECOND);
-    assert!(simulation.cluster.is_open(readers[0]), "the readers were disconnected");
+    assert!(simulation.cluster.is_open(reader), "the readers were disconnected");
     assert!(
         !simulation.cluster.events.iter().any(|reported| matches!(reported.event, Event::Removal { .. })),
         "the leaf was removed"
@@ -108,4 +121,41 @@ fn leaf_that_keeps_delivering_slowly_is_not_removed() {
 #[test]
 fn leaf_that_keeps_delivering_deferred_items_is_not_removed() {
     assert_slow_delivery_keeps_leaf(&["g0", "g1", "g2", "g3", "g4"], 4096);
+}
+
+/// Crashes host 1 of three while host 2 catches up, and returns a client of each remaining host.
+fn crash_host_during_catch_up() -> (Simulation, [ConnectionIndex; 2]) {
+    let mut parameters = build_ring_parameters(3, 3);
+    // The lease of a ring of one must outlast several polls of the slow daemon.
+    parameters.settings.suspicion_timeout = 200 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let clients = start_slow_delivery(&mut simulation, [0, 2], &["g0"]);
+    simulation.run_for(2 * SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![1]));
+    (simulation, clients)
+}
+
+/// Bug 1102.
+#[test]
+fn daemon_that_catches_up_keeps_the_quorum_after_the_crash_of_another() {
+    let (mut simulation, clients) = crash_host_during_catch_up();
+    simulation.run_for(25 * SECOND);
+    assert!(clients.iter().all(|&client| simulation.cluster.is_open(client)), "a client was disconnected");
+    assert_eq!(simulation.cluster.get_status(0).active_daemon_count, 1, "the catch-up has ended");
+    assert!(simulation.cluster.send_message(clients[0], Service::Safe, &["g1"], 100));
+    simulation.wait_until("the send is confirmed", 3 * SECOND, |cluster| cluster.is_flushed(clients[0]));
+    simulation.finish_run();
+}
+
+#[test]
+fn daemon_whose_catch_up_stalls_keeps_no_quorum() {
+    let rule = LinkRule::impair_inbound(&[2], Filter::LargerThan(500), BLOCKED);
+    for (fault, timeout) in [(Fault::Pause(vec![2]), 13 * SECOND), (Fault::Links(vec![rule]), 45 * SECOND)] {
+        let (mut simulation, [sender, _]) = crash_host_during_catch_up();
+        simulation.run_for(5 * SECOND);
+        simulation.cluster.inject_fault(fault);
+        // After the loss of its large datagrams, the daemon first delivers what it has received.
+        let delay = simulation.wait_until("the sender has a notice", timeout, |cluster| !cluster.is_open(sender));
+        println!("notice delay: {delay:?}");
+    }
 }
