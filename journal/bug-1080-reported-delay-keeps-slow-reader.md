@@ -8,7 +8,7 @@
 
 **The same mistake elsewhere (1160),** found by reading. Each frame of a fault's catch-up also restarts the 5 s. So an origin that was suspended every 4 s kept even a client that read nothing connected, up to `receive_budget_bytes`.
 
-**Fix.** `BacklogGrowth` measures the growth from the lowest size, and no catch-up restarts it. If a reader is faster than its groups, and no event is delayed by more than D, its backlog grows by at most what it reads in D. A larger growth disconnects it, with D = 30 s.
+**Fix.** `BacklogGrowth` measures the growth from the lowest size, and only [a fault of the reader's own daemon](bug-1221-repeated-pauses-evict-reader.md) restarts it. If a reader is faster than its groups, and no event is delayed by more than D, its backlog grows by at most what it reads in D. A larger growth disconnects it, with D = 30 s.
 The rule applies only at a new maximum, so a single longer delay still evicts no reader whose backlog then shrinks.
 
 | Option | Why it was rejected on paper |

@@ -9,7 +9,7 @@
 - The earlier daemon refilled a socket in one write, and often won the race with the reader. Writes of 65 KiB lose it.
 - Each enlargement of a buffer took 480 KiB of the budget. Beyond about 820 clients, the others kept 32 KiB.
 
-**Fix.** `plan_extra_socket_bytes` sizes a buffer by the bytes that wait. If a client without the capability `backlog` has emptied its socket during a refill, the buffer grows up to its receive limit, within a quarter of the budget.
+**Fix.** `plan_extra_socket_bytes` sizes a buffer by the bytes that wait. If a client without the capability `backlog` has emptied its socket during a refill, the buffer grows up to its receive limit, within a quarter of the budget, or the share of [1220](bug-1220-idle-clients-evict-poller.md).
 Beyond half of the budget, a client that reads gets only what was waiting for that read.
 
 | Option | Result |

@@ -46,6 +46,8 @@ pub struct CatchUp {
     pub is_active: bool,
     pub suspicion_timeout: Duration,
     suspended_until: Time,
+    /// When this daemon was last paused or suspended.
+    own_fault_at: Option<Time>,
     /// Until then, the last fault explains a reported delay.
     recovery_end: Time,
     /// The end of the catch-up after a stall.
@@ -113,6 +115,11 @@ impl CatchUp {
         }
         let cause = if now < self.recovery_end { DelayCause::Fault } else { DelayCause::ReportedDelay };
         self.reporting_origins.contains(daemon_name).then_some(cause)
+    }
+
+    /// Returns whether this daemon was paused or suspended within `max_age` before the present iteration.
+    pub fn has_recent_own_fault(&self, max_age: Duration) -> bool {
+        self.own_fault_at.is_some_and(|time| self.updated_at - time <= max_age)
     }
 
     /// Returns the part of `delay` whose events can precede the suspension or the report.
@@ -183,6 +190,9 @@ impl Clients {
         if was_paused || (catch_up.has_been_active && state == State::NoQuorum) {
             catch_up.record_fault(now, removal_timeout);
         }
+        if was_paused || now < catch_up.suspended_until {
+            catch_up.own_fault_at = Some(now);
+        }
         catch_up.has_been_active |= state == State::Active;
         catch_up.update_activity(now);
     }
@@ -205,7 +215,7 @@ impl Clients {
                 catch_up.update_activity(self.now);
                 catch_up.fault.end = self.now;
             }
-            catch_up.suspended_until = catch_up.fault.end;
+            (catch_up.suspended_until, catch_up.own_fault_at) = (catch_up.fault.end, Some(self.now));
         }
         catch_up.update_activity(self.now);
     }
@@ -222,7 +232,7 @@ pub struct BacklogAllowance {
     pub copy_delay_bytes: usize,
     /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
     lowest_backlog: Option<(usize, Duration)>,
-    /// Exists while the backlog exceeds the limit. No catch-up restarts it.
+    /// Exists while the backlog exceeds the limit. No other daemon's fault restarts it.
     growth: Option<BacklogGrowth>,
     /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
     has_reported_delay: bool,
@@ -277,6 +287,11 @@ impl BacklogAllowance {
         let taken_bytes = self.taken_bytes.saturating_sub(growth.initial_taken_bytes);
         let max_growth_bytes = taken_bytes as f64 * max_delay.div_duration_f64(growth.age);
         is_maximum && growth.age >= min_age && (queued_bytes - growth.lowest_bytes) as f64 > max_growth_bytes
+    }
+
+    /// A reader gets no refill while its daemon does not run, so the delays of that daemon's own faults add up without a bound.
+    pub fn restart_growth_after_a_read(&mut self) {
+        self.growth.take_if(|growth| growth.initial_taken_bytes < self.taken_bytes);
     }
 
     /// No backlog is expected to shrink while the catch-up after a fault lasts. During a reported delay, it must shrink

@@ -323,6 +323,9 @@ impl Clients {
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
             }
+            if self.catch_up.has_recent_own_fault(2 * self.options.get_heartbeat_interval()) {
+                connection.allowance.restart_growth_after_a_read();
+            }
             let is_stalled = connection.phase == Phase::Session
                 && connection
                     .check_backlog_timeout(self.options.get_heartbeat_interval(), self.options.removal_timeout);

@@ -39,8 +39,12 @@ impl Connection {
         let other_bytes = kernel_bytes - self.receive_charge.kernel_bytes;
         // With only `waiting_bytes`, a polling client keeps up, but stays one poll behind.
         let poll_bytes = self.extra_socket_bytes + demand.waiting_bytes;
+        let large_bytes = poll_bytes.min(self.receive_limit_bytes);
+        // An eighth of what is free leaves space for the other clients.
+        let share_bytes = (budget_bytes / 8 * 5).saturating_sub(other_bytes) / 8;
         [
-            (demand.has_missed_refill, poll_bytes.min(self.receive_limit_bytes), budget_bytes / 4),
+            (demand.has_missed_refill, large_bytes, budget_bytes / 4),
+            (demand.has_missed_refill, large_bytes.min(share_bytes), budget_bytes / 8 * 5),
             (demand.is_full, usual_bytes, budget_bytes / 2),
             (demand.has_read, poll_bytes.min(usual_bytes), budget_bytes / 8 * 5),
             (demand.has_read, demand.waiting_bytes.min(usual_bytes), limits.get_max_queue_bytes()),

@@ -202,10 +202,15 @@ fn polling_socket_readers_stay_connected_if_the_budget_has_too_few_full_buffers(
 /// The kernel limits the buffer to `net.core.wmem_max`, so the test checks the daemon's request.
 #[test]
 fn buffer_exceeds_its_usual_size_only_if_a_client_without_backlog_frames_empties_it() {
-    for (reported_backlog, read_count, is_enlarged) in
-        [(None, u64::MAX, true), (None, 100, false), (Some(false), u64::MAX, false)]
-    {
+    for (reported_backlog, read_count, other_bytes, is_enlarged) in [
+        (None, u64::MAX, 0, true),
+        (None, u64::MAX, 256 * MIB, true),
+        (None, 100, 0, false),
+        (Some(false), u64::MAX, 0, false),
+    ] {
         let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        // Idle or stalled clients can have half of the budget.
+        fixture.clients.receive_charge.kernel_bytes += other_bytes;
         let mut readers = fixture.connect_readers(Transport::Socket, 1);
         let Output::Socket(output) = &mut fixture.clients.connections[readers[0].key].output else { unreachable!() };
         output.reported_backlog = reported_backlog;
@@ -573,6 +578,26 @@ fn repeated_delays_exempt_only_the_readers_that_are_faster_than_their_group() {
             "transport = {transport}, is_suspended = {is_suspended}"
         );
     }
+}
+
+/// The group has 200 kB/s. The readers take 300 kB/s and nothing, but the daemon runs for only 2 s of every 7 s.
+#[test]
+fn repeated_pauses_of_the_daemon_evict_only_the_reader_that_takes_nothing() {
+    let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 2);
+    let daemon = fixture.clients.options.daemon_name.clone();
+    for _ in 0..30 {
+        fixture.run_iterations(5 * SECOND);
+        report_suspension(&mut fixture, &daemon);
+        fixture.deliver_messages(&mut readers, 20_000, 1_000_000);
+        fixture.clients.handle_cluster_event(&Event::Resumption { daemon: daemon.clone() });
+        for _ in 0..10 {
+            fixture.deliver_messages(&mut readers, 20_000, 40_000);
+            fixture.run_iterations(SECOND / 5);
+            _ = readers[0].receive_messages(3);
+        }
+    }
+    assert_eq!(Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))), [true, false]);
 }
 
 /// The group has 200 kB/s, and the reader takes twice that. The sends of 30 s arrive in three parts, or those of 100 s in one.
