@@ -73,7 +73,10 @@ pub(super) fn assess_catch_up(
     stall_time: Duration,
 ) -> Option<LeafVerdict> {
     let delay = context.get_absence_limit() / 4;
-    let is_advancing = stream.channel.heard_at.is_some() && !stream.are_records_lost && stall_time < delay / 4;
+    // A suspension also restarts `stall_time`, so that alone does not show that the daemon runs.
+    let silence_limit = context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+    let is_answering = stream.channel.heard_at.is_some_and(|heard_at| context.now - heard_at < silence_limit);
+    let is_advancing = is_answering && !stream.are_records_lost && stall_time < delay / 4;
     (outage_time > delay && is_advancing && !sequencer.waiting_daemons.contains(stream.attachment.slot))
         .then_some(LeafVerdict::Due(StateChange::Suspend(SuspensionReason::CatchingUp)))
 }

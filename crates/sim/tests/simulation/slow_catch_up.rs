@@ -159,3 +159,19 @@ fn daemon_whose_catch_up_stalls_keeps_no_quorum() {
         println!("notice delay: {delay:?}");
     }
 }
+
+/// Bug 1213.
+#[test]
+fn leaf_that_crashes_without_a_quorum_does_not_count_as_catching_up() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(9, 3));
+    simulation.run_for(3 * SECOND);
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let client = simulation.cluster.connect_client(simulation.cluster.list_ring_members()[0], "client").unwrap();
+    simulation.cluster.inject_fault(Fault::Crash(leaves[2..].to_vec()));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[1]]));
+    simulation.run_for(4 * SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![leaves[0]]));
+    simulation.run_for(4 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.wait_until("the client has a notice", 3 * SECOND, |cluster| !cluster.is_open(client));
+}
