@@ -45,6 +45,27 @@ The checksum in a payload's id could not serve: it continues the origin's earlie
 
 **Cost,** not measured: one CRC for each stored copy, and one for each read. No entry or datagram grows.
 
+## The log, retained items and buffers
+
+A changed byte in a log entry, a retained item or a stream's buffer was delivered. Only an upstream's intake verified a record.
+
+| Check | After a mismatch | Test in `corrupt_messages` |
+| --- | --- | --- |
+| The origin appends a CRC when it accepts a send. A recipient daemon copies the message into the clients' frame without it, and verifies that copy | That daemon gives `daemon_removed`, and handles no further item | `corruption_in_a_stream_buffer_…`, `corrupt_retained_item_…` |
+| A replica verifies each origin's record before it applies it. That also covers joins, and group names, whose change would send a message elsewhere | The replica gives that notice. It has emitted nothing wrong, so its leaves get the message from another | `leaves_of_a_replica_with_a_corrupt_log_…` |
+| A replica verifies each such record as it passes it to its feeder or into an entry | Likewise. The origin submits it again. In the log, it would stop every replica | `corrupt_record_stops_its_upstream_…` |
+
+**A first version** appended the plain CRC. A CRC over bytes that end with their own CRC is a constant, so a record's checksum no longer depended on its message, and a restored daemon could continue its lost past.
+Two tests in `snapshots` showed that. The appended value is now a permutation of the CRC, and `message_checksum.rs` has a unit test for it.
+
+| Rejected | Why |
+| --- | --- |
+| The sequencer skips a corrupt record | A replica with the only corrupt copy would give its leaves a gap until the next checkpoint |
+| An upstream stops at a corrupt retained item, so that its leaf gets another's copy | A learner copies the leader's items, so one leaf could stop each such replica in turn |
+
+**Cost.** 4 bytes for each message, and one more fragment for a message over 16 KiB. One CRC of each message at its origin, one CRC and one copy on each recipient daemon, and one CRC of each record in the log on each replica and at each hop toward the log.
+A corruption between an entry's creation and its transmission ends the generation, with notices.
+
 ## Still open
 
 **Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap` is expected to fail.
@@ -53,4 +74,6 @@ No check can prevent that while a daemon delivers on one replica's word. A repli
 So each delivery would have to wait for a second replica's result. That means a second stream for each daemon, or a checkpoint and its reports, about two rotations, before each message.
 The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain, so it was not built.
 
-No checksum covers a payload in the ring's log or in a channel's buffer. That needs the origin's CRC in every message frame, which clients receive unchanged. A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.
+**Only messages have an end-to-end checksum.** A view or a position that changes in a retained item or a buffer is delivered. `corrupt_messages::corrupt_view_is_not_delivered` is expected to fail.
+A CRC in every item would close that, but not a change in the recipient's own member lists or in a client's queue. Descriptors and control records have no checksum either, so only the digest detects their change, if it reaches a minority of the ring.
+A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.

@@ -1,6 +1,6 @@
 //! Items: the frames of a daemon's stream. Each starts with its position.
 //!
-//! Messages and views have the encoding that clients receive, so a daemon forwards them without decoding their payload.
+//! Messages and views have the encoding that clients receive, apart from a message's [checksum](crate::message_checksum).
 
 use std::net::SocketAddr;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::DaemonSet;
 use crate::descriptor::PayloadRef;
-use crate::digest::Digest;
+use crate::digest::{Digest, flip_last_bit};
 use crate::dynamic_settings::SettingsState;
 use crate::host_list::HostList;
 use crate::routing::GroupName;
@@ -286,6 +286,13 @@ impl Item {
                 digest.add_word(id.incarnation);
                 digest.add_word(id.origin_seq);
             }
+        }
+    }
+
+    /// For tests: changes the body if it is that of a message.
+    pub fn corrupt_message(&mut self) {
+        if let Content::Frame { item_type: MESSAGE_FRAME | SAFE_PAYLOAD_ITEM, body, .. } = &mut self.content {
+            flip_last_bit(body);
         }
     }
 

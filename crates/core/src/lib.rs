@@ -35,6 +35,7 @@ mod item;
 mod item_recovery;
 mod lifecycle;
 mod member_list;
+mod message_checksum;
 mod node;
 mod origin_exchange;
 mod output;

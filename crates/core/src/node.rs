@@ -207,7 +207,7 @@ impl Node {
         if let Phase::Participating(participant) = &mut self.lifecycle.phase
             && let Some(upstream) = participant.replica.get_upstream_mut()
         {
-            upstream.exchange.store.corrupt_payloads();
+            upstream.corrupt_payloads();
         }
     }
 

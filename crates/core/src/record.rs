@@ -35,7 +35,7 @@ pub(crate) enum RecordType {
     FirstFragment,
     /// A further part of that.
     Fragment,
-    /// The sender as a `Member`, then the `Content`.
+    /// The sender as a `Member`, the `Content`, and their [checksum](crate::message_checksum).
     Message,
     /// The `Member`, the group name, and the origin's `max_group_table_bytes` unless that is the default.
     Join,
@@ -108,6 +108,14 @@ pub(crate) fn is_checksum_valid(frame: &[u8]) -> bool {
     read_checksums(frame).is_ok_and(|Checksums { previous, current }| {
         Checksums::compute_checksums(previous.get(), frame[HEADER_BYTES - 1], &frame[BODY_OFFSET..]).current == current
     })
+}
+
+/// Whether `frame` is an origin's record that differs from its checksum. An upstream admits no such record, so after its
+/// intake this shows a corruption.
+#[inline]
+pub(crate) fn is_record_corrupt(frame: &[u8]) -> bool {
+    let record_type = frame.get(HEADER_BYTES - 1).and_then(|&value| RecordType::decode(value).ok());
+    record_type.is_some_and(|record_type| !record_type.is_from_replica()) && !is_checksum_valid(frame)
 }
 
 /// Splits what follows the type of an origin's record into `(incarnation, origin_seq, body)`.

@@ -5,10 +5,11 @@
 use ordercast_wire::Reader;
 use ordercast_wire::event::parse_direct_address;
 use ordercast_wire::frame::{peek_frame_size, split_frame};
-use ordercast_wire::request::Service;
+use ordercast_wire::request::{Content, Service};
 use smallvec::SmallVec;
 
 use crate::datagram::Malformed;
+use crate::message_checksum::split_message_checksum;
 
 /// A group's name as a map key. Short names are inline, which saves a cache miss in each lookup.
 pub(crate) type GroupName = SmallVec<[u8; 16]>;
@@ -19,6 +20,12 @@ pub(crate) fn split_member(body: &[u8]) -> Result<(u64, Reader<'_>), Malformed> 
     let mut reader = Reader(body);
     let (connection_id, _is_suspended, _name) = (reader.read_u64()?, reader.read_u8()?, reader.read_name_bytes()?);
     Ok((connection_id, reader))
+}
+
+/// Returns the connection id and the content in the `body` of a message record.
+pub(crate) fn decode_message_body(body: &[u8]) -> Result<(u64, Content<'_>), Malformed> {
+    let (connection_id, reader) = split_member(split_message_checksum(body)?.0)?;
+    Ok((connection_id, Content::decode(reader.0)?))
 }
 
 #[derive(Clone, Copy)]

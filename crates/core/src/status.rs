@@ -356,4 +356,6 @@ pub enum Event {
     SettingsChange(DynamicSettings),
     /// This daemon's upstreams disagree on the items that it has been sent. It leaves its generation.
     UpstreamDivergence,
+    /// A message or a record on this daemon differs from its origin's checksum. This daemon leaves its generation.
+    ChecksumMismatch,
 }

@@ -3,7 +3,7 @@
 use ordercast_core::Corruption;
 use ordercast_core::status::{Event, RemovalReason};
 
-use crate::{Cluster, Fault, HostIndex, parse_host_name};
+use crate::{Cluster, DatagramCorruption, Fault, HostIndex, parse_host_name};
 
 impl Cluster {
     /// Corrupts the replica on `host`. The clients of `host` and of `leaves` may get notices from now on.
@@ -18,6 +18,12 @@ impl Cluster {
             self.hosts[host].process.as_mut().expect("the host has a process").node.corrupt_payloads();
         }
         recipient.into_iter().for_each(|host| self.record_divergence(vec![host]));
+    }
+
+    /// Only the clients of the `destination` may get notices from now on.
+    pub fn corrupt_datagram(&mut self, corruption: DatagramCorruption) {
+        self.record_divergence(vec![corruption.destination]);
+        self.transport.corruption = Some(corruption);
     }
 
     fn record_divergence(&mut self, hosts: Vec<HostIndex>) {
@@ -36,7 +42,7 @@ impl Cluster {
                     assert!(is_misled, "no corrupted replica has served this daemon: {reported:?}");
                     continue;
                 }
-                Event::StateDivergence => reported.host,
+                Event::StateDivergence | Event::ChecksumMismatch => reported.host,
                 Event::Removal { daemon, reason: RemovalReason::Diverged } => parse_host_name(daemon),
                 _ => continue,
             };

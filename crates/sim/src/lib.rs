@@ -55,5 +55,5 @@ pub use simulation::{Report, Simulation};
 pub use snapshot::Snapshot;
 pub use stalls::StallPattern;
 pub use trace::TraceLevel;
-pub use transport::Trigger;
+pub use transport::{DatagramCorruption, Trigger};
 pub use workload::WorkloadParameters;

@@ -75,6 +75,28 @@ pub enum Trigger {
     Event(fn(&Event) -> bool),
 }
 
+/// Inverts a bit in the next datagram of `kind` for `destination` that contains `pattern`. The daemons authenticate each
+/// datagram, so this stands for a corruption in the sender's or the recipient's memory.
+pub struct DatagramCorruption {
+    pub destination: HostIndex,
+    pub kind: &'static str,
+    pub pattern: &'static [u8],
+    /// Of the changed byte, from the start of `pattern`.
+    pub offset: usize,
+}
+
+impl DatagramCorruption {
+    /// Returns `None` unless `datagram` matches.
+    fn build_corrupt_copy(&self, destination: HostIndex, datagram: &Datagram) -> Option<Rc<Datagram>> {
+        if (destination, datagram.kind) != (self.destination, self.kind) {
+            return None;
+        }
+        let mut bytes = datagram.bytes.clone();
+        bytes[memchr::memmem::find(&datagram.bytes, self.pattern)? + self.offset] ^= 1;
+        Some(Datagram::new(datagram.source, datagram.source_address, bytes))
+    }
+}
+
 /// What one host has sent of one datagram kind.
 #[derive(Default)]
 struct KindRecord {
@@ -91,6 +113,7 @@ pub(crate) struct Transport {
     pub digest: u64,
     /// The recipient for a source and a destination, where it is not that destination.
     pub neighbors: BTreeMap<[HostIndex; 2], HostIndex>,
+    pub corruption: Option<DatagramCorruption>,
     arrivals: BinaryHeap<Arrival>,
     arrival_count: u64,
     /// By host.
@@ -107,6 +130,7 @@ impl Transport {
             triggering_hosts: None,
             digest: 0,
             neighbors: BTreeMap::new(),
+            corruption: None,
             arrivals: BinaryHeap::new(),
             arrival_count: 0,
             sent: (0..parameters.host_count).map(|_| BTreeMap::new()).collect(),
@@ -154,6 +178,8 @@ impl Transport {
     }
 
     fn push_arrival(&mut self, time: Time, destination: HostIndex, datagram: Rc<Datagram>) {
+        let copy = self.corruption.as_ref().and_then(|each| each.build_corrupt_copy(destination, &datagram));
+        let datagram = copy.inspect(|_| self.corruption = None).unwrap_or(datagram);
         self.arrival_count += 1;
         self.digest = (self.digest.rotate_left(5) ^ time.0 ^ datagram.bytes.len() as u64).wrapping_mul(0x100_0000_01b3);
         self.arrivals.push(Arrival { time, index: self.arrival_count, destination, datagram });

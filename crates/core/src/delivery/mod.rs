@@ -24,6 +24,7 @@ use crate::item::{
     CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState,
     RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM, compute_item_checksum,
 };
+use crate::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::rollback::Watermark;
 use crate::routing::{Route, iterate_frames};
@@ -58,6 +59,8 @@ pub(crate) struct Delivery {
     pub position: u64,
     /// See [`ClusterItem::PositionSum`].
     position_sum: u64,
+    /// Whether an item has failed. A stopping daemon is polled further, and must not continue after that gap.
+    has_failed: bool,
     pub groups: Groups,
     pub quorum: Option<QuorumState>,
     /// The list that the generation uses for quorum. It is this daemon's own until an item states another.
@@ -153,8 +156,9 @@ impl Delivery {
             work += ITEM_WORK
                 + match frame {
                     Some(frame) => {
-                        let item_work =
-                            (1 + self.handle_item(context, clients, frame)?) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
+                        let delivery_count =
+                            self.handle_item(context, clients, frame).inspect_err(|_| self.has_failed = true)?;
+                        let item_work = (1 + delivery_count) * (1 + frame.len() / BYTES_PER_WORK_UNIT);
                         let is_release = split_frame(frame)?.0 == SAFE_RELEASE_ITEM;
                         let frame = if is_release { &self.frame_buffer } else { frame };
                         self.bulk_share.record_item(&self.large_groups, frame, ITEM_WORK + item_work);
@@ -172,6 +176,9 @@ impl Delivery {
         clients: &mut Clients,
         uplink: &mut Channel,
     ) -> Result<(), Malformed> {
+        if self.has_failed {
+            return Ok(());
+        }
         if self.groups.has_state_views() {
             self.defer_items(context.now, uplink, usize::MAX)?;
         }
@@ -264,7 +271,10 @@ impl Delivery {
         self.position_sum = previous_sum.wrapping_add(compute_item_checksum(item_type, position, &[], reader.0));
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
-            MESSAGE_FRAME => return self.groups.deliver_message(context.output, clients, frame, true),
+            MESSAGE_FRAME => {
+                write_verified_message(context, position, reader.0, &mut self.frame_buffer)?;
+                return self.groups.deliver_message(context.output, clients, &self.frame_buffer, true);
+            }
             VIEW_FRAME => {
                 let daemon_count = self.groups.count_daemons();
                 let result = self.groups.deliver_view(context.output, clients, frame);
@@ -274,7 +284,8 @@ impl Delivery {
                 return result;
             }
             SAFE_RELEASE_ITEM | CLAIM_RELEASE_ITEM => {
-                self.safe_payloads.build_message(reader.read_u64()?, position, &mut self.frame_buffer)?;
+                let body = self.safe_payloads.release_payload(reader.read_u64()?)?;
+                write_verified_message(context, position, body, &mut self.frame_buffer)?;
                 let confirms_request = item_type == SAFE_RELEASE_ITEM;
                 let recipient_count =
                     self.groups.deliver_message(context.output, clients, &self.frame_buffer, confirms_request)?;
@@ -379,6 +390,23 @@ impl Delivery {
             }
         }
     }
+}
+
+/// Replaces `frame` with the clients' frame of the message with `body`, and verifies that copy.
+#[inline]
+fn write_verified_message(
+    context: &mut Context,
+    position: u64,
+    body: &[u8],
+    frame: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let (message, checksum) = split_message_checksum(body)?;
+    write_message(position, message, frame);
+    if compute_message_checksum(&[&frame[frame.len() - message.len()..]]) != *checksum {
+        context.output.report_event(Event::ChecksumMismatch);
+        return Err(Malformed);
+    }
+    Ok(())
 }
 
 /// Lists the members of `ring` that `other` lacks.

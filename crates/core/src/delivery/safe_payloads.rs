@@ -48,12 +48,11 @@ impl SafePayloads {
         self.index.iter().map(move |(id, range)| (*id, &bodies[get_offset(range.start)..get_offset(range.end)]))
     }
 
-    /// Replaces `frame` with the message frame of payload `id` at `position`, and frees the earlier payloads.
-    pub fn build_message(&mut self, id: u64, position: u64, frame: &mut Vec<u8>) -> Result<(), Malformed> {
+    /// Returns the body of payload `id`, and frees the earlier payloads.
+    pub fn release_payload(&mut self, id: u64) -> Result<&[u8], Malformed> {
         self.discard_before(id);
         let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
-        write_message(position, body, frame);
-        Ok(())
+        Ok(body)
     }
 
     #[inline]

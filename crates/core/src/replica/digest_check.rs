@@ -60,9 +60,14 @@ impl DigestCheck {
 }
 
 impl Upstream {
-    /// Returns whether this replica has diverged, and must end its incarnation now. It then tells its leaves to do so too.
+    /// Returns whether this replica has diverged, and must end its incarnation now. It then tells its leaves to do so too,
+    /// unless the cause is a corrupt record. That has changed no item, so another upstream can continue their streams.
     #[inline]
     pub fn poll_divergence(&mut self, context: &mut Context) -> bool {
+        if self.replicated.has_corrupt_record {
+            context.output.report_event(Event::ChecksumMismatch);
+            return true;
+        }
         let Some(divergence) = self.replicated.sequencer.find_divergence(self.incarnation) else { return false };
         let diverged_at = *self.digest_check.diverged_at.get_or_insert(context.now);
         let deadline = diverged_at + REPORT_INTERVAL_COUNT * get_checkpoint_interval(context);

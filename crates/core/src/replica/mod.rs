@@ -15,6 +15,8 @@ mod upstream;
 
 use std::net::SocketAddr;
 
+use ordercast_wire::frame::peek_frame;
+
 use crate::Time;
 use crate::channel::Channel;
 use crate::context::Context;
@@ -25,7 +27,7 @@ use crate::host_list::HostList;
 use crate::item::Item;
 use crate::item_recovery::{ItemRequest, read_chunk};
 use crate::payload::PayloadExchange;
-use crate::record::ControlRecord;
+use crate::record::{ControlRecord, is_record_corrupt};
 use crate::reformation::{Broadcast, Reformation, Witness};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{GenerationSettings, Sequencer};
@@ -54,12 +56,14 @@ pub(crate) struct ReplicatedState {
     new_voters: NewVoters,
     /// The snapshot's stall times, until an upstream takes them over.
     progress_tracker: ProgressTracker,
+    /// Whether a record on this replica has differed from its checksum. No further record is applied.
+    has_corrupt_record: bool,
 }
 
 impl ReplicatedState {
     fn new(sequencer: Sequencer, applied_seq: u64, entry_offset: usize, new_voters: NewVoters) -> Self {
         let (store, progress_tracker) = Default::default();
-        Self { sequencer, store, applied_seq, entry_offset, new_voters, progress_tracker }
+        Self { sequencer, store, applied_seq, entry_offset, new_voters, progress_tracker, has_corrupt_record: false }
     }
 
     /// Applies committed records until they and their items amount to `budget_bytes`, and shows the items of each entry to `visit_items`.
@@ -71,13 +75,17 @@ impl ReplicatedState {
         mut visit_items: impl FnMut(&mut Context, &Sequencer, &[Item]),
     ) {
         let mut work_bytes = 0;
-        while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes {
+        while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes && !self.has_corrupt_record {
             let entry = ring.log.get_entry(self.applied_seq + 1).expect("an entry is kept until it is applied");
             if self.entry_offset == 0 {
                 self.sequencer.prefetch_state(entry);
             }
             let mut item_count = 0;
             while self.entry_offset < entry.len() && work_bytes < budget_bytes {
+                if peek_frame(&entry[self.entry_offset..]).is_some_and(is_record_corrupt) {
+                    self.has_corrupt_record = true;
+                    break;
+                }
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 self.entry_offset += record_bytes;
@@ -104,7 +112,7 @@ impl ReplicatedState {
         for slot in std::mem::take(&mut self.sequencer.effects.raised_slots) {
             self.new_voters.restart_wait(context, &self.sequencer, slot);
         }
-        if is_releasing || self.applied_seq < ring.get_deliverable_seq() {
+        if is_releasing || (self.applied_seq < ring.get_deliverable_seq() && !self.has_corrupt_record) {
             context.wake_now();
         }
     }

@@ -41,6 +41,11 @@ impl SubmittedRecords {
         self.lost_offset = self.records.len();
     }
 
+    /// For tests.
+    pub fn corrupt_last_record(&mut self) {
+        self.records.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+    }
+
     /// Follows the applied log. `served` are the daemons of the upstream with `incarnation`.
     pub fn update_records(&mut self, sequencer: &Sequencer, incarnation: u64, served: &DaemonSet) {
         let feed = sequencer.find_slot(incarnation).and_then(|slot| sequencer.get_daemon(slot).feed);

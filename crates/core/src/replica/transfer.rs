@@ -332,6 +332,9 @@ impl Learner {
             step_bytes += frame_bytes * cost_factor;
         }
         self.follow_log(context);
+        if self.replicated.as_ref().is_some_and(|replicated| replicated.has_corrupt_record) {
+            return Err(Malformed);
+        }
         self.channel.poll_timers(context);
         Ok(())
     }

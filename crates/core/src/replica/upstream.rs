@@ -18,7 +18,7 @@ use crate::failure_detector::LeafFailureDetector;
 use crate::feed::{FeedStatus, Feeds};
 use crate::founder_load::is_loaded_founder;
 use crate::payload::PayloadExchange;
-use crate::record::{Attachment, ControlRecord, StopReport};
+use crate::record::{Attachment, ControlRecord, StopReport, is_record_corrupt};
 use crate::ring::{ChangeRequests, Load, Ring, RingConditions};
 use crate::sequencer::{Change, DEPARTURE_STEP_INTERVAL, RoundQuery};
 use crate::stream::{AwaitedPayload, DaemonStream, Streams};
@@ -121,6 +121,13 @@ impl Upstream {
     pub fn iterate_abandoned_payloads(&self) -> impl Iterator<Item = (&str, AwaitedPayload)> {
         let pending = self.streams.as_slice().iter().filter_map(|stream| stream.abandoned_payload.as_ref());
         pending.chain(&self.applied_abandonments).map(|(name, payload)| (name.as_str(), *payload))
+    }
+
+    /// For tests: changes the stored payloads, the messages in the retained items, and the last submitted record.
+    pub fn corrupt_payloads(&mut self) {
+        self.exchange.store.corrupt_payloads();
+        self.replicated.store.archive.corrupt_messages();
+        self.submitted.corrupt_last_record();
     }
 
     pub fn count_payloads(&self) -> usize {
@@ -285,7 +292,23 @@ impl Upstream {
     }
 
     /// Passes client records to `add_record` until they amount to `budget_bytes`. See [`Streams::take_records`].
+    ///
+    /// A corrupt record stops this replica, because in the log it would stop every replica.
     pub(super) fn take_records(
+        &mut self,
+        context: &mut Context,
+        budget_bytes: usize,
+        is_bulk_paused: bool,
+        mut add_record: impl FnMut(&[u8]),
+    ) {
+        let mut has_corrupt_record = false;
+        self.take_unverified_records(context, budget_bytes, is_bulk_paused, |record| {
+            if is_record_corrupt(record) { has_corrupt_record = true } else { add_record(record) }
+        });
+        self.replicated.has_corrupt_record |= has_corrupt_record;
+    }
+
+    fn take_unverified_records(
         &mut self,
         context: &mut Context,
         budget_bytes: usize,

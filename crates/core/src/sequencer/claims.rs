@@ -4,14 +4,13 @@
 //! its next admission, and a generation orders nothing until it has admitted a majority. So tokens outlast a generation.
 
 use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
-use ordercast_wire::request::Content;
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
 use crate::daemon_set::Slot;
 use crate::datagram::compute_digest;
 use crate::item::ClusterItem;
-use crate::routing::split_member;
+use crate::routing::decode_message_body;
 
 /// The year 4253 in microseconds. Above it a token rises only in small steps, so no message can exhaust the tokens.
 const MAX_CLOCK_TOKEN: u64 = 1 << 56;
@@ -72,7 +71,7 @@ fn compute_group_digest(group: &str) -> GroupDigest {
 impl Sequencer {
     /// `body` is that of a safe message, whose payload item must follow.
     pub(super) fn record_claim(&mut self, body: &[u8]) {
-        let content = split_member(body).ok().and_then(|(_, reader)| Content::decode(reader.0).ok());
+        let content = decode_message_body(body).ok().map(|(_, content)| content);
         let Some((group, LeaseMessage { token, .. })) = content.and_then(LeaseMessage::decode_claim) else { return };
         let claim = TokenTable::from_claim(group, token);
         if token <= MAX_CLOCK_TOKEN.max(self.safe.tokens.get_highest_token(group) + RESERVED_TOKEN_COUNT)

@@ -10,7 +10,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use ordercast_wire::event::{Member, ViewCause};
 use ordercast_wire::lease::{LeaseMessage, REMOVED_CANDIDATE_ID};
-use ordercast_wire::request::{Content, Service};
+use ordercast_wire::request::Service;
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
@@ -18,7 +18,7 @@ use super::groups::ConnectionKey;
 use crate::daemon_set::Slot;
 use crate::item::ClusterItem;
 use crate::member_list::locate_members;
-use crate::routing::split_member;
+use crate::routing::decode_message_body;
 
 const MAX_REMOVED_LEASE_COUNT: usize = 4096;
 
@@ -66,8 +66,7 @@ impl Sequencer {
 
     /// `body` is that of a claim record. If it is a member's first, and safe, tells that member of each longer lease.
     pub(super) fn record_lease(&mut self, origin: Slot, body: &[u8]) {
-        let Ok((connection_id, reader)) = split_member(body) else { return };
-        let Ok(content) = Content::decode(reader.0) else { return };
+        let Ok((connection_id, content)) = decode_message_body(body) else { return };
         let Some((name, claim)) = LeaseMessage::decode_content(content) else { return };
         let key = (origin, connection_id);
         let is_member = self.connections.get(&key).is_some_and(|groups| groups.contains(name));

@@ -106,6 +106,11 @@ impl Archive {
         self.kept_items.chunks.into_iter().chain(self.items.chunks).flatten()
     }
 
+    /// For tests.
+    pub fn corrupt_messages(&mut self) {
+        self.kept_items.chunks.iter_mut().chain(&mut self.items.chunks).flatten().for_each(Item::corrupt_message);
+    }
+
     pub fn is_compacting(&self) -> bool {
         self.is_compacting
     }

@@ -19,6 +19,7 @@ use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::context::Context;
 use crate::delivery::{Delivery, Traffic};
+use crate::message_checksum::compute_message_checksum;
 use crate::record::{RecordType, encode_disconnects};
 use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
 use crate::sequencer::TokenTable;
@@ -344,7 +345,9 @@ impl Clients {
         let limit = config.tuning.max_group_table_bytes.to_le_bytes();
         let has_limit =
             record_type == RecordType::Join && config.tuning.max_group_table_bytes != DEFAULT_GROUP_TABLE_BYTES;
-        let parts = [name_length.as_slice(), content, if has_limit { &limit } else { &[] }];
+        let checksum = group.is_none().then(|| compute_message_checksum(&[&connection.member, content]));
+        let suffix = if has_limit { &limit } else { checksum.as_slice().as_flattened() };
+        let parts = [name_length.as_slice(), content, suffix];
         let large_groups = delivery.map(|delivery| &delivery.large_groups);
         let change_count = connection.changes.as_ref().map_or(0, |changes| changes.count_changes());
         let charge = self.windows.groups.compute_charge(request, connection_id, change_count, large_groups);

@@ -77,6 +77,9 @@ fn log_event(event: &Event) {
         Event::UpstreamDivergence => {
             error!("the previous and the present upstream differ on this daemon's events; its clients get a notice");
         }
+        Event::ChecksumMismatch => {
+            error!("a request differs from its origin's checksum; this daemon's clients get a notice");
+        }
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),
         Event::HostListChange { host_count } => info!(host_count, "the cluster adopted another host list"),

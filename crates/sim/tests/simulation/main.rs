@@ -6,6 +6,7 @@ mod broken_links;
 mod bursts;
 mod cluster_identity;
 mod copy_backlog;
+mod corrupt_messages;
 mod daemon_faults;
 mod direct_acknowledgements;
 mod divergence;

@@ -1,0 +1,136 @@
+//! A request that changes in a log, a retained item or a buffer reaches no client. The history check compares each
+//! delivered payload, and requires every message for each client without a notice.
+
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{DatagramCorruption, Fault, Filter, HostIndex, LinkRule, Simulation};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
+
+const HOST_COUNT: usize = 12;
+const GROUP: &str = "corrupted";
+/// From the start of [`GROUP`] in a message.
+const PAYLOAD_OFFSET: usize = GROUP.len() + 5;
+
+/// Each host has one connection, whose index is that of the host, in [`GROUP`].
+struct Setup {
+    simulation: Simulation,
+    leaf: HostIndex,
+    /// That of `leaf`: a follower, if there are any.
+    upstream: HostIndex,
+    /// A ring member other than `upstream`.
+    member: HostIndex,
+}
+
+impl Setup {
+    fn start_cluster(replica_count: usize) -> Self {
+        let mut parameters = build_ring_parameters(HOST_COUNT, 3);
+        (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(replica_count));
+        parameters.allows_malformed_input = true;
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until_replicated(replica_count);
+        for host in 0..HOST_COUNT {
+            assert_eq!(simulation.cluster.connect_client(host, "client"), Ok(host));
+            simulation.cluster.join_group(host, GROUP);
+        }
+        simulation.run_for(SECOND);
+        let cluster = &simulation.cluster;
+        let (ring, leaves) = (cluster.list_ring_members(), cluster.list_hosts_with_role(Role::Leaf));
+        let leaf = leaves.into_iter().min_by_key(|&leaf| ring.contains(&cluster.get_upstream(leaf).unwrap())).unwrap();
+        let upstream = cluster.get_upstream(leaf).unwrap();
+        let member = ring.into_iter().find(|&host| host != upstream).unwrap();
+        Self { simulation, leaf, upstream, member }
+    }
+
+    fn corrupt_datagram(&mut self, destination: HostIndex, kind: &'static str, pattern: &'static str, offset: usize) {
+        let corruption = DatagramCorruption { destination, kind, pattern: pattern.as_bytes(), offset };
+        self.simulation.cluster.corrupt_datagram(corruption);
+    }
+
+    fn send_messages(&mut self, sender: HostIndex, service: Service, message_count: usize, byte_count: usize) {
+        for _ in 0..message_count {
+            assert!(self.simulation.cluster.send_message(sender, service, &[GROUP], byte_count));
+            self.simulation.run_for(5 * MILLISECOND);
+        }
+    }
+
+    /// Requires that `host`, and no other, has detected the corruption and given a notice.
+    #[track_caller]
+    fn finish_run(mut self, host: HostIndex) {
+        self.simulation.run_for(SECOND);
+        let disconnected = Vec::from_iter((0..HOST_COUNT).filter(|&host| !self.simulation.cluster.is_open(host)));
+        let events = self.simulation.finish_run().events;
+        let mismatches = events.iter().filter(|each| each.event == Event::ChecksumMismatch).map(|each| each.host);
+        assert_eq!([disconnected, mismatches.collect()], [[host]; 2]);
+    }
+}
+
+#[test]
+fn corruption_in_a_stream_buffer_gives_only_its_recipient_a_notice() {
+    for (replica_count, service) in [(3, Service::Agreed), (3, Service::Safe), (6, Service::Agreed)] {
+        for offset in [0, PAYLOAD_OFFSET] {
+            let mut setup = Setup::start_cluster(replica_count);
+            let leaf = setup.leaf;
+            setup.corrupt_datagram(leaf, "StreamDown", GROUP, offset);
+            setup.send_messages(setup.member, service, 3, 200);
+            setup.finish_run(leaf);
+        }
+    }
+}
+
+#[test]
+fn leaves_of_a_replica_with_a_corrupt_log_get_the_message_from_another() {
+    for service in [Service::Agreed, Service::Safe] {
+        for offset in [0, PAYLOAD_OFFSET] {
+            let mut setup = Setup::start_cluster(3);
+            let upstream = setup.upstream;
+            setup.corrupt_datagram(upstream, "Entry", GROUP, offset);
+            setup.send_messages(setup.member, service, 3, 200);
+            setup.finish_run(upstream);
+        }
+    }
+}
+
+#[test]
+fn corrupt_retained_item_gives_only_its_recipient_a_notice() {
+    for service in [Service::Agreed, Service::Safe] {
+        let mut setup = Setup::start_cluster(3);
+        let leaf = setup.leaf;
+        let pause = setup.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+        setup.simulation.run_for(400 * MILLISECOND);
+        // More than the stream's window, which has copies from before the corruption.
+        setup.send_messages(setup.member, service, 30, 200_000);
+        let cluster = &mut setup.simulation.cluster;
+        cluster.corrupt_payloads(&cluster.list_ring_members(), Some(leaf));
+        cluster.heal_fault(pause);
+        setup.finish_run(leaf);
+    }
+}
+
+/// The pause ends the epoch before the record is ordered, so the follower submits its own copy again.
+#[test]
+fn corrupt_record_stops_its_upstream_before_it_reaches_the_log() {
+    let mut setup = Setup::start_cluster(6);
+    let upstream = setup.upstream;
+    setup.simulation.cluster.inject_fault(Fault::Pause(vec![setup.member]));
+    setup.simulation.run_for(30 * MILLISECOND);
+    let rule = LinkRule::impair_outbound(&[upstream], Filter::Kind("FeedUp"), BLOCKED);
+    let loss = setup.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    setup.send_messages(setup.leaf, Service::Safe, 1, 200);
+    setup.simulation.cluster.corrupt_payloads(&[upstream], Some(upstream));
+    setup.simulation.run_for(100 * MILLISECOND);
+    setup.simulation.cluster.heal_fault(loss);
+    setup.finish_run(upstream);
+}
+
+/// Bug 116: only a later `PositionSum` covers an item that is no message.
+#[test]
+#[should_panic(expected = "received different views")]
+fn corrupt_view_is_not_delivered() {
+    let mut setup = Setup::start_cluster(3);
+    let leaf = setup.leaf;
+    setup.corrupt_datagram(leaf, "StreamDown", GROUP, GROUP.len() + size_of::<u32>());
+    let connection = setup.simulation.cluster.connect_client(setup.member, "newcomer").unwrap();
+    setup.simulation.cluster.join_group(connection, GROUP);
+    setup.finish_run(leaf);
+}
