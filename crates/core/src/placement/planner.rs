@@ -57,6 +57,8 @@ pub(crate) struct Planner {
     follower_demotion_at: Time,
     /// Since when a member has been slow.
     slow_since: Option<Time>,
+    /// Whether a member was slow at the end of the previous epoch.
+    had_slow_member: bool,
     /// When a learner was first ready in this epoch.
     ready_at: Option<Time>,
     /// The `seq` of an entry that some member has, and the deadline for its commit.
@@ -119,7 +121,8 @@ pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, mem
 
 impl Planner {
     pub fn begin_epoch(&mut self) {
-        *self = Self { demotions: std::mem::take(&mut self.demotions), ..Self::default() };
+        let had_slow_member = self.slow_since.is_some();
+        *self = Self { demotions: std::mem::take(&mut self.demotions), had_slow_member, ..Self::default() };
     }
 
     /// The log must keep the entries after this one for the learners.
@@ -214,8 +217,10 @@ impl Planner {
             self.transfers.clear();
             (self.is_adding_followers, self.ready_at) = (false, None);
         }
-        // After a failure, a snapshot would compete with the backlog that the stall has left.
+        // After a failure, a snapshot would compete with the backlog that the stall has left. The replacement of a slow
+        // member by a follower needs none, and was already due.
         let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
+            && (!self.had_slow_member || sequencer.replicas.followers.is_empty())
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
         let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
