@@ -49,8 +49,8 @@ A first attempt on 0c3b30b was dropped because of the late leaf.
 | --- | --- |
 | A `flush` waited 5.7 s while most daemons lacked a payload | See above. A `flush` still waits 0.5 s for their suspension |
 | A learner with a slow CPU never caught up, probably because of the rounds' further entries | No round is urgent during a transfer |
-| The tests of the lease observe confirmations, and would have passed without a lease | The simulator also observes positions. Its `get_unconfirmed_count` omits the requests that wait only for a round |
-| A sender with a window of 2 MB reached 36.7 MB/s on a path of 16 ms, where its test requires 40 | Not fixed. The test counts positions, so it does not show this cost |
+| The tests of the lease observe confirmations, and would have passed without a lease | The simulator also observes positions. Those tests use `count_unordered_requests`, which omits the requests that wait only for a round |
+| A sender with a window of 2 MB reached 36.7 MB/s on a path of 16 ms, where its test requires 40 | Not fixed. It is an expected failure of [1131](bug-1131-costs-exceed-earlier-test-limits.md) |
 | A member with 50% loss suspended its healthy leaf. Of 40 other seeds, that happened with 0, and with 1 without rounds | An upstream's own lateness counts for 150 ms longer |
 | A slow leader needed two reformations for its replacement, with 1 of 16 seeds | The wait for the learner includes one rotation |
 | `leaf_with_a_full_link_is_suspended_once`: the backlog after the suspension drained in 227 ms, where 200 are allowed | An older weakness: [bug 1055](bug-1055-late-leaf-throttles-senders.md) |

@@ -109,9 +109,14 @@ impl Cluster {
         self.get_node(self.get_connection_host(connection)).is_some_and(|node| !node.is_send_buffer_full())
     }
 
-    /// Returns how many of the connection's requests have no position yet, or are or follow an unconfirmed safe message.
-    /// It omits those that wait only for a confirmation round, so that tests observe the lease and the intake themselves.
+    /// Returns how many of the connection's requests a `flush` would wait for.
     pub fn get_unconfirmed_count(&self, connection: ConnectionIndex) -> usize {
+        self.clients.connections[connection].unconfirmed.len()
+    }
+
+    /// Returns how many of the connection's requests have no position yet, or are or follow an unconfirmed safe message.
+    /// A test that requires no ordering uses this, because a confirmation round would hide a failure of the lease.
+    pub fn count_unordered_requests(&self, connection: ConnectionIndex) -> usize {
         let connection = &self.clients.connections[connection];
         connection.unconfirmed.len() - connection.ordered.iter().take_while(|&&is_safe| !is_safe).count()
     }

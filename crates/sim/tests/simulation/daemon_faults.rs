@@ -253,7 +253,7 @@ fn partitioned_minority_orders_nothing_and_loses_nothing(build_parameters: Build
         let senders = Vec::from_iter(minority.iter().map(|&host| cluster.connect_client(host, "sender").unwrap()));
         senders.iter().for_each(|&sender| assert!(cluster.send_message(sender, Service::Agreed, &["g0"], 100)));
         loaded.simulation.run_for(3 * SECOND);
-        senders.iter().for_each(|&sender| assert_eq!(loaded.simulation.cluster.get_unconfirmed_count(sender), 1));
+        senders.iter().for_each(|&sender| assert_eq!(loaded.simulation.cluster.count_unordered_requests(sender), 1));
         loaded.simulation.cluster.heal_fault(fault);
         let outcome = loaded.finish_run();
         outcome.assert_no_disconnect();
@@ -311,7 +311,7 @@ fn minority_with_the_whole_ring_stops_ordering(build_parameters: BuildParameters
     let sender = loaded.simulation.cluster.connect_client(ring[0], "sender").unwrap();
     assert!(loaded.simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
     loaded.simulation.run_for(13 * SECOND);
-    assert_eq!(loaded.simulation.cluster.get_unconfirmed_count(sender), 1);
+    assert_eq!(loaded.simulation.cluster.count_unordered_requests(sender), 1);
     assert!(!loaded.simulation.cluster.is_open(sender), "a client without a quorum gets a notice");
     assert_eq!(loaded.finish_run().report.analysis.summary.generation_count, 2);
 }

@@ -168,11 +168,11 @@ fn replica_stops_by_itself_and_its_leaf_is_removed_although_both_miss_the_announ
 }
 
 /// The replica acknowledges the messages that it omits, and fails before a checkpoint reveals that.
-fn crash_diverged_replica(target: Target, replica_count: usize) -> Setup {
+fn crash_diverged_replica(target: Target, replica_count: usize, crash_delay: Duration) -> Setup {
     let mut setup = Setup::start_cluster(target, replica_count, 0);
     setup.simulation.cluster.parameters.allows_malformed_input = true;
     setup.lose_memberships();
-    setup.send_messages(40 * MILLISECOND);
+    setup.send_messages(crash_delay);
     setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
     // The replica's other leaves have missed nothing, and stay connected.
     setup.leaves.truncate(1);
@@ -183,18 +183,19 @@ fn crash_diverged_replica(target: Target, replica_count: usize) -> Setup {
 #[test]
 fn leaf_of_a_diverged_replica_that_crashes_gets_a_notice() {
     for (target, replica_count) in [(Target::Leader, 3), (Target::Member, 3), (Target::Follower, 19)] {
-        let setup = crash_diverged_replica(target, replica_count);
+        let setup = crash_diverged_replica(target, replica_count, 40 * MILLISECOND);
         setup.assert_notices();
         let events = setup.simulation.cluster.events.iter().filter(|each| each.event == Event::UpstreamDivergence);
         assert_eq!(Vec::from_iter(events.map(|each| each.host)), setup.leaves, "target = {target:?}");
     }
+    crash_diverged_replica(Target::Follower, 19, 30 * MILLISECOND).assert_notices();
 }
 
 /// The messages that were ordered between the crash and the move precede the sum of positions.
 #[test]
 #[should_panic(expected = "did not receive, although it was eligible")]
 fn notice_precedes_every_message_after_the_gap() {
-    crash_diverged_replica(Target::Follower, 19).finish_run();
+    crash_diverged_replica(Target::Follower, 19, 30 * MILLISECOND).finish_run();
 }
 
 #[test]
@@ -245,5 +246,16 @@ fn copy_of_a_diverged_leader_does_not_outvote_a_healthy_member() {
         assert!(!setup.simulation.cluster.is_open(setup.leaves[0]), "the misled leaf's client is connected");
         setup.simulation.cluster.heal_all_faults();
         setup.simulation.wait_until_formed();
+    }
+}
+
+/// Bug 116. If nothing shows which member has diverged, both stop.
+#[test]
+#[should_panic(expected = "the healthy member's client has a notice")]
+fn copy_of_a_diverged_leader_disconnects_no_client_of_a_healthy_member() {
+    for delay_ms in [0, 280, 300, 320] {
+        let mut setup = copy_diverged_leader(Corruption::SpuriousLeaves, delay_ms * MILLISECOND);
+        setup.simulation.run_for(15 * SECOND);
+        assert!(setup.simulation.cluster.is_open(setup.sender), "the healthy member's client has a notice");
     }
 }

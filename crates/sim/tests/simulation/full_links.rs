@@ -489,7 +489,7 @@ fn send_large_safe_message(seed: u64) {
         loaded.simulation.cluster.send_message(small_sender, Service::Agreed, &["empty"], 1000);
     }
     let cluster = &loaded.simulation.cluster;
-    assert_eq!(cluster.get_unconfirmed_count(large_sender), 1, "the large message must take over 400 ms");
+    assert_eq!(cluster.count_unordered_requests(large_sender), 1, "the large message must take over 400 ms");
     assert_eq!(cluster.get_send_counts().refused, 0);
     loaded.finish_without_blame();
 }

@@ -39,7 +39,7 @@ fn assert_replaced_generation_ends(restart_hosts: fn(&mut Cluster, &[HostIndex])
     let [old_generation, joined_generation] =
         [minority[0], majority[0]].map(|host| simulation.cluster.get_status(host).generation);
     assert_eq!(joined_generation, old_generation);
-    assert_eq!(simulation.cluster.get_unconfirmed_count(old_senders[0]), 1, "the replaced generation has ordered");
+    assert_eq!(simulation.cluster.count_unordered_requests(old_senders[0]), 1, "the replaced generation has ordered");
     simulation.run_for(7 * SECOND);
     assert_eq!(count_open_connections(&simulation.cluster, &old_senders), 0);
     simulation.finish_run();
@@ -93,7 +93,8 @@ fn restart_second_of_three_hosts(is_reboot: bool) -> bool {
     simulation.cluster.heal_fault(stop);
     assert!(simulation.cluster.send_message(senders[0], Service::Agreed, &["g0"], 10));
     simulation.run_for(3 * SECOND);
-    let is_served = simulation.cluster.is_open(senders[0]) && simulation.cluster.get_unconfirmed_count(senders[0]) == 0;
+    let is_served =
+        simulation.cluster.is_open(senders[0]) && simulation.cluster.count_unordered_requests(senders[0]) == 0;
     simulation.finish_run();
     is_served
 }

@@ -38,7 +38,7 @@ fn check_ordering<const N: usize>(simulation: &mut Simulation, hosts: [HostIndex
         senders.iter().for_each(|&sender| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
         simulation.run_for(20 * MILLISECOND);
     }
-    let results = senders.map(|sender| simulation.cluster.get_unconfirmed_count(sender) < 10);
+    let results = senders.map(|sender| simulation.cluster.count_unordered_requests(sender) < 10);
     senders.into_iter().for_each(|sender| simulation.cluster.close_connection(sender));
     results
 }

@@ -97,7 +97,7 @@ fn message_of_another_client_overtakes_a_burst_to_a_dense_group() {
         simulation.wait_until("the unrelated client is served", SECOND, |cluster| {
             count_waiting(cluster, &[unrelated_client]) == 0
         });
-        let waiting_count = simulation.cluster.get_unconfirmed_count(sender);
+        let waiting_count = simulation.cluster.count_unordered_requests(sender);
         assert!(
             waiting_count > MESSAGE_COUNT / 2,
             "only {waiting_count} messages were ordered after the unrelated client's"
@@ -118,7 +118,7 @@ fn join_of_another_client_overtakes_a_series_of_joins() {
     simulation.cluster.join_group(members[1], "small");
     simulation
         .wait_until("the unrelated client is served", SECOND, |cluster| count_waiting(cluster, &members[1..]) == 0);
-    let waiting_count = simulation.cluster.get_unconfirmed_count(members[0]);
+    let waiting_count = simulation.cluster.count_unordered_requests(members[0]);
     assert!(waiting_count > 0, "the unrelated client's join was ordered last");
     simulation.finish_run();
 }
@@ -139,7 +139,7 @@ fn large_messages_to_a_dense_group_are_ordered_singly_with_time_for_a_backlog_re
     });
     // A real daemon takes about this long to receive a message and report that it is behind.
     simulation.run_for(7 * MILLISECOND);
-    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), MESSAGE_COUNT - 1);
+    assert_eq!(simulation.cluster.count_unordered_requests(sender), MESSAGE_COUNT - 1);
     simulation.wait_until("all messages are ordered", SECOND, |cluster| count_waiting(cluster, &[sender]) == 0);
     simulation.finish_run();
 }

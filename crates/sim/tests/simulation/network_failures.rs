@@ -266,12 +266,10 @@ fn leaf_whose_records_miss_its_upstream_resumes_under_another() {
     assert_eq!(outcome.count_suspensions(), 1);
 }
 
-#[test]
-fn leaf_whose_records_miss_every_upstream_stays_suspended() {
+fn assert_leaf_without_records_stays_suspended(removal_timeout_s: u32) {
     for delay in [MILLISECOND / 5, 5 * MILLISECOND] {
         let mut parameters = build_parameters(12);
-        // After `removal_timeout`, the leaf's clients get a notice.
-        (parameters.network.delay, parameters.settings.removal_timeout) = (delay, 16 * SECOND);
+        (parameters.network.delay, parameters.settings.removal_timeout) = (delay, removal_timeout_s * SECOND);
         let mut loaded = LoadedCluster::start_default(parameters);
         let leaf = loaded.leaves[1];
         let rule = LinkRule::impair_outbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
@@ -280,6 +278,18 @@ fn leaf_whose_records_miss_every_upstream_stays_suspended() {
         outcome.assert_no_disconnect();
         assert_eq!(outcome.count_suspensions(), 1);
     }
+}
+
+#[test]
+fn leaf_whose_records_miss_every_upstream_stays_suspended() {
+    assert_leaf_without_records_stays_suspended(16);
+}
+
+/// Bug 1056. No channel falls back to smaller datagrams, so the leaf's clients get a notice after `removal_timeout`.
+#[test]
+#[should_panic(expected = "clients of these hosts were disconnected")]
+fn leaf_whose_full_datagrams_are_lost_keeps_its_clients_beyond_removal_timeout() {
+    assert_leaf_without_records_stays_suspended(10);
 }
 
 /// The delay makes the path count as queueing, so the probe after a timeout is short enough to pass.

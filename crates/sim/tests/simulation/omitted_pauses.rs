@@ -35,7 +35,7 @@ fn expect_no_ordering(mut simulation: Simulation, hosts: &[HostIndex], service: 
     senders.iter().for_each(|&sender| assert!(simulation.cluster.send_message(sender, service, &["g0"], 10)));
     simulation.run_for(3 * SECOND);
     assert!(
-        senders.iter().all(|&sender| simulation.cluster.get_unconfirmed_count(sender) == 1),
+        senders.iter().all(|&sender| simulation.cluster.count_unordered_requests(sender) == 1),
         "the replaced generation has ordered"
     );
     simulation.finish_run();
@@ -100,7 +100,7 @@ fn expect_no_confirmation(simulation: &mut Simulation, hosts: &[HostIndex]) -> b
     simulation.run_for(3 * SECOND);
     let cluster = &simulation.cluster;
     assert!(clients.iter().all(|&client| !cluster.is_flushed(client)), "the replaced generation has confirmed");
-    clients.iter().any(|&client| cluster.get_unconfirmed_count(client) == 0)
+    clients.iter().any(|&client| cluster.count_unordered_requests(client) == 0)
 }
 
 #[test]

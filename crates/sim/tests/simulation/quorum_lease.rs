@@ -16,7 +16,7 @@ use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_paramete
 fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Duration {
     let sender = simulation.cluster.connect_client(host, "sender").unwrap();
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
-    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    let is_ordered = |cluster: &Cluster| cluster.count_unordered_requests(sender) == 0;
     simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered)
 }
 

@@ -381,7 +381,7 @@ fn stop_confirms_no_safe_message_that_an_active_daemon_has_not_acknowledged() {
     simulation.cluster.inject_fault(Fault::PowerLoss(ring));
     simulation.cluster.inject_fault(Fault::Stop(leaves[..1].to_vec()));
     wait_for_exits(&mut simulation, &leaves[..1], 12 * SECOND);
-    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 1, "the stop has confirmed the safe message");
+    assert_eq!(simulation.cluster.count_unordered_requests(sender), 1, "the stop has confirmed the safe message");
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn report_precedes_the_delayed_sends_except_those_of_the_first_half_second() {
                 send_times_ms.push_back(now_ms);
             }
             simulation.run_for(MILLISECOND);
-            let ordered_count = send_times_ms.len() - simulation.cluster.get_unconfirmed_count(sender);
+            let ordered_count = send_times_ms.len() - simulation.cluster.count_unordered_requests(sender);
             let count = send_times_ms.drain(..ordered_count).filter(|sent_ms| now_ms - sent_ms > 500).count();
             delayed_count += count;
             unreported_count += if simulation.cluster.is_send_delay_reported(origin, origin) { 0 } else { count };

@@ -302,6 +302,26 @@ fn leaf_with_a_slow_uplink_sends_a_large_message() {
     }
 }
 
+/// The link acts as one of 2 Mbit/s, and the run continues for over four times `removal_timeout` after the upload.
+#[test]
+fn leaf_with_a_slow_uplink_stays_connected_after_a_large_message() {
+    for seed in 0..8 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+        parameters.settings.suspicion_timeout /= 4;
+        parameters.settings.removal_timeout /= 4;
+        let mut loaded = LoadedCluster::start_default(parameters);
+        loaded.simulation.get_workload_mut().mean_interval = 20 * MILLISECOND;
+        let (leaf, cluster) = (loaded.leaves[0], &mut loaded.simulation.cluster);
+        let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 64 << 10 };
+        cluster.inject_fault(Fault::SlowLink(vec![leaf], capacity));
+        let sender = cluster.connect_client(leaf, "sender").unwrap();
+        assert!(cluster.send_message(sender, Service::Agreed, &["empty"], 1 << 20));
+        loaded.simulation.run_for(12 * SECOND);
+        let cluster = &loaded.simulation.cluster;
+        assert!(cluster.is_open(sender) && cluster.is_flushed(sender), "seed {seed}: the message is not confirmed");
+    }
+}
+
 /// At 0.5 Mbit/s, the upload takes almost twice `removal_timeout`.
 #[test]
 fn slow_upload_outlasts_removal_timeout_and_repeats_little() {

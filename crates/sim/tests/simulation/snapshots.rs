@@ -105,7 +105,7 @@ fn confirmation_of_a_lost_request_confirms_no_other_request() {
         assert!(simulation.cluster.send_message(RESTORED_CLIENT, Service::Agreed, &["unrecorded"], 100));
         let is_rollback = |event: &Event| *event == Event::StateRollback;
         assert_eq!(simulation.run_until_trigger(Trigger::Event(is_rollback), SECOND), Some([host; 2]));
-        assert_eq!(simulation.cluster.get_unconfirmed_count(RESTORED_CLIENT), 1);
+        assert_eq!(simulation.cluster.count_unordered_requests(RESTORED_CLIENT), 1);
         expect_notice_and_new_incarnation(simulation, host);
     }
 }
@@ -280,7 +280,7 @@ fn restored_leaf_does_not_revive_a_replaced_generation() {
     send_messages(&mut simulation.cluster, old_sender, 1);
     simulation.run_for(3 * SECOND);
     let is_ordered =
-        simulation.cluster.is_open(old_sender) && simulation.cluster.get_unconfirmed_count(old_sender) == 0;
+        simulation.cluster.is_open(old_sender) && simulation.cluster.count_unordered_requests(old_sender) == 0;
     assert!(!is_ordered, "the replaced generation has ordered a request");
 }
 

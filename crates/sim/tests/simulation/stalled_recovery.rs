@@ -238,7 +238,7 @@ fn suspended_daemon_keeps_its_clients_while_the_ring_orders_no_record() {
             loaded.simulation.cluster.heal_fault(pause);
             loaded.simulation.run_for(200 * MILLISECOND);
         }
-        assert_eq!(loaded.simulation.cluster.get_unconfirmed_count(sender), 1, "seed {seed}");
+        assert_eq!(loaded.simulation.cluster.count_unordered_requests(sender), 1, "seed {seed}");
         loaded.finish_run().assert_no_disconnect();
     }
 }

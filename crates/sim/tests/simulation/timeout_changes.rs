@@ -58,7 +58,7 @@ fn restart_leaves_beside_paused_ring(
     simulation.cluster.heal_fault(pause);
     send_periodically(simulation, ring, SECOND);
     let sender = send_periodically(simulation, &leaves[1..2], 15 * LONG_TIMEOUT)[0];
-    simulation.cluster.get_unconfirmed_count(sender) < 10
+    simulation.cluster.count_unordered_requests(sender) < 10
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn generation_with_a_shorter_timeout_waits_for_the_lease_on_a_host_with_a_longer
     let sender = simulation.cluster.connect_client(1, "sender").unwrap();
     simulation.wait_until("host 2 joins", SECOND, |cluster| cluster.get_upstream(2) == Some(1));
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
-    let is_ordered = |cluster: &Cluster| cluster.get_unconfirmed_count(sender) == 0;
+    let is_ordered = |cluster: &Cluster| cluster.count_unordered_requests(sender) == 0;
     let delay = simulation.wait_until("the message is ordered", 20 * LONG_TIMEOUT, is_ordered);
     assert!(delay > 11 * LONG_TIMEOUT, "the message was ordered {delay:?} after the admission");
     assert_eq!(simulation.cluster.get_status(2).settings.suspicion_timeout, SHORT_TIMEOUT);
@@ -235,7 +235,7 @@ fn replaced_generation_with_a_shorter_timeout_orders_nothing_with_a_host_of_its_
     simulation.wait_until("host 2 joins", SECOND, |cluster| cluster.get_upstream(2) == Some(1));
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 10));
     simulation.wait_until("the sender has a notice", 40 * LONG_TIMEOUT, |cluster| !cluster.is_open(sender));
-    assert_eq!(simulation.cluster.get_unconfirmed_count(sender), 1, "the replaced generation has ordered");
+    assert_eq!(simulation.cluster.count_unordered_requests(sender), 1, "the replaced generation has ordered");
 }
 
 #[test]

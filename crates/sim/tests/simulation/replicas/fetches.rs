@@ -90,7 +90,7 @@ fn stream_that_awaits_a_payload_acknowledges_no_later_item() {
     cluster.send_agreed_messages(1, 1000);
     cluster.send_message(Service::Safe, 1000);
     cluster.run_for(300 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 1);
+    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 1);
     // An extra replica has it instead of the recipient's upstream.
     assert_eq!(cluster.simulation.cluster.list_payload_hosts().len(), cluster.holders.len() + 1);
     cluster.heal_fault(payload_loss);
@@ -123,7 +123,7 @@ fn holders_keep_a_payload_whose_descriptor_waits_behind_a_safe_message() {
     cluster.send_message(Service::Safe, 1000);
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(300 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 2);
+    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 2);
     assert!(cluster.holders.iter().all(|&holder| cluster.get_counters(holder).stored_payload_count == 2));
     cluster.heal_fault(payload_loss);
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 3);
@@ -222,7 +222,7 @@ fn admissions_do_not_multiply_the_retained_bytes_of_a_safe_message() {
     cluster.heal_fault(crash);
     cluster.run_for(300 * MILLISECOND);
     assert!(hosts.iter().all(|&host| cluster.simulation.cluster.get_status(host).state == State::Active));
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 1);
+    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 1);
     let retained_bytes = cluster.get_counters(cluster.ring[0]).retained_bytes as usize;
     assert!((MAX_PAYLOAD_BYTES..2 * MAX_PAYLOAD_BYTES).contains(&retained_bytes), "retained_bytes = {retained_bytes}");
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 2);

@@ -229,7 +229,7 @@ fn paused_ring_orders_nothing_after_its_followers_have_founded_a_generation() {
     simulation.cluster.heal_fault(pause);
     assert!(simulation.cluster.send_message(old_sender, Service::Agreed, &["g0"], 10));
     simulation.run_for(SECOND);
-    assert_eq!(simulation.cluster.get_unconfirmed_count(old_sender), 1);
+    assert_eq!(simulation.cluster.count_unordered_requests(old_sender), 1);
     simulation.finish_run();
 }
 

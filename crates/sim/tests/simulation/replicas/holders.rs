@@ -103,7 +103,7 @@ fn holders_that_stop_together_wait_for_an_unordered_payload() {
     cluster.send_message(Service::Safe, 1000);
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(10 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 2);
+    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 2);
     // The origin would submit its copy to its next upstream.
     cluster.inject_fault(Fault::PowerLoss(vec![sender.host]));
     let holders = cluster.holders.clone();

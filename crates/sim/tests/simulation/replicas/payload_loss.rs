@@ -168,7 +168,7 @@ fn expect_no_confirmation_by_minority(mut cluster: ReplicaCluster) {
     let sender = cluster.sender;
     cluster.simulation.cluster.join_group(sender.connection, "empty");
     cluster.run_for(50 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.get_unconfirmed_count(sender.connection), 0, "the join has no position");
+    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 0, "the join has no position");
     assert!(!cluster.simulation.cluster.is_flushed(sender.connection), "a minority has confirmed the join");
 }
 

@@ -1,0 +1,15 @@
+# 1131: two fixes exceed the limits that tests of 1f108d6 had (open)
+
+**Found by** a review of changed tests (a model). Both tests had been relaxed.
+
+| Limit at 1f108d6 | Now | Cause | Expected failure |
+| --- | --- | --- | --- |
+| A client with a window of 2 MB sends 40 MB/s on a path of 16 ms | About 37 MB/s | The confirmation round of [113](bug-113-omitted-pause.md) keeps each request in the window for longer | `intake_window::long_path_carries_the_load_of_a_client_with_a_window_of_2_mb` |
+| With hops of 2 ms, the median wait is at most 13 ms, and the p99 18 ms | 16 and 20 ms | Since bug 104, a descriptor waits for its pushes | `record_forwarding::pushes_add_no_round_trip_to_a_message` |
+
+No fix was tried: each wait is what prevents a wrong confirmation or a lost message.
+
+## The count of unconfirmed requests
+
+The fix of 113 had made the simulator's `get_unconfirmed_count` omit the requests that wait only for a round. That weakened every test that requires a low count, such as "flushed" in `snapshots.rs`.
+It counts them again. Tests that require that nothing is ordered use `count_unordered_requests`, which is stricter for them.
