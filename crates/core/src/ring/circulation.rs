@@ -158,8 +158,9 @@ impl Circulation {
     /// Forwarding trades datagrams for hops, so it has the same conditions as separate acknowledgements.
     pub fn select_forwarding_hop(&self, context: &Context, ring: &Ring) -> Option<u64> {
         self.select_broadcast_state(ring)?;
-        // Visits without entries are not announced.
-        let unreported_count = ((context.now - ring.progress_at).as_nanos() / self.hop_time.as_nanos()) as u64;
+        // Visits without entries are not announced. Without the margin, jitter can make the records arrive after the token.
+        let elapsed = context.now - ring.progress_at + self.hop_time / 32;
+        let unreported_count = (elapsed.as_nanos() / self.hop_time.as_nanos()) as u64;
         Some(ring.known_hop.saturating_add(FORWARDING_HOP_COUNT + unreported_count))
             .filter(|&hop| hop < self.get_max_hop())
     }
