@@ -17,3 +17,17 @@ It was the rest of [802](bug-802-slow-uplink-removes-leaf.md).
 - `stop_waits_for_a_slow_upload_that_advances` passes if the stop follows the upload.
 
 **Script runs.** Both cases held in 3 of 3 runs, after 18 and 12 s.
+
+## Still open: links under about 0.5 Mbit/s
+
+A sweep sent 2 MB through a leaf's link, beside 20 safe messages per second. Each cell has 24 runs, with queues of 16, 128 and 512 kB, and counts those with a notice.
+
+| Rate | Uplink | Downlink |
+| --- | --- | --- |
+| 500 kbit/s | 1 | 0 |
+| 250 kbit/s | 0 | 17 |
+| 125 kbit/s | 24 | 24 |
+
+No run was traced, and no fix was tried. By reading, heartbeats every 10 ms and requests every 20 ms do not adapt to the link, and a new stream's first window of 64 KiB takes 2 s at 250 kbit/s.
+
+**Expected failures.** `slow_links::burst_passes_a_downlink_of_250_kbit_s` and `burst_passes_an_uplink_of_125_kbit_s`.

@@ -599,6 +599,10 @@ impl Participant {
             let followers = if is_repeated { &self.delivery.followers[..] } else { &[] };
             let follower = context.random.choice(followers).map(|&(_, address)| address);
             let is_behind = self.uplink.as_ref().is_some_and(|uplink| uplink.delivery_state.is_behind());
+            let has_burst = self.uplink.as_ref().is_some_and(|uplink| uplink.has_recent_burst(context));
+            let is_shaped = has_burst
+                && is_transferring
+                && context.now - self.heard_at < context.get_duration(Timeouts::MAX_SILENCE_LIMIT);
             let Identity { incarnation, address, .. } = self.identity;
             let request = Control::Reattach {
                 generation,
@@ -607,7 +611,7 @@ impl Participant {
                 position: self.delivery.position,
                 is_forwarded: false,
                 is_repeated,
-                is_transferring: (is_transferring || is_behind) && context.now < silent_at,
+                is_transferring: is_shaped || ((is_transferring || is_behind || has_burst) && context.now < silent_at),
             };
             context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }

@@ -13,6 +13,9 @@ pub type HostIndex = usize;
 
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(192, 0, 2, 0).to_bits();
 const PORT: u16 = 4803;
+/// The limits of a [`Batch`].
+const MAX_BATCH_BYTES: usize = 64_000;
+const MAX_BATCH_GAP: Duration = Duration::from_micros(3);
 /// The address that reaches every host but the sender.
 pub const MULTICAST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(239, 0, 0, 1)), PORT);
 
@@ -105,6 +108,8 @@ pub enum Impairment {
     Duplication { probability: f64, max_delay: Duration },
     /// Passes all matching datagrams through one tail-drop queue of `queue_bytes`, which drains at `kilobits_per_second`.
     RateLimit { kilobits_per_second: u64, queue_bytes: u64 },
+    /// Like `RateLimit`, but it passes or drops each batch of a sender at once, as a shaper does with segmentation offload.
+    BatchRateLimit { kilobits_per_second: u64, queue_bytes: u64 },
 }
 
 /// Impairs the datagrams from `sources` to `destinations` that match `filter`.
@@ -176,6 +181,45 @@ struct ActiveRule {
     burst_end: Time,
     /// When the queue of an [`Impairment::RateLimit`] is empty.
     queue_end: Time,
+    batch: Option<Batch>,
+}
+
+/// Consecutive datagrams that an [`Impairment::BatchRateLimit`] treats as one.
+#[derive(Clone, Copy)]
+struct Batch {
+    hosts: [HostIndex; 2],
+    byte_count: usize,
+    /// When its last datagram left the source.
+    sent_at: Time,
+    /// `None` if it is dropped.
+    released_at: Option<Time>,
+}
+
+impl ActiveRule {
+    /// Returns when the datagram leaves the queue of a rate limit, or `None` if it is dropped.
+    fn enqueue_datagram(
+        &mut self,
+        sent_at: Time,
+        route: &Route,
+        kilobits_per_second: u64,
+        queue_bytes: u64,
+    ) -> Option<Time> {
+        let compute_delay = |byte_count| Duration::from_nanos(byte_count * 8_000_000 / kilobits_per_second);
+        let (start, hosts) = (self.queue_end.max(sent_at), [route.source, route.destination]);
+        let is_batched = matches!(self.rule.impairment, Impairment::BatchRateLimit { .. });
+        let previous = self.batch.filter(|batch| {
+            is_batched
+                && batch.hosts == hosts
+                && sent_at - batch.sent_at < MAX_BATCH_GAP
+                && batch.byte_count + route.byte_count <= MAX_BATCH_BYTES
+        });
+        let released_at = (start <= sent_at + compute_delay(queue_bytes)).then_some(start);
+        let batch = previous.unwrap_or(Batch { hosts, byte_count: 0, sent_at, released_at });
+        self.batch = Some(Batch { byte_count: batch.byte_count + route.byte_count, sent_at, ..batch });
+        let released_at = batch.released_at?;
+        self.queue_end = start + compute_delay(route.byte_count as u64);
+        Some(if is_batched { released_at.max(sent_at) } else { self.queue_end })
+    }
 }
 
 pub(crate) struct Network {
@@ -200,7 +244,7 @@ impl Network {
     }
 
     pub fn add_rule(&mut self, fault_id: usize, rule: LinkRule) {
-        self.rules.push(ActiveRule { fault_id, rule, burst_end: Time(0), queue_end: Time(0) });
+        self.rules.push(ActiveRule { fault_id, rule, burst_end: Time(0), queue_end: Time(0), batch: None });
     }
 
     pub fn remove_rules(&mut self, fault_id: usize) {
@@ -258,13 +302,12 @@ impl Network {
                 Impairment::Duplication { probability, max_delay } if draw_chance(rng, probability) => {
                     duplicate_delay = Some(draw_duration(rng, Duration::ZERO, max_delay));
                 }
-                Impairment::RateLimit { kilobits_per_second, queue_bytes } => {
-                    let compute_delay = |byte_count| Duration::from_nanos(byte_count * 8_000_000 / kilobits_per_second);
-                    if active.queue_end > departure + compute_delay(queue_bytes) {
+                Impairment::RateLimit { kilobits_per_second, queue_bytes }
+                | Impairment::BatchRateLimit { kilobits_per_second, queue_bytes } => {
+                    let Some(time) = active.enqueue_datagram(departure, route, kilobits_per_second, queue_bytes) else {
                         return [None; 2];
-                    }
-                    departure = active.queue_end.max(departure) + compute_delay(route.byte_count as u64);
-                    active.queue_end = departure;
+                    };
+                    departure = time;
                 }
                 _ => {}
             }

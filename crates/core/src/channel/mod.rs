@@ -66,6 +66,8 @@ pub(crate) struct Channel {
     /// Until when the link from the peer counts as slow. Only a stream sets it.
     inbound_slow_until: Time,
     slow_link_report_at: Time,
+    /// When the last burst arrived that was sent to a suspended daemon, or through a known slow link.
+    burst_at: Option<Time>,
     ack_at: Time,
     /// The consumed offset that the peer was last told.
     advertised_offset: u64,
@@ -94,6 +96,7 @@ impl Channel {
             slow_link: SlowLinkDetector::default(),
             inbound_slow_until: Time(0),
             slow_link_report_at: Time(0),
+            burst_at: None,
             ack_at: Time::NEVER,
             advertised_offset: 0,
             acked_offset: 0,
@@ -104,6 +107,7 @@ impl Channel {
     pub fn inherit_link_state(&mut self, context: &Context, previous: &Self) {
         self.sender.inherit_link_state(context, &previous.sender);
         self.inbound_slow_until = previous.inbound_slow_until;
+        self.burst_at = previous.burst_at;
     }
 
     /// Whether new data has recently passed a slow link, in either direction. The duplicates that precede the detection of
@@ -111,6 +115,12 @@ impl Channel {
     pub fn is_transferring_slowly(&self, context: &Context) -> bool {
         let slow_until = self.inbound_slow_until.max(self.sender.slow_until);
         slow_until - context.now > context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2
+    }
+
+    /// Whether a burst of new data has recently arrived. A shaper can pass nothing for a long time after one.
+    pub fn has_recent_burst(&self, context: &Context) -> bool {
+        let max_age = context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2;
+        self.burst_at.is_some_and(|time| context.now - time < max_age)
     }
 
     pub fn is_addressed_by(&self, header: &ChannelHeader) -> bool {
@@ -186,7 +196,15 @@ impl Channel {
         let (segment, sent_offset) = (offset..offset + byte_count as u64, offset + u64::from(header.sent_bytes.get()));
         // A suspended leaf can have had the report from its previous upstream.
         let is_suspected = now < self.inbound_slow_until || self.watermark.is_suspended != 0;
-        if !self.slow_link.record_segment(context, segment, sent_offset, self.receiver.has_gap(), is_suspected) {
+        let is_slow =
+            self.slow_link.record_segment(context, segment, sent_offset, self.receiver.has_gap(), is_suspected);
+        // A pause of either end also spaces one burst, so that counts only during a suspension or on a known slow link.
+        let counts_bursts = is_suspected || header.watermark.is_suspended != 0;
+        if counts_bursts && self.slow_link.has_burst() {
+            self.burst_at = Some(now);
+        }
+        let is_shaped = counts_bursts && self.slow_link.is_burst_spaced;
+        if !is_slow && !is_shaped {
             return;
         }
         self.inbound_slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);

@@ -18,6 +18,8 @@ const LONG_TAIL_SEGMENT_COUNT: u64 = 8;
 const LONG_TAIL_WEIGHT: u32 = MIN_RUN_WEIGHT / 2;
 /// The limit of `SlowLinkDetector::spaced_surplus`.
 const MAX_SPACED_SURPLUS: u32 = 8;
+/// A *burst* is a series of one batch's segments that are not spaced, and have at least this size.
+const MIN_BURST_BYTES: u64 = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct SlowLinkDetector {
@@ -28,6 +30,10 @@ pub(super) struct SlowLinkDetector {
     run_weight: u32,
     /// By how many the recent spaced segments outnumber the others.
     spaced_surplus: u32,
+    /// When the last new segment arrived, and the size of the series that it ends.
+    last_series: (Time, u64),
+    /// Whether the last new segment continues a burst, and is spaced from it as a whole.
+    pub is_burst_spaced: bool,
 }
 
 impl SlowLinkDetector {
@@ -49,6 +55,7 @@ impl SlowLinkDetector {
         if segment.end > self.tail.start {
             self.tail = segment.end..sent_offset;
         }
+        self.update_burst(now, byte_count, continues_batch);
         let Some(since) = std::mem::replace(&mut self.waiting_since, has_gap.then_some(now)) else { return false };
         // The delay of one read would make a short segment seem spaced.
         if 2 * byte_count < get_segment_bytes(context) as u64 {
@@ -62,5 +69,19 @@ impl SlowLinkDetector {
             self.spaced_surplus.saturating_sub(1)
         };
         self.run_weight >= MIN_RUN_WEIGHT || (is_suspected && self.spaced_surplus == MAX_SPACED_SURPLUS)
+    }
+
+    /// With segmentation offload, a shaper passes up to 64 KiB at once. See `journal/bug-1103-shaper-passes-batches.md`.
+    fn update_burst(&mut self, now: Time, byte_count: u64, continues_batch: bool) {
+        let (arrived_at, series_bytes) = self.last_series;
+        let interval_bytes = MAX_BYTES_PER_MICROSECOND * (now - arrived_at).as_micros() as u64;
+        self.is_burst_spaced = continues_batch && (MIN_BURST_BYTES..interval_bytes).contains(&series_bytes);
+        let continues_series = continues_batch && interval_bytes <= byte_count;
+        self.last_series = (now, byte_count + if continues_series { series_bytes } else { 0 });
+    }
+
+    /// Whether the last new segment ends a burst.
+    pub fn has_burst(&self) -> bool {
+        self.last_series.1 >= MIN_BURST_BYTES
     }
 }

@@ -423,15 +423,15 @@ fn assert_burst_passes_limit(seed: u64, limit: Impairment, is_inbound: bool, tim
     for _ in 0..2_000_000 / payload_bytes {
         assert!(simulation.cluster.send_message(sender, Service::Agreed, &[group], payload_bytes));
     }
-    let mut upstreams = Vec::new();
+    let (mut upstreams, case) = (Vec::new(), format!("seed = {seed}, limit = {limit:?}"));
     for _ in 0..timeout.as_millis() / 50 {
         assert!(simulation.cluster.send_message(member_client, Service::Safe, &["g0"], 200));
         simulation.run_for(50 * MILLISECOND);
         upstreams.push(simulation.cluster.get_upstream(leaf));
+        assert!(simulation.cluster.is_open(leaf_client), "the leaf's client was disconnected with {case}");
     }
     upstreams.dedup();
-    let (cluster, case) = (&simulation.cluster, format!("seed = {seed}, limit = {limit:?}"));
-    assert!(cluster.is_open(leaf_client), "the leaf's client was disconnected with {case}");
+    let cluster = &simulation.cluster;
     assert_eq!(cluster.get_unconfirmed_count(sender), 0, "{case}");
     assert_eq!(cluster.get_status(member).active_daemon_count, 7, "the leaf has not caught up with {case}");
     assert!(upstreams.len() <= 6, "upstreams = {upstreams:?} with {case}");
@@ -459,4 +459,38 @@ fn burst_through_a_slow_downlink_causes_few_moves() {
 #[test]
 fn burst_through_a_slow_uplink_causes_few_moves() {
     assert_bursts_pass_slow_links(false);
+}
+
+#[test]
+fn burst_through_a_shaper_that_passes_whole_batches_causes_few_moves() {
+    for (kilobits_per_second, timeout) in [(2000, 20 * SECOND), (4000, 10 * SECOND), (10_000, 6 * SECOND)] {
+        let limit = Impairment::BatchRateLimit { kilobits_per_second, queue_bytes: 200_000 };
+        (0..4).for_each(|seed| assert_burst_passes_limit(seed, limit, true, timeout));
+    }
+}
+
+/// Bug 994.
+#[test]
+#[should_panic(expected = "the leaf's client was disconnected")]
+fn burst_passes_a_downlink_of_250_kbit_s() {
+    let limit = Impairment::RateLimit { kilobits_per_second: 250, queue_bytes: 512_000 };
+    assert_burst_passes_limit(2, limit, true, 200 * SECOND);
+}
+
+/// Bug 994.
+#[test]
+#[should_panic(expected = "the leaf's client was disconnected")]
+fn burst_passes_an_uplink_of_125_kbit_s() {
+    let limit = Impairment::RateLimit { kilobits_per_second: 125, queue_bytes: 128_000 };
+    assert_burst_passes_limit(0, limit, false, 400 * SECOND);
+}
+
+/// Bug 1103.
+#[test]
+#[should_panic(expected = "the leaf's client was disconnected")]
+fn large_messages_pass_a_shaper_of_1_mbit_s() {
+    for queue_bytes in [512_000, 64_000] {
+        let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes };
+        assert_burst_passes_limit(3, limit, true, 60 * SECOND);
+    }
 }
