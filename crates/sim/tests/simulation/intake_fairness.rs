@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use ordercast_sim::Simulation;
+use ordercast_sim::{Cluster, Simulation};
 use ordercast_wire::request::Service;
 
-use crate::support::{MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{MILLISECOND, RequestCounter, SECOND, build_ring_parameters};
 
 /// Each of 36 daemons keeps a backlog of messages to a dense group, and a rotation takes about 6 ms. With
 /// `has_plain_senders`, the ring members' clients send to another group instead.
 /// Returns the longest time in which no message of one backlog was ordered.
-fn measure_dense_stall(has_plain_senders: bool) -> Duration {
+fn measure_dense_stall(has_plain_senders: bool, count_requests: RequestCounter) -> Duration {
     const BACKLOG_COUNT: usize = 300;
     let mut parameters = build_ring_parameters(36, 3);
     parameters.network.delay = 2 * MILLISECOND;
@@ -36,7 +36,7 @@ fn measure_dense_stall(has_plain_senders: bool) -> Duration {
         }
         for (&sender, progress_at) in dense_senders.iter().zip(&mut progress_times) {
             max_stall = max_stall.max(cluster.get_time() - *progress_at);
-            while cluster.get_unconfirmed_count(sender) < BACKLOG_COUNT {
+            while count_requests(cluster, sender) < BACKLOG_COUNT {
                 assert!(cluster.send_message(sender, Service::Agreed, &["dense"], 100));
                 *progress_at = cluster.get_time();
             }
@@ -50,15 +50,25 @@ fn measure_dense_stall(has_plain_senders: bool) -> Duration {
 
 #[test]
 fn one_quantum_does_not_use_the_whole_allowance_for_dense_groups() {
-    let stall = measure_dense_stall(false);
+    let stall = measure_dense_stall(false, Cluster::count_unordered_requests);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
 }
 
 /// The same daemon then has the last turn of each visit.
 #[test]
 fn plain_sender_does_not_starve_senders_to_a_dense_group() {
-    let stall = measure_dense_stall(true);
+    let stall = measure_dense_stall(true, Cluster::count_unordered_requests);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
+}
+
+/// Bug 1131. The limit of both tests above, for confirmations instead of positions.
+#[test]
+#[should_panic(expected = "no message of one daemon was confirmed")]
+fn senders_to_a_dense_group_get_regular_confirmations() {
+    for has_plain_senders in [false, true] {
+        let stall = measure_dense_stall(has_plain_senders, Cluster::get_unconfirmed_count);
+        assert!(stall < 40 * MILLISECOND, "no message of one daemon was confirmed for {stall:?}");
+    }
 }
 
 /// The ring's window limits the rate. Nine leaves keep 3 MiB unordered, and each other daemon sends 400 KB/s.

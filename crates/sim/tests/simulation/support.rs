@@ -7,13 +7,16 @@ use ordercast_checker::{End, Sample};
 use ordercast_core::Time;
 use ordercast_core::status::{Event, ReformationReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Report, ReportedEvent, Simulation,
-    TraceLevel, WorkloadParameters, parse_host_name,
+    Cluster, ConnectionIndex, Fault, Filter, HostIndex, HostSet, Impairment, LinkRule, Parameters, Report,
+    ReportedEvent, Simulation, TraceLevel, WorkloadParameters, parse_host_name,
 };
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const BLOCKED: Impairment = Impairment::Loss(1.0);
+
+/// Counts the requests that occupy a sender's window.
+pub type RequestCounter = fn(&Cluster, ConnectionIndex) -> usize;
 
 /// Returns the default configuration.
 pub fn build_parameters(host_count: usize) -> Parameters {

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use ordercast_sim::{Cluster, ConnectionIndex, Filter, LinkRule};
+use ordercast_sim::{Cluster, Filter, LinkRule};
 
 use super::setup::{ReplicaCluster, assert_stable_roles, build_delay};
-use crate::support::{BLOCKED, MILLISECOND};
+use crate::support::{BLOCKED, MILLISECOND, RequestCounter};
 
 const BASE_WINDOW_BYTES: u64 = 256 << 10;
-
-/// Counts the requests that occupy the sender's window of 500.
-type RequestCounter = fn(&Cluster, ConnectionIndex) -> usize;
 
 /// Keeps the sender's buffer full for `duration`, and returns the most bytes that one backup has retained. The messages
 /// have no recipient, so it retains each only until it is ordered.
