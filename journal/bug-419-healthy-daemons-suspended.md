@@ -17,3 +17,6 @@ The tests are expected failures of the simulator suite, in `open_bugs.rs` unless
 | A burst that fills every member's link replaces a healthy member, with 3 of 29 seeds. | Its queue stays longer than the others'. | `bursts::burst_replaces_no_member_with_any_seed` |
 
 **Parts without a test.** On slow or loaded links, the waits after a failure exceed the documented ones (`failover.md`), and the audit's `degraded.toml` has failed on a loaded machine (`core-structure.md`). Neither was rerun.
+
+**A stream without a sample.** At a round trip of 120 ms, requests prevented every round-trip sample of a new stream for over 0.8 s, so its healthy leaf was suspended after 0.1 s of silence. The pings' round trip now applies until the first sample, instead of the first answer.
+`network_failures::ring_with_long_round_trips_reforms_after_a_crash` showed that once messages had 4 more bytes.

@@ -48,8 +48,8 @@ impl RingConditions {
         let is_path_new =
             channel.heard_at.is_none() || context.now - opened_at < context.get_duration(Timeouts::NEW_PATH_AGE);
         let min_limit = context.get_duration(Timeouts::NEW_PATH_SILENCE_LIMIT) * u32::from(is_path_new && !is_suspect);
-        // A channel has no round trip of its own before its first answer.
-        let min_limit = min_limit.max(2 * self.ping_round_trip * u32::from(channel.heard_at.is_none()));
+        // A channel has no round trip of its own before its first sample, which requests can prevent for long.
+        let min_limit = min_limit.max(2 * self.ping_round_trip * u32::from(!channel.sender.round_trip.has_sample()));
         limit.max(min_limit) + 2 * channel.sender.round_trip.get_min()
     }
 
