@@ -116,6 +116,12 @@ impl Fetcher {
         Some(awaited.is_duty)
     }
 
+    /// Ends the fetches that only a stream needed, and that wait for their turn. A stream repeats its requests.
+    pub fn cancel_stream_fetches(&mut self) {
+        let is_cancelled = |awaited: &Awaited| !awaited.is_duty && awaited.request.is_none();
+        self.ready.retain(|id| !(self.awaited.get(id).is_some_and(is_cancelled) && self.awaited.remove(id).is_some()));
+    }
+
     /// A copy can have moved from a daemon that has just been removed to one that a search has already asked.
     pub fn handle_replica_change(&mut self) {
         let searches = self.awaited.values_mut().filter_map(|awaited| awaited.search.as_mut());

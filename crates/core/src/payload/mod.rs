@@ -264,6 +264,11 @@ impl PayloadExchange {
         }
     }
 
+    /// See [`Fetcher::cancel_stream_fetches`].
+    pub fn cancel_stream_fetches(&mut self) {
+        self.fetcher.cancel_stream_fetches();
+    }
+
     /// Moves the records of `streams` through the intake, as far as the cluster's `load` allows.
     pub fn poll_intake(&mut self, context: &mut Context, sequencer: &Sequencer, streams: &mut Streams, load: Load) {
         if let Some(slot) = self.slot {

@@ -226,7 +226,10 @@ impl Upstream {
                 stream.channel.lease_round = self.stream_round;
                 self.streams.insert_stream(stream);
             }
-            Change::Attached(slot) => _ = self.streams.remove_stream(slot),
+            // The fetches for a daemon that has moved would compete with those of its new upstream.
+            Change::Attached(slot) if self.streams.remove_stream(slot) && !self.streams.has_backlog() => {
+                self.exchange.cancel_stream_fetches();
+            }
             Change::Removed { slot, incarnation, address } if self.streams.remove_stream(slot) => {
                 context.send_control(address, &Control::Removed { incarnation });
             }

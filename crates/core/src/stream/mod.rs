@@ -251,6 +251,11 @@ impl Streams {
         (self.compute_max_queued_bytes() / u64::from(self.get_timer_factor())).saturating_sub(queued_bytes)
     }
 
+    /// Whether some stream takes its items from the store, and so can need a fetch.
+    pub fn has_backlog(&self) -> bool {
+        self.streams.iter().any(|stream| stream.backlog.is_some())
+    }
+
     pub fn get_record_bytes(&self) -> usize {
         self.streams.iter().map(|stream| stream.channel.receiver.get_readable().len()).sum()
     }
