@@ -21,7 +21,9 @@ fn fail_holders(cluster: &mut ReplicaCluster, build_fault: impl FnOnce(Vec<HostI
     let origin = cluster.connect_client(cluster.holders[0], "origin");
     let payload_loss = cluster.block_payloads(&Vec::from_iter((0..24).filter(|host| !cluster.holders.contains(host))));
     assert!(cluster.simulation.cluster.send_message(origin.connection, Service::Agreed, &[GROUP], 1000));
-    cluster.wait_until_ordered(origin);
+    // Its confirmation can wait for the suspension of the recipients.
+    let has_position = |cluster: &ordercast_sim::Cluster| cluster.count_unordered_requests(origin.connection) == 0;
+    cluster.simulation.wait_until("the message has a position", 8 * SECOND, has_position);
     // The pushes have been sent, and no holder can repeat them.
     cluster.run_for(20 * MILLISECOND);
     let fault = cluster.inject_fault(build_fault(cluster.holders.clone()));
