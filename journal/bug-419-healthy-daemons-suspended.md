@@ -20,3 +20,7 @@ The tests are expected failures of the simulator suite, in `open_bugs.rs` unless
 
 **A stream without a sample.** At a round trip of 120 ms, requests prevented every round-trip sample of a new stream for over 0.8 s, so its healthy leaf was suspended after 0.1 s of silence. The pings' round trip now applies until the first sample, instead of the first answer.
 `network_failures::ring_with_long_round_trips_reforms_after_a_crash` showed that once messages had 4 more bytes.
+
+**A lossy replica that stayed for over 1 s.** `follower_faults::lossy_replica_loses_its_role` failed after the same change of size. By reading, the best of three peers sometimes has at most one loss outside its worst 20 pings, although 15% are lost.
+A loss of 4% now counts if every peer has it over all 70 pings, and the median peer has 8% without its worst. The test's four cases take 0.6 to 0.8 s. The rule is still statistical, so another timing can exceed 1 s.
+It can blame a replica that has had an outage while two of its peers are lossy.

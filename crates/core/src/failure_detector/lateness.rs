@@ -21,6 +21,10 @@ const PEER_COUNT: usize = 3;
 const WINDOW_ROUND_COUNT: usize = 70;
 /// The worst run of this many rounds does not count, so that a single stall or outage makes no replica late.
 const IGNORED_ROUND_COUNT: usize = 20;
+/// By chance, most of the best peer's losses can be in its worst rounds. So this loss counts if every peer has it in all
+/// rounds, and the median peer has [`MIN_MEDIAN_LOSS_PERMILLE`] without its worst.
+const MIN_COMMON_LOSS_PERMILLE: u16 = 40;
+const MIN_MEDIAN_LOSS_PERMILLE: u16 = 80;
 /// Of fewer recent rounds, a single lost ping would be a large fraction.
 const MIN_RECENT_ROUND_COUNT: usize = 5;
 /// Each ordered item allows one round, up to this many in advance, so that little traffic causes few pings.
@@ -81,6 +85,16 @@ fn compute_mean(values: &[u32], ignored_count: usize) -> u32 {
     let sum_run = |end: usize| values[end.saturating_sub(ignored_count)..end].iter().sum::<u32>();
     let max_run_sum = (0..=values.len()).map(sum_run).max().unwrap_or(0);
     (values.iter().sum::<u32>() - max_run_sum) / (WINDOW_ROUND_COUNT - ignored_count) as u32
+}
+
+/// Both lists have the best peer first. `sustained` omits each peer's worst rounds, and `typical` does not.
+fn select_sustained_lateness(sustained: &[Lateness], typical: &[Lateness]) -> Lateness {
+    let best = sustained.first().copied().unwrap_or_default();
+    let median = sustained.get(sustained.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let is_loss_common = median.loss_permille >= MIN_MEDIAN_LOSS_PERMILLE
+        && typical.iter().all(|lateness| lateness.loss_permille >= MIN_COMMON_LOSS_PERMILLE);
+    let min_loss_permille = MIN_COMMON_LOSS_PERMILLE * u16::from(is_loss_common);
+    Lateness { loss_permille: best.loss_permille.max(min_loss_permille), ..best }
 }
 
 impl PeerSamples {
@@ -251,7 +265,7 @@ impl LatenessMeter {
         let (sustained, typical) = (rank_peers(IGNORED_ROUND_COUNT), rank_peers(0));
         Some(LatenessReport {
             send_rate: self.send_rate,
-            sustained: sustained.first().copied().unwrap_or_default(),
+            sustained: select_sustained_lateness(&sustained, &typical),
             typical: typical.get(typical.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
         })
     }
