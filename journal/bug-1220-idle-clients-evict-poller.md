@@ -10,4 +10,4 @@
 
 **Limit.** Each further poller gets less, and no buffer exceeds 512 KiB once the kernel has five eighths.
 
-**Test.** `buffer_exceeds_its_usual_size_only_if_a_client_without_backlog_frames_empties_it` has a case that fails without the fix. The script held once with idle sockets, and once with paused shared-memory readers.
+**Test.** `buffer_exceeds_its_usual_size_only_if_a_client_without_backlog_frames_empties_it` has a case that fails without the fix. The script held in 3 of 3 runs with idle sockets, and once with paused shared-memory readers.

@@ -28,3 +28,19 @@ The references of evicted readers are freed 1 MiB per iteration, because the rea
 | 3 daemons with 1,500 clients each and a `receive_budget_bytes` of 32 MiB, 80 s, two runs | 276 and 688 ms; 49 and 151 ms | 13 and 37 ms |
 
 The one generator process also held the slow readers, and grew to 2.9 GB. In the last run, a separate client waited at most 21 ms. Neither the 400 daemons of `workloads/torvane.toml` nor a kernel memory limit was used.
+
+## Later runs
+
+On b908006, each of the 20 scripts of bugs 201 to 212 held in 3 of 3 runs, on 3 cores.
+
+The runs below had the groups of `workloads/torvane.toml`, scaled to their clients, with sockets, and 5% of the sends at 33 to 40 KB. Half of the slow readers took a tenth of their rate, and half nothing.
+All ran on 3 cores of a busy host, without LTO, for 50 to 60 s. None had a violation, a refusal, a suspension or the disconnect of a healthy client.
+
+| Daemons × clients | Sends/s | Limit and budget | Evicted | Agreed p99 and maximum, ms | Without slow readers | Peak RSS |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 × 150 | 600 | 256 KiB, default | 55 | 36, 145 | 37, 175 | 30 MiB |
+| 40 × 150, which filled the cores | 1,500 | 256 KiB, default | 122 | 180, 421 | 73, 244 | 31 MiB |
+| 3 × 1,500, ten times the usual | 3,000 | 1 MiB, 32 MiB | 173 | 68, 299 | 75, 339 | 63 MiB |
+
+The second row had the code of b78fa45, and the others that of 3e55845. Each cell is one run, and the last two rows do not show a wait of at most 250 ms. A separate client there waited at most 138 and 163 ms.
+Each daemon had an `RLIMIT_DATA` of 256 MiB, which covers neither queue pages nor socket buffers. No run had a memory cgroup or 400 daemons.

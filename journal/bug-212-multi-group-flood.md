@@ -16,6 +16,7 @@
 **Cost.** The upstream looks up the groups of each message that has several. A connection has at most 1,366 unordered small messages to three groups, and 64 to 64 groups.
 
 **Left open.** A flood of safe 1 MiB messages still raises the others' p99 about tenfold, so `safe_flood_of_1_mib_messages_at_most_doubles_the_p99` is expected to fail. See [floods](floods.md).
+In that test, 3 messages in one second raise the p99 from 9.4 to 42 ms, so slower pacing is no fix. Each occupies every stream as one item, and a fix must split that item, which was not tried.
 
 **Test.** `flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its_sender`.
 
