@@ -13,13 +13,14 @@ Its own generation has had a majority of them, so a majority that is elsewhere n
 | Other daemons | It leaves |
 | --- | --- |
 | All have answered | At once, since none can supply or need an item |
-| Some are silent, or in its generation | After `removal_timeout` including its pauses, which is when the others leave. It first runs for 2 s, so that daemons that have paused together exchange their last items |
+| Some are silent, or in its generation | One `removal_timeout` after the majority has left, and 2 s after its resumption or its last exchange of items. The first version left too early: see [1210](bug-1210-replaced-daemon-abandons-catch-up.md) |
 
 Leaving early cannot let two generations order: for the lease and the continuity proof it equals a reboot.
 
 **Rejected.** Leaving at the proof in every case would cut short the [exchange of committed items](bug-109-survivors-differ.md) with a survivor that returns within `removal_timeout`.
 
 **What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s. Closing the first would need a round trip to a majority for each hello.
+A daemon that is still away when the new generation loses its quorum [cannot restore that](bug-1211-replaced-daemon-misses-quorum.md).
 
 **Cost.** Only while two generations exist: up to 128 queries in 100 ms from each daemon without a working ring.
 

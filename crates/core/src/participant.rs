@@ -236,6 +236,9 @@ impl Participant {
 
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
         let is_contact_silent = self.is_contact_silent(context);
+        if matches!(message, Control::ItemRequest(_) | Control::ItemChunk(_)) {
+            self.replacement_survey.exchanged_at = context.now;
+        }
         // The members of a working ring without a quorum send no `Reattach`.
         if matches!(message, Control::ActiveGeneration(generation) if generation != self.generation)
             && !self.has_quorum()
@@ -305,11 +308,18 @@ impl Participant {
                 | Control::Reattach { generation, incarnation, is_forwarded: false, .. },
                 _,
             ) if generation != self.generation && self.delivery.has_quorum() && !self.is_rolled_back => context
-                .send_control(source, &Control::OtherGeneration { incarnation, name: self.identity.name.clone() }),
-            (Control::OtherGeneration { incarnation, name }, _)
+                .send_control(
+                    source,
+                    &Control::OtherGeneration {
+                        incarnation,
+                        name: self.identity.name.clone(),
+                        age: context.now - self.started_at,
+                    },
+                ),
+            (Control::OtherGeneration { incarnation, name, age }, _)
                 if incarnation == self.identity.incarnation && self.delivery.has_seen_quorum =>
             {
-                self.replacement_survey.record_reply(context, name)
+                self.replacement_survey.record_reply(context, name, age)
             }
             (Control::RoundQuery(query), _)
                 if query.incarnation == self.identity.incarnation && !self.is_rolled_back && !self.is_removed =>
@@ -387,7 +397,7 @@ impl Participant {
     /// Returns whether the generation was replaced, and no other daemon of it can supply or need an item any longer.
     pub fn poll_replacement(&mut self, context: &mut Context, available_at: Time) -> bool {
         let (query, survey, config) = (self.build_generation_query(), &mut self.replacement_survey, context.config);
-        survey.record_contact(context, available_at);
+        survey.record_contact(available_at);
         survey.send_queries(context, &query);
         if !survey.is_replaced(config.hosts.len()) || self.delivery.position != self.delivery.get_consumed_position() {
             return false;

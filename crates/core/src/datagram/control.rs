@@ -204,6 +204,8 @@ pub(crate) enum Control {
     OtherGeneration {
         incarnation: u64,
         name: String,
+        /// The time since the host asked for its admission there.
+        age: std::time::Duration,
     },
 }
 

@@ -21,29 +21,30 @@ pub(crate) struct ReplacementSurvey {
     query_at: Time,
     /// See [`Lifecycle::available_at`](crate::lifecycle::Lifecycle::available_at).
     available_at: Time,
-    /// An earlier `available_at`, and [`Context::paused`] at that time.
-    checkpoint: (Time, Duration),
-    /// [`Context::paused`] at the checkpoint before that. Datagrams that were queued during a pause advance
-    /// `available_at` only briefly, so they do not advance this value past the pause.
-    paused_before_contact: Duration,
+    /// When the daemons that have not paused leave the generation, at the latest.
+    expires_at: Time,
+    /// When another daemon last requested or supplied an item.
+    pub exchanged_at: Time,
 }
 
 impl ReplacementSurvey {
     #[inline]
-    pub fn record_contact(&mut self, context: &Context, available_at: Time) {
-        if std::mem::replace(&mut self.available_at, available_at) == available_at {
-            return;
-        }
-        self.departed_names.clear();
-        if available_at - self.checkpoint.0 >= context.get_duration(Timeouts::UNAVAILABILITY_SILENCE) {
-            (_, self.paused_before_contact) = std::mem::replace(&mut self.checkpoint, (available_at, context.paused));
+    pub fn record_contact(&mut self, available_at: Time) {
+        if std::mem::replace(&mut self.available_at, available_at) != available_at {
+            self.departed_names.clear();
         }
     }
 
-    pub fn record_reply(&mut self, context: &Context, name: String) {
-        if context.config.hosts.iter().any(|host| host.name == name) {
-            self.departed_names.insert(name);
+    /// The host `name` has been in another generation for `age`. This one has had no quorum since a majority left it.
+    pub fn record_reply(&mut self, context: &Context, name: String, age: Duration) {
+        if context.config.hosts.iter().all(|host| host.name != name) {
+            return;
         }
+        if !self.is_replaced(context.config.hosts.len()) {
+            let timeout = context.get_absence_limit() + context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
+            self.expires_at = self.expires_at.max(context.now + timeout.saturating_sub(age));
+        }
+        self.departed_names.insert(name);
     }
 
     /// Sends `query` to the hosts that have not replied, once one has.
@@ -67,10 +68,9 @@ impl ReplacementSurvey {
         2 * self.departed_names.len() > host_count
     }
 
-    /// Returns when the daemons that have not paused leave the generation. Those that have paused too first get the time
-    /// to exchange their last items.
+    /// Returns when to leave although other daemons may remain. Those that have paused too first exchange their last items.
     pub fn compute_deadline(&self, context: &Context) -> Time {
-        let timeout = context.get_absence_limit().saturating_sub(context.paused - self.paused_before_contact);
-        self.available_at + timeout.max(2 * context.get_duration(Timeouts::ITEM_RECOVERY_DELAY))
+        let contact_at = self.available_at.max(self.exchanged_at);
+        self.expires_at.max(contact_at + 2 * context.get_duration(Timeouts::ITEM_RECOVERY_DELAY))
     }
 }

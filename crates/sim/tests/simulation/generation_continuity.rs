@@ -8,7 +8,7 @@ use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Parameters, Simu
 use ordercast_wire::request::Service;
 
 use crate::quorum_lease::send_periodically;
-use crate::support::{LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
 
 /// Returns a cluster of 11 hosts, 5 hosts that are a majority of its ring, and the other hosts.
 fn form_two_sides() -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
@@ -481,4 +481,61 @@ fn replies_from_a_replaced_generation_end_no_later_one() {
     simulation.run_for(3 * SECOND);
     assert!(simulation.cluster.is_open(client) && simulation.cluster.can_bind_connections(host));
     simulation.finish_run();
+}
+
+/// Host 0 pauses, and misses ten messages. 6 s later three hosts restart, and only host 1 can still supply them.
+/// `resumption_delays` has the time from then until each of the two runs again.
+fn assert_catch_up_precedes_notice(payload_bytes: usize, resumption_delays: [(HostIndex, Duration); 2]) {
+    let mut parameters = build_parameters(5);
+    parameters.network.delay = MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let [recipient, sender] = [0, 1].map(|host| simulation.cluster.connect_client(host, "client").unwrap());
+    simulation.cluster.join_group(recipient, "g0");
+    simulation.run_for(2 * SECOND);
+    let start = simulation.cluster.get_time();
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+    let recipient_pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    for _ in 0..10 {
+        assert!(simulation.cluster.send_message(sender, Service::Safe, &["g0"], payload_bytes));
+        simulation.run_for(600 * MILLISECOND);
+    }
+    let pauses = [recipient_pause, simulation.cluster.inject_fault(Fault::Pause(vec![1]))];
+    simulation.cluster.restart_daemons(&[2, 3, 4]);
+    simulation.cluster.heal_fault(partition);
+    let restarted_at = simulation.cluster.get_time();
+    for (host, delay) in resumption_delays {
+        simulation.run_for(restarted_at + delay - simulation.cluster.get_time());
+        simulation.cluster.heal_fault(pauses[host]);
+    }
+    simulation.run_for(11 * SECOND);
+    let deliveries = Outcome { report: simulation.finish_run(), start }.list_deliveries();
+    let count = deliveries.iter().filter(|(sample, hosts)| *hosts == [1, 0] && sample.send_ns < restarted_at.0).count();
+    assert_eq!(count, 10, "the notice has preceded a message");
+}
+
+/// Bug 1210.
+#[test]
+fn daemon_of_a_replaced_generation_waits_for_a_paused_supplier() {
+    assert_catch_up_precedes_notice(200, [(0, 2500 * MILLISECOND), (1, 6 * SECOND)]);
+}
+
+#[test]
+fn daemon_of_a_replaced_generation_completes_a_transfer_of_large_items() {
+    assert_catch_up_precedes_notice(1_000_000, [(1, 9 * SECOND), (0, 9 * SECOND)]);
+}
+
+/// Bug 1211. As after a reboot, no majority can witness the admission of the resumed daemon.
+#[test]
+#[should_panic(expected = "the quorum was not restored")]
+fn daemon_of_a_replaced_generation_restores_the_quorum_of_the_next() {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.restart_daemons(&[1, 2]);
+    simulation.run_for(3 * SECOND);
+    let client = connect_earliest_client(&mut simulation, 1);
+    simulation.cluster.inject_fault(Fault::Stop(vec![2]));
+    simulation.wait_until("the daemon has exited", 5 * SECOND, |cluster| cluster.get_node(2).is_none());
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(12 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the quorum was not restored");
 }
