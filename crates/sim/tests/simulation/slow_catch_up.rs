@@ -9,7 +9,7 @@ use ordercast_sim::{
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_ring_parameters, disable_followers};
 
 const HOST_COUNT: usize = 5;
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(40);
@@ -174,4 +174,21 @@ fn leaf_that_crashes_without_a_quorum_does_not_count_as_catching_up() {
     simulation.run_for(4 * SECOND);
     simulation.cluster.heal_fault(pause);
     simulation.wait_until("the client has a notice", 3 * SECOND, |cluster| !cluster.is_open(client));
+}
+
+/// Bug 1151. The paused leaf's delay raises the silence with which the crashed one counts as answering.
+#[test]
+#[should_panic(expected = "timed out waiting until the client has a notice")]
+fn leaf_that_crashes_during_a_loss_of_the_quorum_is_not_resumed() {
+    let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(9, 3)));
+    simulation.run_for(SECOND);
+    let leaves = simulation.cluster.list_hosts_with_role(Role::Leaf);
+    let client = simulation.cluster.connect_client(simulation.cluster.list_ring_members()[0], "client").unwrap();
+    simulation.cluster.inject_fault(Fault::Pause(leaves[2..].to_vec()));
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[1]]));
+    simulation.run_for(3 * SECOND);
+    simulation.cluster.inject_fault(Fault::PowerLoss(vec![leaves[0]]));
+    simulation.run_for(SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.wait_until("the client has a notice", 7 * SECOND, |cluster| !cluster.is_open(client));
 }
