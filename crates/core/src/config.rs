@@ -74,9 +74,6 @@ pub struct Tuning {
     /// The last [`Node::get_presence`](crate::Node::get_presence) of the process that directly precedes this one. Without
     /// it, the daemon counts for quorum only once a majority of the hosts has consumed its admission.
     pub inherited_presence: Option<Presence>,
-    /// The hosts' addresses at which no socket was bound when this process started. [`Presence::founding_delay`] does not
-    /// apply to those hosts, because their daemons of the previous generation have exited.
-    pub closed_addresses: Vec<SocketAddr>,
     /// [`SUPPORTED_VERSIONS`], except in tests of an upgrade.
     pub supported_versions: VersionRange,
 }
@@ -97,7 +94,6 @@ impl Default for Tuning {
             previous_suspicion_timeout: Duration::ZERO,
             inherited_lease_end: Time(0),
             inherited_presence: None,
-            closed_addresses: Vec::new(),
             supported_versions: SUPPORTED_VERSIONS,
         }
     }

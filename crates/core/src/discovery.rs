@@ -107,12 +107,6 @@ fn list_addresses(context: &Context, indexes: impl Iterator<Item = Slot>) -> Vec
     indexes.filter_map(|index| context.config.hosts[usize::from(index)].address).collect()
 }
 
-/// Whether the daemon of each host in `indexes` is known to have exited, and is thus not paused.
-fn have_hosts_exited(context: &Context, mut indexes: impl Iterator<Item = Slot>) -> bool {
-    let is_closed = |address| context.config.tuning.closed_addresses.contains(&address);
-    indexes.all(|index| context.config.hosts[usize::from(index)].address.is_some_and(is_closed))
-}
-
 pub(crate) fn send_probe(
     context: &mut Context,
     applicant: &Applicant,
@@ -402,7 +396,7 @@ impl Discovery {
     }
 
     /// Sends the probes that are due. Returns whether this daemon is to found a generation. With `awaits_silent_hosts`, its
-    /// survey does not end while a silent host may be paused. See [`Presence::founding_delay`](crate::Presence::founding_delay).
+    /// survey does not end while a host is silent. See [`Presence::founding_delay`](crate::Presence::founding_delay).
     pub fn poll_founding(
         &mut self,
         context: &mut Context,
@@ -435,7 +429,7 @@ impl Discovery {
             (self.survey_round_count, self.path_check, *self.silent_hosts) = (0, None, DaemonSet::default());
         } else if self.check_paths(context, requester.is_some())
             && self.survey_hosts(context, hosts, applicant)
-            && (!awaits_silent_hosts || have_hosts_exited(context, self.list_silent_hosts(context).iterate_slots()))
+            && (!awaits_silent_hosts || self.list_silent_hosts(context).is_empty())
         {
             return true;
         }
@@ -461,7 +455,7 @@ impl Discovery {
             let options = ProbeOptions {
                 previous_hosts_digest: applicant.previous_hosts_digest,
                 has_veto: !self.vetoes.is_empty(),
-                has_surveyed: self.poll_voter_survey(context, applicant, candidate, awaits_silent_hosts),
+                has_surveyed: self.poll_voter_survey(context, applicant, candidate) && !awaits_silent_hosts,
                 ..ProbeOptions::default()
             };
             let destinations = config.hosts[candidate].address.as_slice();

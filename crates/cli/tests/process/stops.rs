@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
-use ordercast_daemon::admin::State;
 
 use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command};
 
@@ -97,15 +96,4 @@ fn stop_extends_the_timeout_of_systemd() {
     sender.send(Service::Agreed, &["g"], b"text").unwrap();
     daemon.send_signal(Signal::SIGTERM);
     assert_eq!([receive_notification(), receive_notification()], ["STOPPING=1", "EXTEND_TIMEOUT_USEC=30000000"]);
-}
-
-/// Bug 1082. `removal_timeout_ms` outlasts the test, so the founding must not wait for the third host.
-#[test]
-fn restarted_majority_does_not_wait_for_a_host_with_a_closed_port() {
-    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=600000"]);
-    [0, 1].into_iter().for_each(|index| cluster.stop_daemon(index));
-    cluster.send_signal(2, Signal::SIGKILL).unwrap();
-    cluster.wait_for_exit(2, TIMEOUT).unwrap();
-    [0, 1].into_iter().for_each(|index| cluster.restart_daemon(index).unwrap());
-    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, have_hosts_exited, list_addresses, send_probe};
+use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, list_addresses, send_probe};
 use crate::admission::Applicant;
 use crate::context::Context;
 use crate::daemon_set::DaemonSet;
@@ -43,7 +43,6 @@ impl Discovery {
         context: &mut Context,
         applicant: &Applicant,
         founder_index: usize,
-        awaits_silent_hosts: bool,
     ) -> bool {
         if self.voter_survey.founder_index.replace(founder_index) != Some(founder_index) {
             self.voter_survey.silent_hosts = DaemonSet::default();
@@ -52,11 +51,10 @@ impl Discovery {
             return false;
         }
         let silent_hosts = self.list_silent_hosts(context);
-        let iterate_indexes = || silent_hosts.iterate_intersection(&self.voter_survey.silent_hosts);
-        let addresses = list_addresses(context, iterate_indexes());
+        let addresses = list_addresses(context, silent_hosts.iterate_intersection(&self.voter_survey.silent_hosts));
         let duration = SURVEY_ROUND_COUNT * context.get_duration(Timeouts::DISCOVERY_INTERVAL);
         if addresses.is_empty() || self.voter_survey.probed_duration >= duration {
-            return !awaits_silent_hosts || have_hosts_exited(context, iterate_indexes());
+            return true;
         }
         self.voter_survey.probed_duration += get_probe_interval(context);
         send_probe(context, applicant, &addresses, false);

@@ -43,7 +43,7 @@ use crate::clients::Clients;
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::Config;
 use crate::monitoring::History;
-use crate::network::{Network, Readable, find_closed_ports};
+use crate::network::{Network, Readable};
 use crate::reload_signal::ReloadSignal;
 use crate::resolver::Resolver;
 use crate::survey::{CHUNK_MARKER, Surveys};
@@ -132,12 +132,6 @@ impl EventLoop {
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
         let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name)?;
         node_config.tuning.inherited_presence = presence;
-        // This precedes the node's probes, which would exhaust the hosts' ICMP rate limit.
-        if presence.is_some_and(|presence| !presence.founding_delay.is_zero()) {
-            let addresses = Vec::from_iter(node_config.hosts.iter().filter_map(|host| host.address));
-            node_config.tuning.closed_addresses =
-                find_closed_ports(node_config.address.ip(), &addresses, node_config.settings.suspicion_timeout / 2);
-        }
         let token_file = TokenFile::open(&config.socket_path);
         let mut node = Node::new(node_config.clone(), draw_unique_value(), now);
         node.inherit_tokens(&token_file.tokens);

@@ -1,6 +1,5 @@
 //! The UDP transport between daemons. See `journal/udp-transport.md`.
 
-mod closed_ports;
 mod fan_out;
 mod outbound;
 mod receiver;
@@ -22,7 +21,6 @@ use anyhow::{Context, bail, ensure};
 use ordercast_core::{Node, Time};
 use socket2::Socket;
 
-pub use self::closed_ports::find_closed_ports;
 pub use self::outbound::Outbound;
 use self::receiver::Receiver;
 use self::rejections::Rejections;

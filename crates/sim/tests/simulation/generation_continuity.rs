@@ -386,7 +386,7 @@ fn founding_waits_for_a_silent_host_only_while_that_can_keep_the_previous_genera
     assert!(measure_founding_after_stop(&[0, 1, 2], SECOND) < SECOND);
 }
 
-/// Bug 1082, for a host that sends no ICMP reply.
+/// Bug 1082.
 #[test]
 #[should_panic(expected = "the founding has waited")]
 fn restarted_majority_does_not_wait_for_a_host_that_has_ended_too() {

@@ -562,20 +562,3 @@ fn stop_of_a_majority_without_followers_waits_for_a_catch_up() {
     members.wait_for_exits(&hosts, 60 * SECOND);
     assert_eq!(members.finish_run(&[leaf]).1, 400, "the stop was not lossless");
 }
-
-/// Bug 1082.
-#[test]
-fn restarted_majority_waits_only_for_silent_hosts_whose_port_is_not_closed() {
-    for closed_hosts in [3..4, 3..5] {
-        let mut members = Members::connect_clients(build_parameters(5));
-        let stop = members.simulation.cluster.inject_fault(Fault::Stop(vec![0, 1, 2]));
-        members.wait_for_exits(&[0, 1, 2], 5 * SECOND);
-        let cluster = &mut members.simulation.cluster;
-        cluster.inject_fault(Fault::Crash(vec![3, 4]));
-        let addresses = Vec::from_iter(closed_hosts.map(|host| cluster.get_config_mut(host).address));
-        (0..3).for_each(|host| cluster.get_config_mut(host).tuning.closed_addresses = addresses.clone());
-        cluster.heal_fault(stop);
-        members.simulation.run_for(3 * SECOND);
-        assert_eq!(members.simulation.cluster.can_bind_connections(0), addresses.len() == 2);
-    }
-}
