@@ -16,12 +16,12 @@ The script `fuzz_majority_restarts` showed a related case: the only running daem
 | Each daemon does so only once between two reports | Repeated suspensions would block the stop |
 | A majority's 2.2 s for further signals count from the completion | A daemon that has returned must report its stop, or resume and take over the ring |
 
-The awaited position is fixed, so a daemon that advances reaches it, and one that does not is removed.
+The awaited position is fixed, so a daemon that advances reaches it, and one that does not is removed. That bound failed for a daemon that joins again, which is [1201](bug-1201-rejoining-daemon-blocks-stop.md).
 
 **Failed attempt.** The sequencer kept the stage `Draining` while a daemon without a report was suspended as silent. A daemon that returned and never resumed would have blocked the stop without a limit.
 
 **Cost.** A stop that ends the quorum within `removal_timeout` of a crash lasts until that daemon's removal. No fix can avoid that, because a crash and a partition are indistinguishable until then.
-A majority that stops with a backlog, beside running daemons, exits up to 2.2 s later. The snapshot of protocol version 7 changed.
+The snapshot of protocol version 7 changed.
 
 **Tests,** in `graceful_stop.rs`. These fail without the fix:
 

@@ -90,6 +90,8 @@ pub(crate) struct StopState {
     pub is_minority: bool,
     /// Whether they are no quorum, but include an active one that can keep the ring until the others return.
     pub has_waiting_ring: bool,
+    /// The suspensions of running daemons for which this stop has waited.
+    pub suspension_count: u64,
 }
 
 impl StopState {

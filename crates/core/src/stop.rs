@@ -31,8 +31,10 @@ pub(crate) struct Stop {
     report_at: Time,
     /// The last result of [`Participant::get_progress_count`], and since when it has been that.
     progress: Option<(u64, Time)>,
-    /// The lowest `StopState::running_count`, and when it was reached or a majority's stop was last incomplete.
+    /// The lowest `StopState::running_count`, and when it was reached or a majority's wait for a suspended daemon ended.
     last_stop: Option<(usize, Time)>,
+    /// `StopState::suspension_count` at the end of that wait.
+    suspension_count: u64,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
     /// The `StopState::running_count` in the last request for the removal, and when to repeat that request.
@@ -61,6 +63,7 @@ impl Stop {
             report_at: Time(0),
             progress: None,
             last_stop: None,
+            suspension_count: 0,
             handover: None,
             removal_request: None,
             requested_at: None,
@@ -129,9 +132,8 @@ impl Stop {
     fn check_departure(&mut self, context: &mut Context, state: StopState) -> bool {
         self.last_stop.take_if(|(running_count, _)| *running_count > state.running_count);
         // A daemon that has just returned needs the same time to report its stop, or to resume and take over the ring.
-        if state.blocks_removals() && !state.is_minority {
-            self.last_stop = None;
-            return false;
+        if state.is_complete() && !state.is_minority && state.suspension_count != self.suspension_count {
+            (self.last_stop, self.suspension_count) = (None, state.suspension_count);
         }
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
         let delay = match (state.ends_quorum, state.is_minority) {

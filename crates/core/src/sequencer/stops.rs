@@ -3,6 +3,7 @@
 //!
 //! A stop that ends the quorum is complete only once every admitted daemon has acknowledged its last message. That includes
 //! a suspended daemon, which may be stopping too. The failure detector bounds the wait: it removes one that makes no progress.
+//! A daemon can join again after that, so one that is admitted during the stop is awaited only while it is active or stopping.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,10 @@ pub(crate) struct Stops {
     /// The running daemons whose suspension has restarted [`StopStage::Delivering`] since the last report. Each does so
     /// only once, so that repeated suspensions cannot block a stop.
     awaited_suspensions: DaemonSet,
+    /// See [`StopState::suspension_count`].
+    suspension_count: u64,
+    /// The position at which the quorum began to depend on the stopping daemons.
+    start_position: Option<u64>,
     /// The last state that was emitted, and the position of its item.
     state: Option<(StopState, u64)>,
 }
@@ -77,7 +82,12 @@ impl Sequencer {
         if report.is_drained {
             self.stops.drained.insert(slot);
         }
-        self.stops.awaited_suspensions = DaemonSet::default();
+        if !self.stops.ends_quorum() {
+            self.stops.start_position = None;
+        }
+        if self.was_admitted_before_stop(slot) {
+            self.stops.awaited_suspensions = DaemonSet::default();
+        }
         // The next item must follow this daemon's requests, even if it states nothing new.
         self.stops.state.take_if(|(state, _)| state.stage != StopStage::Draining);
     }
@@ -115,8 +125,14 @@ impl Sequencer {
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
         let has_waiting_ring = ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot));
-        let state =
-            StopState { stage, running_count: iterate_running().count(), ends_quorum, is_minority, has_waiting_ring };
+        let state = StopState {
+            stage,
+            running_count: iterate_running().count(),
+            suspension_count: self.stops.suspension_count,
+            ends_quorum,
+            is_minority,
+            has_waiting_ring,
+        };
         if ends_quorum {
             self.share_handover(&self.stops.stopping.clone(), is_minority);
         }
@@ -129,11 +145,18 @@ impl Sequencer {
         }
     }
 
+    fn was_admitted_before_stop(&self, slot: Slot) -> bool {
+        self.stops.start_position.is_none_or(|position| self.get_daemon(slot).admitted_position <= position)
+    }
+
     /// Restarts [`StopStage::Delivering`] at the suspension of a running daemon, whose report could not arrive.
     fn await_suspended_daemons(&mut self) {
-        let Stops { stopping, awaited_suspensions, state, .. } = &mut self.stops;
+        self.stops.start_position.get_or_insert(self.position);
         for slot in self.suspended_daemons.iterate_slots() {
-            if !stopping.contains(slot) && !awaited_suspensions.contains(slot) {
+            let is_awaited = !self.stops.is_stopping(slot) && self.was_admitted_before_stop(slot);
+            let Stops { awaited_suspensions, suspension_count, state, .. } = &mut self.stops;
+            if is_awaited && !awaited_suspensions.contains(slot) {
+                *suspension_count += 1;
                 awaited_suspensions.insert(slot);
                 state.take_if(|(state, _)| matches!(state.stage, StopStage::Delivering | StopStage::Complete));
             }
@@ -148,7 +171,11 @@ impl Sequencer {
         if awaited.any(|slot| !drained.contains(slot)) {
             return StopStage::Draining;
         }
-        let is_acked = |position| self.acked_positions.iter().all(|&acked_position| acked_position >= position);
+        let is_acked = |position| {
+            let is_awaited = |&slot: &Slot| stopping.contains(slot) || self.was_admitted_before_stop(slot);
+            let mut slots = self.suspended_daemons.iterate_slots().filter(is_awaited);
+            self.acked_floor >= position && slots.all(|slot| self.acked_positions[usize::from(slot)] >= position)
+        };
         match *state {
             _ if !ends_quorum => StopStage::Complete,
             Some((StopState { stage: StopStage::Complete, ends_quorum: true, .. }, _)) if has_granted_removal => {

@@ -562,3 +562,55 @@ fn stop_of_a_majority_without_followers_waits_for_a_catch_up() {
     members.wait_for_exits(&hosts, 60 * SECOND);
     assert_eq!(members.finish_run(&[leaf]).1, 400, "the stop was not lossless");
 }
+
+/// Bug 1201.
+#[test]
+fn daemon_that_keeps_rejoining_does_not_block_the_stop_of_a_majority() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let (ring, leaf) = (members.ring.clone(), members.leaves[0]);
+    members.stop_daemons(&ring);
+    for _ in 0..6 {
+        members.simulation.run_for(1500 * MILLISECOND);
+        members.simulation.cluster.restart_daemons(&[leaf]);
+    }
+    assert_eq!(members.simulation.cluster.list_running_hosts(), members.leaves);
+    members.assert_lossless_stop(&ring);
+}
+
+/// Bug 1204. The missing reports look like a gap between the signals, so the first daemon leaves.
+#[test]
+#[should_panic(expected = "the stop was not lossless")]
+fn first_daemon_of_a_cluster_stop_waits_for_cut_off_daemons_with_later_signals() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(11, 3)));
+    let hosts = [&members.leaves[..], &members.ring].concat();
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(hosts[1..5].to_vec()));
+    members.send_messages(hosts[1], 1, 100);
+    for &host in &hosts {
+        members.stop_daemons(&[host]);
+        members.simulation.run_for(90 * MILLISECOND);
+    }
+    members.simulation.cluster.heal_fault(partition);
+    members.wait_for_exits(&hosts, 5 * SECOND);
+    members.assert_lossless_stop(&hosts);
+}
+
+/// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.
+#[test]
+#[should_panic(expected = "the paused daemon's client was disconnected")]
+fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
+    let (leaves, hosts) = (members.leaves.clone(), [&members.ring[..], &members.leaves[1..]].concat());
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    let loss = members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    members.wait_for_exits(&leaves[1..], 5 * SECOND);
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![leaves[0]]));
+    members.simulation.cluster.heal_fault(loss);
+    members.simulation.run_for(6 * SECOND);
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&hosts, 5 * SECOND);
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    let is_open = members.simulation.cluster.is_open(members.clients[leaves[0]]);
+    assert!(is_open, "the paused daemon's client was disconnected");
+}
