@@ -22,6 +22,6 @@ Limiting the exemption to connections that existed during the stall was rejected
 | Shared memory, limit of 1 MiB, pause of 3.9 s | 2,246,371 | 2,015,680 | 11 broken links. One message of 1 MB took 3.2 s | Within the limit |
 | Socket, limit of 128 KiB, pause of 3.2 s | 1,883,383 | 1,201,758 | Its daemon's partition of 3 s, whose catch-up came 1.2 s before the pause's end | Within the limit, the socket's buffer and the library's |
 
-The check now exempts a message that took over 0.5 s to reach the daemon, for 6 s.
+The check has no such exemption, so that record still fails it.
 
 **Tests.** `reader_that_connects_after_a_catch_up_is_evicted_at_its_limit`, which was the expected failure, and `catch_up_after_a_long_stall_is_short_unless_the_origin_reports_a_delay`. The script held in 3 of 3 runs.
