@@ -77,3 +77,6 @@ The test's case, a crash of the diverged replica, could be closed by a sum at th
 **Only messages have an end-to-end checksum.** A view or a position that changes in a retained item or a buffer is delivered. `corrupt_messages::corrupt_view_is_not_delivered` is expected to fail.
 A CRC in every item would close that, but not a change in the recipient's own member lists or in a client's queue. Descriptors and control records have no checksum either, so only the digest detects their change, if it reaches a minority of the ring.
 A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.
+
+**Limits, by reading.** A record is not verified again after it has waited for the token. With followers, a change there stops every replica, with notices.
+A second reading (a model) found that a stopping daemon gave `daemon_stopped` after a mismatch. It now gives `daemon_removed`, which `corruption_during_a_stop_is_not_reported_as_a_complete_stop` tests.

@@ -27,7 +27,7 @@ A daemon that is still away when the new generation loses its quorum [cannot res
 **Tests.** In `generation_continuity`:
 
 - `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` was the expected failure.
-- `daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host` and `daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time` also fail without the fix.
+- `daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host` also fails without the fix. `daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time` was not run without it.
 - `daemon_that_is_restored_into_a_later_generation_ends_its_connections` requires the notice within 1 s. a006c47 had allowed 11 s.
 - `replies_from_a_replaced_generation_end_no_later_one` has answers from an outdated minority.
 - `client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation` is the expected failure of the remainder.

@@ -152,6 +152,7 @@ impl Lifecycle {
             return;
         }
         let reason = match self.get_participant() {
+            Some(participant) if participant.delivery.has_failed => NoticeReason::DaemonRemoved,
             _ if self.clients.count_unconfirmed_requests() == 0 => NoticeReason::DaemonStopped,
             Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,
             _ => NoticeReason::NoQuorum,

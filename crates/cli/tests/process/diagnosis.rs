@@ -236,6 +236,12 @@ fn hosts_names_the_daemon_that_has_missed_the_reload_of_an_address() {
         cluster.run_command(index, &["reload"], b"");
         wait_for_row(&cluster, 0, &["hosts"], "daemon-2", json!({"error": null, "notes": expected_notes}));
     }
+    cluster.edit_config(0, |config| {
+        config.previous_hosts = config.hosts.clone();
+        config.previous_hosts[0].address = config.hosts[0].address.replace("127.0.0.1", "localhost");
+    });
+    cluster.run_command(0, &["reload"], b"");
+    wait_for_row(&cluster, 0, &["hosts"], "daemon-2", json!({"error": null, "notes": []}));
 }
 
 #[test]

@@ -60,7 +60,7 @@ pub(crate) struct Delivery {
     /// See [`ClusterItem::PositionSum`].
     position_sum: u64,
     /// Whether an item has failed. A stopping daemon is polled further, and must not continue after that gap.
-    has_failed: bool,
+    pub has_failed: bool,
     pub groups: Groups,
     pub quorum: Option<QuorumState>,
     /// The list that the generation uses for quorum. It is this daemon's own until an item states another.

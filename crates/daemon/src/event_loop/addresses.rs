@@ -76,10 +76,9 @@ impl EventLoop {
 
     /// Lists the hosts with a DNS name that were removed and admitted again, and have not been looked up since.
     fn list_returned_hosts(&mut self) -> Vec<String> {
-        let (endpoints, removed_names) = (&self.config.endpoints, &mut self.history.removed_names);
-        removed_names.retain(|name| {
-            endpoints.binary_search_by(|(other, _)| other.cmp(name)).is_ok_and(|index| !endpoints[index].1.is_literal())
-        });
+        let (config, removed_names) = (&self.config, &mut self.history.removed_names);
+        removed_names
+            .retain(|name| config.get_endpoints(name).first().is_some_and(|(_, endpoint)| !endpoint.is_literal()));
         if removed_names.is_empty() {
             return Vec::new();
         }
@@ -92,7 +91,7 @@ impl EventLoop {
     fn check_loopback_address(&mut self, Lookup { request, candidates }: &Lookup) {
         let own_address = self.config.node.address;
         if own_address.ip().is_loopback()
-            && self.config.endpoints.contains(request)
+            && self.config.get_endpoints(&request.0).first() == Some(request)
             && self.config.node.hosts.iter().any(|host| host.name == request.0)
             && let Ok(candidates) = candidates
             && let Ok(address) = select_address(candidates, candidates.iter().any(SocketAddr::is_ipv4))

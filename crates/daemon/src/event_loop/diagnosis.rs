@@ -108,7 +108,8 @@ impl EventLoop {
 
     fn compute_addresses_digest(&self) -> String {
         let names: HashSet<_> = self.config.node.hosts.iter().map(|host| &host.name).collect();
-        let endpoints = Vec::from_iter(self.config.endpoints.iter().filter(|(name, _)| names.contains(name)));
+        let mut endpoints = Vec::from_iter(self.config.endpoints.iter().filter(|(name, _)| names.contains(name)));
+        endpoints.dedup_by_key(|(name, _)| name);
         let bytes = serde_json::to_vec(&endpoints).expect("an endpoint is representable as JSON");
         format!("{:08x}", SipHasher24::new().hash(&bytes) as u32)
     }

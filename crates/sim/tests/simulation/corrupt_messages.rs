@@ -1,8 +1,10 @@
 //! A request that changes in a log, a retained item or a buffer reaches no client. The history check compares each
 //! delivered payload, and requires every message for each client without a notice.
 
+use ordercast_checker::End;
 use ordercast_core::status::{Event, Role};
-use ordercast_sim::{DatagramCorruption, Fault, Filter, HostIndex, LinkRule, Simulation};
+use ordercast_sim::{DatagramCorruption, Fault, Filter, HostIndex, LinkRule, Simulation, get_host_name};
+use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, MILLISECOND, SECOND, build_ring_parameters};
@@ -133,4 +135,17 @@ fn corrupt_view_is_not_delivered() {
     let connection = setup.simulation.cluster.connect_client(setup.member, "newcomer").unwrap();
     setup.simulation.cluster.join_group(connection, GROUP);
     setup.finish_run(leaf);
+}
+
+#[test]
+fn corruption_during_a_stop_is_not_reported_as_a_complete_stop() {
+    let mut setup = Setup::start_cluster(3);
+    let leaf = setup.leaf;
+    setup.simulation.cluster.inject_fault(Fault::Stop(vec![leaf]));
+    setup.corrupt_datagram(leaf, "StreamDown", GROUP, PAYLOAD_OFFSET);
+    setup.send_messages(setup.member, Service::Agreed, 3, 200);
+    setup.simulation.run_for(SECOND);
+    let report = setup.simulation.finish_run();
+    let connection = report.analysis.get_connections().iter().find(|each| each.daemon_name == get_host_name(leaf));
+    assert_eq!(connection.unwrap().end, End::Notice(NoticeReason::DaemonRemoved));
 }

@@ -93,8 +93,7 @@ fn restart_second_of_three_hosts(is_reboot: bool) -> bool {
     simulation.cluster.heal_fault(stop);
     assert!(simulation.cluster.send_message(senders[0], Service::Agreed, &["g0"], 10));
     simulation.run_for(3 * SECOND);
-    let is_served =
-        simulation.cluster.is_open(senders[0]) && simulation.cluster.count_unordered_requests(senders[0]) == 0;
+    let is_served = simulation.cluster.is_open(senders[0]) && simulation.cluster.get_unconfirmed_count(senders[0]) == 0;
     simulation.finish_run();
     is_served
 }

@@ -39,6 +39,7 @@ fn check_ordering<const N: usize>(simulation: &mut Simulation, hosts: [HostIndex
         simulation.run_for(20 * MILLISECOND);
     }
     let results = senders.map(|sender| simulation.cluster.count_unordered_requests(sender) < 10);
+    assert_eq!(senders.map(|sender| simulation.cluster.get_unconfirmed_count(sender) < 10), results, "confirmations");
     senders.into_iter().for_each(|sender| simulation.cluster.close_connection(sender));
     results
 }

@@ -65,10 +65,11 @@ fn plain_sender_does_not_starve_senders_to_a_dense_group() {
 #[test]
 #[should_panic(expected = "no message of one daemon was confirmed")]
 fn senders_to_a_dense_group_get_regular_confirmations() {
-    for has_plain_senders in [false, true] {
-        let stall = measure_dense_stall(has_plain_senders, Cluster::get_unconfirmed_count);
-        assert!(stall < 40 * MILLISECOND, "no message of one daemon was confirmed for {stall:?}");
-    }
+    let [first, second] =
+        [false, true].map(|has_plain_senders| measure_dense_stall(has_plain_senders, Cluster::get_unconfirmed_count));
+    let stall = first.max(second);
+    assert!(stall < 60 * MILLISECOND, "a stall of {stall:?} exceeds that of the bug");
+    assert!(stall < 40 * MILLISECOND, "no message of one daemon was confirmed for {stall:?}");
 }
 
 /// The ring's window limits the rate. Nine leaves keep 3 MiB unordered, and each other daemon sends 400 KB/s.

@@ -58,7 +58,7 @@ fn restart_leaves_beside_paused_ring(
     simulation.cluster.heal_fault(pause);
     send_periodically(simulation, ring, SECOND);
     let sender = send_periodically(simulation, &leaves[1..2], 15 * LONG_TIMEOUT)[0];
-    simulation.cluster.count_unordered_requests(sender) < 10
+    simulation.cluster.get_unconfirmed_count(sender) < 10
 }
 
 #[test]

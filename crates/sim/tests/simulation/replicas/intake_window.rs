@@ -44,6 +44,7 @@ fn assert_long_path_carries_the_load(count_requests: RequestCounter) {
     let initial_count = get_accepted_count(&cluster);
     measure_peak_bytes(&mut cluster, 200 * MILLISECOND, count_requests);
     let bytes_per_second = (get_accepted_count(&cluster) - initial_count) * 4000 * 5;
+    assert!(bytes_per_second > 33_000_000, "a rate of {bytes_per_second} B/s is below that of bug 1131");
     assert!(bytes_per_second > 40_000_000, "bytes_per_second = {bytes_per_second}");
     assert_stable_roles(&cluster.finish_run());
 }
