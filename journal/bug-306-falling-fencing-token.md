@@ -19,6 +19,8 @@ It writes the file in each iteration that raises a token. On another file system
 **Remaining.** Every founder has missed the claim or lost its file, as in a reboot. Those daemons are in the same state as if the term had never existed, and a candidate that has received no token has only its clock. So no fix is possible without a disk.
 A daemon can also crash between its acknowledgement and the write, which are in one iteration.
 
+**Not tried.** A daemon whose socket is on a disk could keep the file in `/dev/shm`. Every user can write there, and each temporary cluster would leave its files until a reboot. The packaged socket and that in `$XDG_RUNTIME_DIR` are normally on a tmpfs.
+
 **Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.
 `test_token_rises_although_every_founder_has_restarted` covers the second fix, and is an expected failure without the files.
 

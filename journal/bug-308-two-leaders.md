@@ -19,7 +19,14 @@ The daemon submits each agreed lease message of a client without the capability 
 
 **Cost.** One control record, and up to 4,096 entries. After a removal, a new candidate with a shorter lease can wait until twice the longer one has passed. The lease messages of 1f108d6's libraries stay in the log instead of going to holders.
 
-**Open.** A candidate with a shorter lease joins a later generation than the leader's, or after over 4,096 removals within one lease, or has a library of 1f108d6 itself. The leader keeps its token until it receives again.
+**Fourth fix.** The argument against a fix across generations assumed that the founders remember nothing, which has been false since the fixes of [bug 306](bug-306-falling-fencing-token.md).
+The token table now also has the longest lease of up to eight elections. The sequencer sends each change to every daemon, and a generation without a quorum treats the leases that its daemons state as those of removed members.
+One bound for all other elections, as for tokens, was rejected on paper: it would delay unrelated elections by up to an hour.
+
+**Cost.** One item for every daemon at each change of those eight, and up to 90 bytes in a request for admission. In a new generation, a candidate with a shorter lease can wait for twice the earlier one, however long the cluster was down.
+
+**Open.** A candidate with a shorter lease has a library of 1f108d6 itself, or joins after over 4,096 removals within one lease. Or it joins a later generation, and either every founder has lost or missed the lease, or eight other elections have one at least as long.
+The leader keeps its token until it receives again.
 After a pause that its clock omits, a leader's state is the same as without the pause, so no local check can tell. In these cases the later term has the higher token.
 
 **Failed attempt.** In Python, a new candidate waited up to the longest lease for each member of its first view, until that member had sent a lease message or left. Standbys answered each join with a release.
@@ -27,9 +34,13 @@ The paused leader then had no rival. But one silent member blocked the election 
 
 **No library can fix it alone.** A new candidate receives the same events from a silent leader with a lease of 1 h as from a hung one with 0.3 s. It must wait in the first case, and lead after one lease in the second.
 
-**No complete fix.** If a majority restarts while the leader's daemon is cut off, the new cluster equals one that has never had a leader. So every first election would have to wait 54 minutes, or the longest lease would have to be lower.
+**No complete fix.** If a majority reboots while the leader's daemon is cut off, the new cluster equals one that has never had a leader. So every first election would have to wait 54 minutes, or the longest lease would have to be lower.
+
+**No fix for a candidate of 1f108d6.** Its daemon receives the same bytes from a plain client that sends such a payload. The claim fails only if another lease message precedes it, or if it is late or lost.
+So the daemon would have to give a plain client a message that nobody has sent, discard or reorder its send, or block all its later sends for the longer lease.
 
 **Test.** `test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader` fails in all six library variants without the fix. The script holds in 3 of 3 runs.
 `test_shorter_lease_waits_for_a_leader_that_does_not_receive` and `test_longer_lease_of_an_earlier_claim_ends_with_its_membership` fail without the second fix.
 `test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowing_it`, `test_shorter_lease_waits_for_a_leader_without_the_capability_claims` and `test_lease_of_an_evicted_member_is_repeated_until_it_expires` fail without the third.
-`test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.
+`test_shorter_lease_waits_for_a_leader_of_an_earlier_generation` and `test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_holder_has_left` fail without the fourth.
+`test_candidate_without_the_capability_claims_learns_of_a_longer_lease`, `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.

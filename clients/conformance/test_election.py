@@ -112,6 +112,7 @@ def test_new_candidate_waits_one_lease(start_cluster, connect_client):
 GROUP = "dispatch#election"
 # About 30 years ahead of every clock.
 FUTURE_TOKEN = time.time_ns() // 1000 + 10**15
+CLAIM_TOKENS = itertools.count(FUTURE_TOKEN, 1000)
 
 
 def open_standby(connect_client, socket_path, holder, lease=LEASE):
@@ -210,32 +211,78 @@ def test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowin
     assert leader.run_command("get_fencing_token", name="dispatch") is None
 
 
+def submit_claim(socket_path, lease_ms, last_bytes=b""):
+    """Returns what a new member receives until its claim's delivery, after which it writes `last_bytes`."""
+    claim = struct.pack("<QI", next(CLAIM_TOKENS), lease_ms)
+    with socket.socket(socket.AF_UNIX) as member:
+        member.settimeout(TIMEOUT)
+        member.connect(socket_path)
+        member.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
+        received_bytes = member.recv(1)
+        member.sendall(_codec.encode_group_request(_codec.JOIN, GROUP))
+        member.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, claim))
+        while claim not in received_bytes:
+            data = member.recv(4096)
+            assert data
+            received_bytes += data
+        member.sendall(last_bytes)
+        while last_bytes and member.recv(4096):
+            pass
+    return received_bytes
+
+
+def is_lease_repeated(socket_path, lease_ms):
+    return GROUP.encode() + struct.pack("<QI", 0, lease_ms) in submit_claim(socket_path, 50)
+
+
 def test_lease_of_an_evicted_member_is_repeated_until_it_expires(start_cluster):
     (socket_path,) = start_cluster().socket_paths
-
-    def submit_claim(lease_ms, last_bytes=b""):
-        """Returns what a new member receives until its claim's delivery, after which it writes `last_bytes`."""
-        claim = struct.pack("<QI", next(tokens), lease_ms)
-        with socket.socket(socket.AF_UNIX) as member:
-            member.settimeout(TIMEOUT)
-            member.connect(socket_path)
-            member.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
-            received_bytes = member.recv(1)
-            member.sendall(_codec.encode_group_request(_codec.JOIN, GROUP))
-            member.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, claim))
-            while claim not in received_bytes:
-                data = member.recv(4096)
-                assert data
-                received_bytes += data
-            member.sendall(last_bytes)
-            while last_bytes and member.recv(4096):
-                pass
-        return received_bytes
-
-    tokens, start_time = itertools.count(FUTURE_TOKEN, 1000), time.monotonic()
-    submit_claim(2000, last_bytes=struct.pack("<IB", 1, 0x7F))
-    wait_until(lambda: GROUP.encode() + struct.pack("<QI", 0, 2000) not in submit_claim(50))
+    start_time = time.monotonic()
+    submit_claim(socket_path, 2000, last_bytes=struct.pack("<IB", 1, 0x7F))
+    wait_until(lambda: not is_lease_repeated(socket_path, 2000))
     assert time.monotonic() - start_time > 2
+
+
+@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
+def test_shorter_lease_waits_for_a_leader_of_an_earlier_generation(start_cluster, connect_client):
+    cluster = start_cluster()
+    rival = connect_client(cluster.socket_paths[0], command="open")
+    leader, token = open_leader(connect_client, cluster.socket_paths[0], lease=3)
+    cluster.restart_daemon(0)
+    rival.run_command("join_election", name="dispatch", lease=0.3)
+    assert rival.receive_type("elected")["token"] > token
+    assert leader.run_command("get_fencing_token", name="dispatch") is None
+
+
+def test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_holder_has_left(start_cluster):
+    cluster = start_cluster(2, "removal_timeout_ms = 2000")
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        for lease_ms in (3_600_000, 3_000_000):
+            holder.leave(GROUP)
+            holder.join(GROUP)
+            holder.send(GROUP, struct.pack("<QI", 1, lease_ms))
+            holder.send("other", b"", service=ordercast.Service.SAFE)
+            holder.flush(TIMEOUT)
+        for index, socket_path in enumerate(cluster.socket_paths):
+            with ordercast.connect(cluster.socket_paths[1 - index]) as observer:
+                cluster.kill_daemon(index)
+                with pytest.raises(ordercast.DisconnectedError, match="NO_QUORUM"):
+                    observer.receive(TIMEOUT)
+            Path(f"{socket_path}.tokens").unlink(missing_ok=True)
+            cluster.restart_daemon(index)
+            cluster.wait_until_formed()
+            assert is_lease_repeated(socket_path, 3_000_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: such a client need not be a candidate")
+def test_candidate_without_the_capability_claims_learns_of_a_longer_lease(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+    submit_claim(socket_path, 3_600_000, last_bytes=struct.pack("<IB", 1, 0x7F))
+    with ordercast.connect(socket_path) as candidate:
+        candidate.join(GROUP)
+        candidate.send(GROUP, struct.pack("<QI", 1, 300))
+        candidate.receive(TIMEOUT)
+        assert candidate.receive(TIMEOUT).sender != candidate.member
 
 
 def test_shorter_lease_waits_for_a_leader_without_the_capability_claims(start_cluster, connect_client):

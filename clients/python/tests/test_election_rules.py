@@ -159,9 +159,9 @@ def exchange_message(election, send_time, delay):
     election.handle_message(Message(0, OWN, Service.AGREED, (), payloads[0]), OWN.connection_id, send_time + delay)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: a new generation knows no lease")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: rebooted founders know no lease")
 def test_candidate_with_a_shorter_lease_waits_for_a_paused_leader():
-    """The candidate gets no message in the leader's name, as after the restart of a majority."""
+    """The candidate gets no message in the leader's name, as after the reboot of a majority."""
     elections = [start_term(lease=3, join_time=0), start_term(lease=0.3, join_time=3.1)]
     assert None in [election.get_token(3.5) for election in elections]
 

@@ -7,6 +7,7 @@ use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
+use super::leases::LongestLeases;
 use crate::daemon_set::Slot;
 use crate::datagram::compute_digest;
 use crate::item::ClusterItem;
@@ -14,10 +15,10 @@ use crate::routing::decode_message_body;
 
 /// The year 4253 in microseconds. Above it a token rises only in small steps, so no message can exhaust the tokens.
 const MAX_CLOCK_TOKEN: u64 = 1 << 56;
-/// A request for admission carries the table, and must fit one datagram.
-const MAX_ENTRY_COUNT: usize = 8;
+/// A request for admission carries the table, and should fit one datagram.
+pub(super) const MAX_ENTRY_COUNT: usize = 8;
 
-type GroupDigest = [u8; 4];
+pub(super) type GroupDigest = [u8; 4];
 
 /// An upper bound of each election's tokens. The highest are separate, so that a clock that is ahead raises only the
 /// tokens of its own election.
@@ -26,6 +27,8 @@ pub struct TokenTable {
     entries: Vec<(GroupDigest, u64)>,
     /// The bound of every election without an entry. Each entry is higher.
     shared_token: u64,
+    /// The leases with which candidates may have a token. Unlike tokens they end, so a value replaces the previous one.
+    leases: Option<LongestLeases>,
 }
 
 impl TokenTable {
@@ -35,6 +38,9 @@ impl TokenTable {
 
     /// Raises the bound of each election to at least that in `other`. Returns whether any has risen.
     pub fn merge_table(&mut self, other: &Self) -> bool {
+        if other.leases.is_some() {
+            self.leases.clone_from(&other.leases);
+        }
         let mut has_risen = other.shared_token > self.shared_token;
         self.raise_shared_token(other.shared_token);
         for &(digest, token) in &other.entries {
@@ -51,7 +57,7 @@ impl TokenTable {
     }
 
     fn from_claim(group: &str, token: u64) -> Self {
-        Self { entries: vec![(compute_group_digest(group), token)], shared_token: 0 }
+        Self { entries: vec![(compute_group_digest(group), token)], ..Self::default() }
     }
 
     fn find_token(&self, digest: GroupDigest) -> u64 {
@@ -64,7 +70,7 @@ impl TokenTable {
     }
 }
 
-fn compute_group_digest(group: &str) -> GroupDigest {
+pub(super) fn compute_group_digest(group: &str) -> GroupDigest {
     (compute_digest(group.bytes()) as u32).to_le_bytes()
 }
 
@@ -81,9 +87,28 @@ impl Sequencer {
         }
     }
 
+    /// Sends the longest leases to every daemon if they have changed.
+    #[inline]
+    pub(super) fn publish_leases(&mut self) {
+        let leases = &self.safe.leases.longest_leases;
+        if self.safe.tokens.leases.as_ref().unwrap_or(&LongestLeases::default()) != leases {
+            let change = TokenTable { leases: Some(leases.clone()), ..TokenTable::default() };
+            self.safe.tokens.merge_table(&change);
+            self.emit_cluster_item(ClusterItem::FencingTokens(change), None);
+        }
+    }
+
     /// Sends the generation's tokens to a daemon that has just been admitted, or to every daemon if it has raised them.
     pub(super) fn exchange_tokens(&mut self, slot: Slot) {
-        let stated_tokens = std::mem::take(&mut self.get_daemon_mut(slot).identity.fencing_tokens);
+        let mut stated_tokens = std::mem::take(&mut self.get_daemon_mut(slot).identity.fencing_tokens);
+        if let Some(stated_leases) = stated_tokens.leases.take() {
+            // A daemon that joins a running generation has only outdated leases, unless every founder has lost them.
+            if !self.has_quorum {
+                self.safe.leases.inherit_leases(&stated_leases);
+                self.publish_leases();
+            }
+            self.safe.tokens.leases.get_or_insert_default();
+        }
         let has_risen = self.safe.tokens.merge_table(&stated_tokens);
         if self.safe.tokens != TokenTable::default() {
             self.emit_cluster_item(ClusterItem::FencingTokens(self.safe.tokens.clone()), (!has_risen).then_some(slot));

@@ -3,6 +3,7 @@
 //! A new candidate waits only for its own lease, and a leader that does not receive cannot tell it of a longer one. So a
 //! candidate gets a lease message in that leader's name before its first claim, which therefore fails.
 //! A leader can also leave the views without knowing it. Its lease is then kept until that much time has passed.
+//! The daemons pass the longest leases to the next generation, together with the fencing tokens.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use ordercast_wire::request::Service;
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
+use super::claims::{GroupDigest, MAX_ENTRY_COUNT, compute_group_digest};
 use super::groups::ConnectionKey;
 use crate::daemon_set::Slot;
 use crate::item::ClusterItem;
@@ -22,38 +24,92 @@ use crate::routing::decode_message_body;
 
 const MAX_REMOVED_LEASE_COUNT: usize = 4096;
 
+/// The longest lease of each election, in descending order, for up to [`MAX_ENTRY_COUNT`] elections.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LongestLeases(Vec<(Duration, GroupDigest)>);
+
+impl LongestLeases {
+    fn find_lease(&self, digest: GroupDigest) -> Option<Duration> {
+        self.0.iter().find(|entry| entry.1 == digest).map(|entry| entry.0)
+    }
+
+    fn add_lease(&mut self, digest: GroupDigest, lease: Duration) {
+        if Some(lease) > self.find_lease(digest) {
+            self.0.retain(|entry| entry.1 != digest);
+            self.0.insert(self.0.partition_point(|&entry| entry > (lease, digest)), (lease, digest));
+            self.0.truncate(MAX_ENTRY_COUNT);
+        }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ClaimedLeases {
     /// By group, the lease of each member's first claim. Every entry belongs to a membership, which bounds their number.
     member_leases: BTreeMap<CompactString, BTreeMap<ConnectionKey, Duration>>,
     /// By group and lease, the number of the latest removal of a member that may still have a token.
-    removed_leases: BTreeMap<(CompactString, Duration), u64>,
+    removed_leases: BTreeMap<(GroupDigest, Duration), u64>,
     removal_count: u64,
+    /// Covers both maps.
+    pub longest_leases: LongestLeases,
 }
 
 impl ClaimedLeases {
     pub fn remove_members(&mut self, group: &str, cause: ViewCause, is_selected: impl Fn(ConnectionKey) -> bool) {
-        let Some(leases) = self.member_leases.get_mut(group) else { return };
-        let has_ended_term = matches!(cause, ViewCause::Leave | ViewCause::Disconnect);
+        let Some(mut leases) = self.member_leases.remove(group) else { return };
+        let (digest, has_ended_term) =
+            (compute_group_digest(group), matches!(cause, ViewCause::Leave | ViewCause::Disconnect));
         for (_, &lease) in leases.iter().filter(|&(&key, _)| !has_ended_term && is_selected(key)) {
-            let key = (group.into(), lease);
-            if self.removed_leases.len() < MAX_REMOVED_LEASE_COUNT || self.removed_leases.contains_key(&key) {
-                self.removal_count += 1;
-                self.removed_leases.insert(key, self.removal_count);
-            }
+            self.add_removed_lease(digest, lease);
         }
         leases.retain(|&key, _| !is_selected(key));
-        if leases.is_empty() {
-            self.member_leases.remove(group);
+        let longest_lease = leases.values().copied().max().max(self.find_longest_removed_lease(group));
+        if !leases.is_empty() {
+            self.member_leases.insert(group.into(), leases);
+        }
+        if self.longest_leases.find_lease(digest) > longest_lease {
+            self.rebuild_longest_leases();
         }
     }
 
     pub fn expire_leases(&mut self, removal_number: u64, elapsed: Duration) {
-        self.removed_leases.retain(|&(_, lease), number| *number > removal_number || lease > elapsed);
+        let mut is_rebuild_due = false;
+        self.removed_leases.retain(|&(digest, lease), number| {
+            let is_kept = *number > removal_number || lease > elapsed;
+            is_rebuild_due |= !is_kept && self.longest_leases.find_lease(digest) == Some(lease);
+            is_kept
+        });
+        if is_rebuild_due {
+            self.rebuild_longest_leases();
+        }
+    }
+
+    /// Treats the candidates of an earlier generation as removed members.
+    pub fn inherit_leases(&mut self, leases: &LongestLeases) {
+        for &(lease, digest) in &leases.0 {
+            self.add_removed_lease(digest, lease);
+        }
+    }
+
+    fn add_removed_lease(&mut self, digest: GroupDigest, lease: Duration) {
+        if self.removed_leases.len() < MAX_REMOVED_LEASE_COUNT || self.removed_leases.contains_key(&(digest, lease)) {
+            self.removal_count += 1;
+            self.removed_leases.insert((digest, lease), self.removal_count);
+            self.longest_leases.add_lease(digest, lease);
+        }
+    }
+
+    fn rebuild_longest_leases(&mut self) {
+        self.longest_leases.0.clear();
+        let member_leases = (self.member_leases.iter())
+            .filter_map(|(group, leases)| Some((compute_group_digest(group), *leases.values().max()?)));
+        for (digest, lease) in member_leases.chain(self.removed_leases.keys().copied()) {
+            self.longest_leases.add_lease(digest, lease);
+        }
     }
 
     fn find_longest_removed_lease(&self, group: &str) -> Option<Duration> {
-        let mut entries = self.removed_leases.range((group.into(), Duration::ZERO)..(group.into(), Duration::MAX));
+        let digest = compute_group_digest(group);
+        let mut entries = self.removed_leases.range((digest, Duration::ZERO)..(digest, Duration::MAX));
         entries.next_back().map(|(&(_, lease), _)| lease)
     }
 }
@@ -69,18 +125,24 @@ impl Sequencer {
         let Ok((connection_id, content)) = decode_message_body(body) else { return };
         let Some((name, claim)) = LeaseMessage::decode_content(content) else { return };
         let key = (origin, connection_id);
-        let is_member = self.connections.get(&key).is_some_and(|groups| groups.contains(name));
-        let Some(group) = self.groups.find_group(name.as_bytes()).filter(|_| is_member) else { return };
+        if !self.connections.get(&key).is_some_and(|groups| groups.contains(name)) {
+            return;
+        }
         let removed_lease = self.safe.leases.find_longest_removed_lease(name);
         let leases = self.safe.leases.member_leases.entry(name.into()).or_default();
         if leases.contains_key(&key) {
             return;
         }
         leases.insert(key, claim.lease);
+        self.safe.leases.longest_leases.add_lease(compute_group_digest(name), claim.lease);
+        // Every active daemon acknowledges this item before the claim is delivered.
+        self.publish_leases();
         // Only a client without the capability `CLAIMS` causes an agreed claim record.
         if content.service == Service::Agreed {
             return;
         }
+        let Some(group) = self.groups.find_group(name.as_bytes()) else { return };
+        let leases = &self.safe.leases.member_leases[name];
         let (members, member_slots) = (&group.membership.members.0, &group.membership.member_slots);
         let mut removed_member = Vec::new();
         Member { connection_id: REMOVED_CANDIDATE_ID, is_suspended: false, name: "@" }.write(&mut removed_member);
@@ -119,6 +181,31 @@ mod tests {
         leases.expire_leases(4, Duration::from_secs(2));
         let longest_leases = ["a", "b", "c"].map(|group| leases.find_longest_removed_lease(group));
         assert_eq!(longest_leases, [Some(9), Some(2), None].map(|lease_s| lease_s.map(Duration::from_secs)));
+    }
+
+    #[test]
+    fn longest_leases_follow_claims_removals_and_expiries() {
+        let (mut leases, mut random) = (ClaimedLeases::default(), fastrand::Rng::with_seed(1));
+        let groups = Vec::from_iter((0..2 * MAX_ENTRY_COUNT).map(|index| index.to_string()));
+        for connection_id in 0..2000 {
+            let (group, lease) = (&groups[random.usize(..groups.len())], Duration::from_secs(random.u64(1..5)));
+            match random.u64(..5) {
+                0 => leases.expire_leases(random.u64(..=leases.removal_count), lease),
+                1 => leases.remove_members(group, ViewCause::Leave, |key| key.1 % 2 == connection_id % 2),
+                2 => leases.remove_members(group, ViewCause::DaemonFailed, |key| key.1 % 2 == connection_id % 2),
+                _ => {
+                    leases.member_leases.entry(group.into()).or_default().insert((0, connection_id), lease);
+                    leases.longest_leases.add_lease(compute_group_digest(group), lease);
+                }
+            }
+            let mut expected_entries = Vec::from_iter(groups.iter().filter_map(|group| {
+                let member_lease = leases.member_leases.get(&**group).and_then(|leases| leases.values().copied().max());
+                Some((member_lease.max(leases.find_longest_removed_lease(group))?, compute_group_digest(group)))
+            }));
+            expected_entries.sort_by(|left, right| right.cmp(left));
+            expected_entries.truncate(MAX_ENTRY_COUNT);
+            assert_eq!(leases.longest_leases.0, expected_entries);
+        }
     }
 
     #[test]

@@ -233,6 +233,7 @@ impl Sequencer {
             None => (entry.len() - offset, Err(Malformed)),
         };
         if offset + byte_count == entry.len() {
+            self.publish_leases();
             self.advance_confirmation_rounds();
         }
         (byte_count, result)
