@@ -27,8 +27,9 @@ fn entries_that_arrive_900_ms_after_the_token_cause_bounded_repair() {
     delay_entries(&[3, 40]);
 }
 
+/// Bug 1186.
 #[test]
-#[ignore = "a flat ring of 400 takes over a minute to simulate"]
+#[should_panic(expected = "retransmissions for 600 messages")]
 fn late_entries_on_a_flat_ring_of_400_cause_bounded_repair() {
     delay_entries(&[400]);
 }
