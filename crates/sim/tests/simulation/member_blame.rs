@@ -107,7 +107,7 @@ fn assert_member_with_the_token_leaves(lost_kind: &'static str) {
 
 #[test]
 fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
-    for (loss, is_inbound) in [(0.15, false), (0.5, false), (0.8, true), (0.8, false)] {
+    let run_case = |(loss, is_inbound): (f64, bool)| {
         // Each seed after 0 once had a healthy daemon suspended or excluded.
         for seed in [0, 1, 5, 7, 9, 15, 20, 45] {
             println!("loss = {loss}, is_inbound = {is_inbound}, seed = {seed}");
@@ -119,7 +119,12 @@ fn lossy_ring_member_does_not_blame_its_leaves_or_its_neighbors() {
             outcome.assert_only_affected(&[member]);
             outcome.assert_no_disconnect();
         }
-    }
+    };
+    std::thread::scope(|scope| {
+        for case in [(0.15, false), (0.5, false), (0.8, true), (0.8, false)] {
+            scope.spawn(move || run_case(case));
+        }
+    });
 }
 
 #[test]
