@@ -14,15 +14,19 @@ The candidate's daemon raises the token in a claim above those that it knows, bu
 **Cost.** A claim waits for every active daemon (see bug 714), and adds one item for each. A request for admission grows by up to about 110 bytes.
 
 **Second fix.** The argument for the rest assumed that no state can outlast a daemon's process. Only a disk is excluded, so a daemon whose socket is on a tmpfs keeps its tokens in `SOCKET_PATH.tokens` (`event_loop/token_file.rs`).
-It writes the file in each iteration that raises a token. On another file system it writes none, because that would persist state on a disk, and could stall the event loop at each claim.
+It writes the file in each iteration that raises a token.
+
+**Third fix.** On another file system that file would persist state on a disk, and could stall the event loop at each claim. There `SOCKET_PATH.tokens` is now a symbolic link to a file with a random name in `/dev/shm`.
+A name derived from the socket's path was rejected: another user could create it first, and a new cluster in a recreated directory would inherit old leases. The daemon uses only a target that has its prefix and belongs to its user.
+The cost is one page in `/dev/shm` for each deleted socket directory whose cluster had an election, until a reboot.
+
+**Damaged file.** A review (a model) found that the file's values had no bound. A token near 2<sup>63</sup> would have spread to every daemon, and made each later claim invalid. A file with a token, a lease or a size that no claims can produce is now ignored with a warning.
 
 **Remaining.** Every founder has missed the claim or lost its file, as in a reboot. Those daemons are in the same state as if the term had never existed, and a candidate that has received no token has only its clock. So no fix is possible without a disk.
 A daemon can also crash between its acknowledgement and the write, which are in one iteration.
 
-**Not tried.** A daemon whose socket is on a disk could keep the file in `/dev/shm`. Every user can write there, and each temporary cluster would leave its files until a reboot. The packaged socket and that in `$XDG_RUNTIME_DIR` are normally on a tmpfs.
-
 **Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.
-`test_token_rises_although_every_founder_has_restarted` covers the second fix, and is an expected failure without the files.
+`test_token_rises_although_every_founder_has_restarted` covers the second and third fixes, and is an expected failure without the files. `file_with_a_value_beyond_its_limit_is_ignored` covers a damaged file.
 
 **Runs.** With the fix of bug 822, `rejoined_election_lowers_token` held in 3 of 3 runs with each example. `falling_fencing_token` held in 4 runs. In a fifth, its first candidate exited with status 1 under `faketime`, before any token was compared. The script discards that error's text, so the cause is unknown.
 

@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 TIMEOUT = 60
 # Below Linux's ephemeral range, so that the kernel does not assign the port of a stopped daemon to another socket.
@@ -82,9 +83,14 @@ class Cluster:
         self.kill_daemon(index)
         self.processes[index] = subprocess.Popen(self.processes[index].args)
 
+    def delete_token_file(self, index):
+        """Has the effect of a reboot on a daemon's fencing tokens, so a link on a disk remains."""
+        Path(f"{self.socket_paths[index]}.tokens").resolve().unlink(missing_ok=True)
+
     def kill_daemons(self):
         for index in range(len(self.processes)):
             self.kill_daemon(index)
+            self.delete_token_file(index)
         self.port_locks.close()
 
 

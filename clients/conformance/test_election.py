@@ -3,6 +3,7 @@
 import itertools
 import socket
 import struct
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +15,8 @@ from ordercast import _codec
 from support import TIMEOUT, Candidate, ClientError, wait_until
 
 LEASE = 0.5
+# A tmpfs, and a directory that is on a disk because it must outlast a reboot.
+SOCKET_PARENTS = ["/dev/shm", "/var/tmp"]
 
 
 @pytest.fixture
@@ -72,6 +75,8 @@ def test_renewals_extend_the_term_and_are_no_events(start_cluster, connect_clien
 def test_token_increases_across_generations_without_a_surviving_candidate(start_cluster, connect_client, open_rival):
     cluster = start_cluster()
     leader, token = open_leader(connect_client, cluster.socket_paths[0])
+    cluster.kill_daemon(0)
+    cluster.delete_token_file(0)
     cluster.restart_daemon(0)
     assert [leader.receive()["type"] for _ in range(2)] == ["deposed", "connection_lost"]
     rival = Candidate(open_rival(cluster.socket_paths[0]), LEASE)
@@ -135,6 +140,8 @@ def test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster(start_clus
         holder.send("other", b"")
         client.receive_type("message")
     client.run_command("leave_election", name="dispatch")
+    cluster.kill_daemon(0)
+    cluster.delete_token_file(0)
     cluster.restart_daemon(0)
     client.receive_type("connected")
     client.run_command("join_election", name="dispatch", lease=LEASE)
@@ -243,7 +250,6 @@ def test_lease_of_an_evicted_member_is_repeated_until_it_expires(start_cluster):
     assert time.monotonic() - start_time > 2
 
 
-@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
 def test_shorter_lease_waits_for_a_leader_of_an_earlier_generation(start_cluster, connect_client):
     cluster = start_cluster()
     rival = connect_client(cluster.socket_paths[0], command="open")
@@ -268,7 +274,7 @@ def test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_hol
                 cluster.kill_daemon(index)
                 with pytest.raises(ordercast.DisconnectedError, match="NO_QUORUM"):
                     observer.receive(TIMEOUT)
-            Path(f"{socket_path}.tokens").unlink(missing_ok=True)
+            cluster.delete_token_file(index)
             cluster.restart_daemon(index)
             cluster.wait_until_formed()
             assert is_lease_repeated(socket_path, 3_000_000)
@@ -401,7 +407,7 @@ def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluste
     assert names == expected_names
 
 
-@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
+@pytest.mark.parametrize("socket_parent", SOCKET_PARENTS)
 @pytest.mark.parametrize("daemon_count", [1, 3])
 @pytest.mark.parametrize(
     "is_reboot",
@@ -413,11 +419,11 @@ def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_
         holder.join(GROUP)
         holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
         holder.flush(TIMEOUT)
-    for index, socket_path in enumerate(cluster.socket_paths):
+    for index in range(daemon_count):
         cluster.kill_daemon(index)
         # Of three daemons, only the last keeps its file.
         if is_reboot or index < daemon_count - 1:
-            Path(f"{socket_path}.tokens").unlink(missing_ok=True)
+            cluster.delete_token_file(index)
     for index in {0, daemon_count - 1}:
         cluster.restart_daemon(index)
     with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as candidate:
@@ -426,14 +432,15 @@ def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_
         assert next(event.token for event in events if type(event) is ordercast.Elected) > FUTURE_TOKEN
 
 
-@pytest.mark.parametrize("socket_parent", ["/dev/shm"])
+@pytest.mark.parametrize("socket_parent", SOCKET_PARENTS)
 def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster):
     cluster = start_cluster()
     (socket_path,) = cluster.socket_paths
     path = Path(f"{socket_path}.tokens")
 
     def has_token():
-        return path.is_file() and str(FUTURE_TOKEN) in path.read_text()
+        with suppress(FileNotFoundError):
+            return str(FUTURE_TOKEN) in path.read_text()
 
     path.mkdir()
     with ordercast.connect(socket_path) as holder:
@@ -443,8 +450,9 @@ def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster
     path.rmdir()
     path.touch()
     wait_until(has_token)
-    path.unlink()
+    assert subprocess.check_output(["stat", "--file-system", "--format=%T", path]) == b"tmpfs\n"
+    cluster.delete_token_file(0)
     wait_until(has_token)
-    path.unlink()
+    cluster.delete_token_file(0)
     cluster.processes[0].terminate()
     wait_until(has_token)

@@ -36,6 +36,14 @@ impl TokenTable {
         self.find_token(compute_group_digest(group))
     }
 
+    /// Whether claims can have produced this table. Any other could exhaust the tokens, or exceed a record's size.
+    pub fn is_within_limits(&self) -> bool {
+        let highest_token = self.entries.iter().map(|entry| entry.1).fold(self.shared_token, u64::max);
+        highest_token < 2 * MAX_CLOCK_TOKEN
+            && self.entries.len() <= MAX_ENTRY_COUNT
+            && self.leases.as_ref().is_none_or(LongestLeases::is_within_limits)
+    }
+
     /// Raises the bound of each election to at least that in `other`. Returns whether any has risen.
     pub fn merge_table(&mut self, other: &Self) -> bool {
         if other.leases.is_some() {

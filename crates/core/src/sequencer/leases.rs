@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use ordercast_wire::event::{Member, ViewCause};
-use ordercast_wire::lease::{LeaseMessage, REMOVED_CANDIDATE_ID};
+use ordercast_wire::lease::{LeaseMessage, MAX_LEASE, REMOVED_CANDIDATE_ID};
 use ordercast_wire::request::Service;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,10 @@ const MAX_REMOVED_LEASE_COUNT: usize = 4096;
 pub(super) struct LongestLeases(Vec<(Duration, GroupDigest)>);
 
 impl LongestLeases {
+    pub fn is_within_limits(&self) -> bool {
+        self.0.len() <= MAX_ENTRY_COUNT && self.0.iter().all(|entry| entry.0 <= MAX_LEASE)
+    }
+
     fn find_lease(&self, digest: GroupDigest) -> Option<Duration> {
         self.0.iter().find(|entry| entry.1 == digest).map(|entry| entry.0)
     }
