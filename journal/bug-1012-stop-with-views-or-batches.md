@@ -25,7 +25,30 @@
 
 **Cost.** One capability bit, and `recvmsg` instead of `recv` in the libraries. A hung socket client keeps its backlog in memory after the daemon's exit, as a shared-memory client does. Beyond the budget, it delays the exit by 60 s instead of 10 s.
 
-**Not covered.** The other notices, which state that events can be missing. A shared-memory queue outlasts the daemon, but holds only `receive_limit_bytes` within the budget, so the rest still needs a read every 10 s.
+**Not covered.** The other notices, which state that events can be missing.
 
 **Test.** `test_backlog_outlasts_a_stopped_daemon` runs in all six variants, and fails without the fix in the four with a socket. It replaces the expected failure, which required small batches.
 The daemon's `backlog_file` tests cover fragments and the budget, and `test_batches_include_the_backlog_file_before_the_notice` covers `receive_batch`.
+
+## Shared memory, and clients at their descriptor limit
+
+**Found by** reading (a model), during the fix above.
+
+**Causes.** A queue outlasts the daemon, but holds only `receive_limit_bytes`, so a stop discarded the rest of a catch-up after 10 s without a read.
+The kernel discards a passed descriptor if the receiver has no free one.
+
+**Fix.** A shared-memory client gets the file too, through its socket. The daemon passes each file twice. A library that loses the first copy closes the process's spare descriptor, copies the file to memory, and opens the spare again for its next connection.
+
+| Option | Why it was rejected on paper |
+| --- | --- |
+| Append to a larger queue file | Its size is sealed, and a queue that has wrapped cannot continue at its end |
+| Pass an empty file in the handshake | Each connection would take one more descriptor, which breaks programs near their limit |
+| Peek before each read | It doubles the system calls of every receive |
+| Receive in a thread with its own descriptor table | Sandboxes deny `unshare`, and Python's garbage collector could close descriptors in that thread |
+
+**Cost.** One descriptor in each client process. A hung shared-memory client whose file does not fit the budget delays the exit by 60 s instead of 10 s.
+
+**Tests.** `backlog_beyond_a_queue_outlasts_the_daemon`, `backlog_file_continues_the_fragments_in_a_queue` and `test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor` fail without the fix.
+
+**Still open.** Each client needs its own copy. If those exceed their part of the budget, a client that reads nothing for 60 s misses the rest: `backlogs_whose_copies_exceed_the_budget_outlast_the_daemon` is an expected failure.
+One file for all would show a client the messages of groups that the access rules deny it. Another thread can also take the spare descriptor between its close and the read, which has no test.

@@ -1,7 +1,9 @@
 """What every client library must do. Each test runs once for each implementation, against real daemons."""
 
 import itertools
+import os
 import random
+import resource
 import time
 from contextlib import contextmanager
 
@@ -345,6 +347,29 @@ def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
         assert [reader.receive_payload() for _ in payloads] == payloads
     assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
     assert readers[1].receive_type("connection_lost")["cause"]["reason"] == "daemon_stopped"
+
+
+@pytest.mark.parametrize("implementation", ["rust-socket"])
+def test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor(start_cluster, connect_client):
+    cluster = start_cluster()
+    # The variants share one stop, which takes 10 s.
+    variants = ["rust-socket", "rust-tokio-socket", "python-blocking", "python-asyncio"]
+    readers = {variant: connect_client(cluster.socket_paths[0], variant) for variant in variants}
+    for reader in readers.values():
+        reader.join_group("g")
+        descriptors = set(map(int, os.listdir(f"/proc/{reader.process.pid}/fd")))
+        descriptor_limit = min(set(range(len(descriptors) + 1)) - descriptors)
+        resource.prlimit(reader.process.pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    sender, payloads = connect_client(cluster.socket_paths[0]), [bytes([index]) * 10_000 for index in range(100)]
+    for payload in payloads:
+        sender.send(["g"], payload)
+    sender.flush()
+    cluster.processes[0].terminate()
+    assert cluster.processes[0].wait(TIMEOUT) == 0
+    for variant, reader in readers.items():
+        received, error = reader.receive_until_error()
+        assert (len(received), error.reason) == (len(payloads), "daemon_stopped"), variant
+        assert received == payloads
 
 
 def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client, implementation):

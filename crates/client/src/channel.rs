@@ -11,6 +11,7 @@ use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{Credit, EventRef, SendDenial};
 use rustix::event::PollFlags;
 
+use crate::backlog_file::{BacklogFile, SocketReader};
 use crate::error::Ending;
 use crate::fork::ProcessSocket;
 use crate::liveness::Liveness;
@@ -32,6 +33,8 @@ enum Carrier {
 pub struct Channel {
     carrier: Carrier,
     stream: ProcessSocket,
+    /// The events that follow those of a shared-memory queue.
+    backlog_file: BacklogFile,
     liveness: Liveness,
     next_hangup_check_at: Instant,
     /// An ending that the library detected. The events that arrived before it remain readable.
@@ -71,6 +74,7 @@ impl Channel {
         Ok(Self {
             carrier,
             stream,
+            backlog_file: BacklogFile::Absent,
             liveness,
             next_hangup_check_at: Instant::now(),
             ending: None,
@@ -133,7 +137,7 @@ impl Channel {
         }
         let Some(ending) = self.get_ending() else { return Ok(false) };
         // The daemon may have published its last events between the two checks above.
-        if self.poll_frame() {
+        if self.poll_remaining_frame(ending) {
             return Ok(true);
         }
         self.end_connection(ending);
@@ -214,7 +218,7 @@ impl Channel {
         match self.get_ending() {
             None => Ok(()),
             // An application that stopped at the final error would skip the remaining events.
-            Some(_) if self.final_ending.is_none() && self.poll_frame() => Err(Error::Closing),
+            Some(ending) if self.final_ending.is_none() && self.poll_remaining_frame(ending) => Err(Error::Closing),
             Some(ending) => Err(ending.into()),
         }
     }
@@ -283,8 +287,7 @@ impl Channel {
     pub fn check_socket(&mut self) {
         if let Carrier::Socket(socket) = &mut self.carrier {
             socket.read_heartbeats(&self.stream);
-        } else if poll_socket(&self.stream, PollFlags::IN, Duration::ZERO) {
-            // The daemon writes nothing after the welcome frame.
+        } else if poll_socket(&self.stream, PollFlags::RDHUP, Duration::ZERO) {
             self.end_connection(Ending::Lost);
         }
     }
@@ -333,6 +336,22 @@ impl Channel {
             Carrier::SharedMemory(memory) => memory.poll_frame(),
             Carrier::Socket(socket) => socket.poll_frame(&self.stream),
         }
+    }
+
+    /// Like [`Channel::poll_frame`], after [`Channel::get_ending`] has returned `ending`.
+    #[cold]
+    fn poll_remaining_frame(&mut self, ending: Ending) -> bool {
+        if self.poll_frame() {
+            return true;
+        }
+        let (Carrier::SharedMemory(memory), Ending::Notice(_)) = (&mut self.carrier, ending) else { return false };
+        // The daemon passes the file before it stores the notice. The bytes that carry it have no meaning.
+        let _ = io::copy(&mut SocketReader(&self.stream, &mut self.backlog_file), &mut io::sink());
+        let has_frame = memory.read_backlog(&mut self.backlog_file);
+        if !has_frame {
+            self.backlog_file = BacklogFile::Absent;
+        }
+        has_frame
     }
 
     /// Closes the socket's two directions, so that a daemon that resumes releases the client's name and groups.

@@ -27,9 +27,12 @@ struct Registry {
     /// The highest token of this process and its ancestors.
     last_token: u64,
     sockets: BTreeSet<RawFd>,
+    /// Reserves one descriptor while `sockets` has any. See [`use_spare_descriptor`].
+    spare_socket: Option<UnixStream>,
 }
 
-static REGISTRY: Mutex<Registry> = Mutex::new(Registry { token_word: None, last_token: 0, sockets: BTreeSet::new() });
+static REGISTRY: Mutex<Registry> =
+    Mutex::new(Registry { token_word: None, last_token: 0, sockets: BTreeSet::new(), spare_socket: None });
 
 thread_local! {
     /// Holds the lock during this thread's `fork`, so that the child gets a consistent registry.
@@ -102,6 +105,9 @@ impl ProcessSocket {
         let mut registry = lock_registry();
         let stream = create_stream()?;
         registry.sockets.insert(stream.as_raw_fd());
+        if registry.spare_socket.is_none() {
+            registry.spare_socket = create_socket().ok();
+        }
         Ok(Self { stream, owner, disconnects_on_drop: true })
     }
 }
@@ -120,8 +126,21 @@ impl Drop for ProcessSocket {
             // A child that ran no fork handler still has a copy, so `close` alone would not disconnect.
             let _ = self.stream.shutdown(Shutdown::Both);
         }
-        lock_registry().sockets.remove(&self.stream.as_raw_fd());
+        let mut registry = lock_registry();
+        registry.sockets.remove(&self.stream.as_raw_fd());
+        if registry.sockets.is_empty() {
+            registry.spare_socket = None;
+        }
     }
+}
+
+/// Lets `call` open one descriptor even if the process is at its limit. `call` must close it again.
+pub fn use_spare_descriptor<T>(call: impl FnOnce() -> T) -> T {
+    let mut registry = lock_registry();
+    registry.spare_socket = None;
+    let result = call();
+    registry.spare_socket = create_socket().ok();
+    result
 }
 
 fn create_socket() -> io::Result<UnixStream> {
@@ -133,6 +152,7 @@ fn lock_registry() -> MutexGuard<'static, Registry> {
     if registry.token_word.is_some_and(|token_word| token_word.load(Relaxed) == 0) {
         // These are an ancestor's sockets. This process may have closed them and reused their numbers.
         registry.sockets.clear();
+        std::mem::forget(registry.spare_socket.take());
     }
     registry
 }

@@ -18,6 +18,7 @@ assert!(matches!(connection.receive(None)?, Event::Message(message) if message.p
 
 #[cfg(feature = "tokio")]
 mod asynchronous;
+mod backlog_file;
 mod channel;
 mod connection;
 mod error;

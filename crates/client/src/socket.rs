@@ -1,7 +1,6 @@
 //! The socket transport.
 
-use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
@@ -16,8 +15,9 @@ use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{ClientFrame, ControlFrame, Credit};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendFlags};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, RecvMsg, SendAncillaryBuffer, SendFlags};
 
+use crate::backlog_file::{BacklogFile, SocketReader};
 use crate::error::Ending;
 use crate::liveness::Liveness;
 use crate::poller::convert_duration;
@@ -49,7 +49,7 @@ pub fn read_with_descriptors(
     stream: &UnixStream,
     buffer: &mut [u8],
     descriptors: &mut Vec<OwnedFd>,
-) -> Result<usize, Errno> {
+) -> Result<RecvMsg, Errno> {
     let mut control_bytes = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT))];
     let mut control = RecvAncillaryBuffer::new(&mut control_bytes);
     let received = rustix::net::recvmsg(stream, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
@@ -58,24 +58,14 @@ pub fn read_with_descriptors(
             descriptors.extend(rights);
         }
     }
-    Ok(received.bytes)
-}
-
-/// Implements [`Read`] by [`read_with_descriptors`].
-struct SocketReader<'a>(&'a UnixStream, &'a mut Vec<OwnedFd>);
-
-impl Read for SocketReader<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        Ok(read_with_descriptors(self.0, buffer, self.1)?)
-    }
+    Ok(received)
 }
 
 #[derive(Debug)]
 pub struct SocketChannel {
-    /// The backlog file of a stopping daemon, until the notice is read.
-    descriptors: Vec<OwnedFd>,
-    /// That file from then on. Its frames precede the notice.
-    backlog_file: Option<(File, NoticeReason)>,
+    backlog_file: BacklogFile,
+    /// The notice, once it is read, while the frames of that file precede it.
+    deferred_notice: Option<NoticeReason>,
     /// Bytes from the socket that do not yet form a frame.
     input: ByteQueue,
     /// Event frames. The last is incomplete while its fragments arrive.
@@ -105,8 +95,8 @@ pub struct SocketChannel {
 impl SocketChannel {
     pub fn new(welcome: &Welcome) -> io::Result<Self> {
         Ok(Self {
-            descriptors: Vec::new(),
-            backlog_file: None,
+            backlog_file: BacklogFile::Absent,
+            deferred_notice: None,
             input: ByteQueue::default(),
             events: ByteQueue::default(),
             taken_bytes: 0,
@@ -252,22 +242,22 @@ impl SocketChannel {
             return false;
         }
         let previous_bytes = self.input.get_bytes().len();
-        let outcome = match &self.backlog_file {
-            None => self.input.read_from(SocketReader(stream, &mut self.descriptors), max_bytes),
-            Some((file, _)) => self.input.read_from(file, max_bytes),
+        let outcome = match self.deferred_notice {
+            None => self.input.read_from(SocketReader(stream, &mut self.backlog_file), max_bytes),
+            Some(_) => self.input.read_from(&mut self.backlog_file, max_bytes),
         };
         let has_read = self.input.get_bytes().len() > previous_bytes;
         self.progress_count += u64::from(has_read);
         if let Err(error) = self.sort_frames() {
             self.ending = Some(Ending::InvalidFrame(error));
         } else if let Some(Ending::Notice(reason)) = self.ending
-            && let Some(descriptor) = self.descriptors.pop()
+            && self.backlog_file.is_present()
         {
-            (self.ending, self.backlog_file) = (None, Some((descriptor.into(), reason)));
+            (self.ending, self.deferred_notice) = (None, Some(reason));
             return true;
         } else if outcome == ReadOutcome::Ended {
-            self.ending
-                .get_or_insert(self.backlog_file.take().map_or(Ending::Lost, |(_, reason)| Ending::Notice(reason)));
+            self.backlog_file = BacklogFile::Absent;
+            self.ending.get_or_insert(self.deferred_notice.map_or(Ending::Lost, Ending::Notice));
         }
         if has_read {
             self.is_refill_due = self.has_backlog || !self.input.get_bytes().is_empty();
@@ -293,7 +283,7 @@ impl SocketChannel {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::os::unix::fs::FileExt;
 
     use ordercast_wire::event::MESSAGE_FRAME;
@@ -344,7 +334,8 @@ mod tests {
             write_frame(&mut frame, MESSAGE_FRAME, |body| body.resize(READ_BYTES, 0));
             // Like a socket that the daemon refills, a file never blocks.
             file.write_all_at(&frame.repeat(12), 0).unwrap();
-            channel.backlog_file = Some((file, NoticeReason::DaemonStopped));
+            (channel.backlog_file, channel.deferred_notice) =
+                (BacklogFile::Open(file), Some(NoticeReason::DaemonStopped));
             channel.read_credit(&stream, awaited_bytes).unwrap();
             assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
         }

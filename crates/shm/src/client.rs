@@ -78,6 +78,11 @@ impl ClientChannel {
         self.events.poll_frame()
     }
 
+    /// Reads `backlog_file` until an event frame is available, and returns whether one is. The queue must have ended.
+    pub fn read_backlog(&mut self, backlog_file: impl io::Read) -> bool {
+        self.events.read_backlog(backlog_file)
+    }
+
     /// Returns the next event frame. [`ClientChannel::poll_frame`] must have returned true.
     #[inline]
     pub fn take_frame(&mut self) -> Result<&[u8], QueueError> {

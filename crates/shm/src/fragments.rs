@@ -1,8 +1,9 @@
 //! Event frames that pass through a queue in parts. See `journal/large-fan-out.md`.
 
+use std::io::Read;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ordercast_wire::buffer::ByteQueue;
+use ordercast_wire::buffer::{ByteQueue, ReadOutcome};
 use ordercast_wire::frame::{HEADER_BYTES, peek_frame, peek_frame_size, write_header};
 use ordercast_wire::session::FRAGMENT_FRAME;
 
@@ -44,7 +45,7 @@ impl EventSender {
 #[derive(Debug)]
 pub struct EventReceiver {
     pub queue: QueueReader,
-    /// At most one frame, which is incomplete while its fragments arrive.
+    /// At most one frame, which is incomplete while its fragments arrive, or the frames of one read from a backlog file.
     assembly: ByteQueue,
     /// Whether a fragment has arrived since the last `release_idle_memory`.
     is_active: bool,
@@ -68,6 +69,14 @@ impl EventReceiver {
             }
         }
         true
+    }
+
+    /// Continues the frames of an ended queue with those of `backlog_file`. Returns whether a whole frame is available.
+    pub fn read_backlog(&mut self, mut backlog_file: impl Read) -> bool {
+        while peek_frame(self.assembly.get_bytes()).is_none()
+            && self.assembly.read_from(&mut backlog_file, BODY_BYTES) == ReadOutcome::LimitReached
+        {}
+        peek_frame(self.assembly.get_bytes()).is_some()
     }
 
     /// Returns the next frame. [`EventReceiver::poll_frame`] must have returned true.

@@ -83,7 +83,7 @@ pub mod capability {
     pub const SINGLE_PROCESS: u32 = 4;
     /// [`ControlFrame::Backlog`](crate::session::ControlFrame).
     pub const BACKLOG: u32 = 8;
-    /// On a socket, a stopping daemon may pass a file with the event frames that precede its notice.
+    /// A stopping daemon may pass a file with the event frames that precede its notice.
     pub const BACKLOG_FILE: u32 = 16;
 }
 

@@ -10,7 +10,7 @@ import socket
 import struct
 from collections.abc import Callable, Generator, Iterable
 from functools import partial
-from io import FileIO
+from io import BytesIO, FileIO
 from time import monotonic
 from typing import Final, NamedTuple, TypeAlias, TypeVar
 
@@ -28,13 +28,14 @@ from ._errors import (
     RefusedError,
 )
 from ._events import Member, Refusal, Service
-from ._fork import ProcessSocket
+from ._fork import ProcessSocket, use_spare_descriptor
 from ._session import Session
 
 _READ_BYTES: Final = 1 << 16
 _DESCRIPTOR_FIELD: Final = struct.Struct("i")
 _CONTROL_BYTES: Final = socket.CMSG_LEN(_DESCRIPTOR_FIELD.size)
 _RECEIVE_FLAGS: Final = int(socket.MSG_CMSG_CLOEXEC)
+_TRUNCATION_FLAG: Final = int(socket.MSG_CTRUNC)
 _SYSTEM_SOCKET_PATH: Final = "/run/ordercast/ordercast.sock"
 _CONNECT_RETRY_INTERVAL: Final = 0.01
 # A client that only sends reads this often, in order to learn of a full or silent daemon.
@@ -102,8 +103,10 @@ class Channel:
         self._flush_requested_bytes = 0
         self._refused_count = 0
         # The last events from a stopping daemon, and the notice that follows them, once the socket has delivered it.
-        self._backlog_file: FileIO | None = None
+        self._backlog_file: FileIO | BytesIO | None = None
         self._deferred_notice: DisconnectedError | None = None
+        # Whether the kernel has discarded a copy of that file's descriptor, because the process is at its limit.
+        self._is_descriptor_discarded = False
 
     @property
     def member(self) -> Member:
@@ -358,14 +361,28 @@ class Channel:
     def _read_stream(self, max_bytes: int) -> bytes:
         """Reads the socket up to its notice, and then the backlog file."""
         if self._backlog_file is not None and self._deferred_notice is not None:
-            return os.read(self._backlog_file.fileno(), max_bytes)
+            return self._backlog_file.read(max_bytes)
+        if self._is_descriptor_discarded and self._backlog_file is None:
+            return use_spare_descriptor(partial(self._read_socket, max_bytes))
+        return self._read_socket(max_bytes)
+
+    def _read_socket(self, max_bytes: int) -> bytes:
         try:
-            data, control_messages, _, _ = self._socket.recvmsg(max_bytes, _CONTROL_BYTES, _RECEIVE_FLAGS)
+            data, control_messages, flags, _ = self._socket.recvmsg(max_bytes, _CONTROL_BYTES, _RECEIVE_FLAGS)
         except ConnectionResetError:
             return b""
         for _, _, descriptors in control_messages:
             for (descriptor,) in _DESCRIPTOR_FIELD.iter_unpack(descriptors):
-                self._backlog_file = FileIO(descriptor)
+                if self._backlog_file is not None:
+                    os.close(descriptor)
+                elif self._is_descriptor_discarded:
+                    # The other connections need the spare descriptor too.
+                    with FileIO(descriptor) as file:
+                        self._backlog_file = BytesIO(file.readall())
+                else:
+                    self._backlog_file = FileIO(descriptor)
+        if flags & _TRUNCATION_FLAG:
+            self._is_descriptor_discarded = True
         return data
 
     def _write_frame(self, frame: bytes) -> bool:

@@ -10,6 +10,7 @@ import os
 import socket
 import threading
 import weakref
+from collections.abc import Callable
 from typing import Final
 
 from ._errors import InheritedConnectionError
@@ -24,6 +25,8 @@ with contextlib.suppress(OSError):
 _sockets: Final[weakref.WeakSet["ProcessSocket"]] = weakref.WeakSet()
 # Held during a fork, so that no fork separates the creation of a socket from its registration.
 _lock: Final = threading.RLock()
+# Has one descriptor while any socket is open. See `use_spare_descriptor`.
+_spare_descriptors: Final[list[int]] = []
 
 
 class ProcessSocket(socket.socket):
@@ -35,9 +38,12 @@ class ProcessSocket(socket.socket):
             if not _marker_page[0]:
                 for inherited_socket in _sockets:
                     inherited_socket._is_detached = True
+                # This process may have closed an ancestor's descriptor and reused its number.
+                _spare_descriptors.clear()
                 _marker_page[0] = 1
             super().__init__(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
             _sockets.add(self)
+            _open_spare_descriptor()
 
     def is_inherited(self) -> bool:
         """Whether an ancestor of this process created the socket. It makes no system call."""
@@ -55,6 +61,32 @@ class ProcessSocket(socket.socket):
             with contextlib.suppress(OSError):
                 self.shutdown(socket.SHUT_RDWR)
         super().close()
+        if not self.is_inherited():
+            with _lock:
+                _sockets.discard(self)
+                if not _sockets:
+                    _close_spare_descriptor()
+
+
+def use_spare_descriptor(read: Callable[[], bytes]) -> bytes:
+    """Lets `read` open one descriptor even if the process is at its limit. `read` must close it again."""
+    with _lock:
+        try:
+            _close_spare_descriptor()
+            return read()
+        finally:
+            _open_spare_descriptor()
+
+
+def _open_spare_descriptor() -> None:
+    if not _spare_descriptors:
+        with contextlib.suppress(OSError):
+            _spare_descriptors.append(os.open("/", os.O_PATH))
+
+
+def _close_spare_descriptor() -> None:
+    with contextlib.suppress(IndexError, OSError):
+        os.close(_spare_descriptors.pop())
 
 
 def _detach_child() -> None:

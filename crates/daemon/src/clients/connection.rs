@@ -59,6 +59,8 @@ pub struct Connection {
 
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
+    /// Whether the client has announced the capability `BACKLOG_FILE`, and has no other notice than `DaemonStopped`.
+    pub accepts_backlog_file: bool,
     pub allowance: BacklogAllowance,
     /// The last request for `extra_socket_bytes`. The kernel can grant less, and the request is then not repeated.
     pub requested_socket_bytes: usize,
@@ -119,6 +121,7 @@ impl Connection {
             is_wakeup_due: false,
             deferred: DeferredFrames::default(),
             deferred_notice: None,
+            accepts_backlog_file: false,
             allowance: BacklogAllowance::default(),
             requested_socket_bytes: 0,
             read_at: None,

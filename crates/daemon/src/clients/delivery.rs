@@ -1,6 +1,5 @@
 //! The node's output to clients, and the limits on their unread events.
 
-use std::io;
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -94,10 +93,8 @@ impl Clients {
 
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
-        if let Output::Socket(output) = &mut self.connections[key].output {
-            // Only a daemon that exits can afford the duration of that copy, and memory whose release it cannot observe.
-            output.accepts_backlog_file &= reason == NoticeReason::DaemonStopped;
-        }
+        // Only a daemon that exits can afford the duration of that copy, and memory whose release it cannot observe.
+        self.connections[key].accepts_backlog_file &= reason == NoticeReason::DaemonStopped;
         self.connections[key].send_notice(reason);
         self.end_session(key);
     }
@@ -142,25 +139,6 @@ impl Clients {
             }
         }
         self.connections[key].close_output();
-    }
-
-    /// Makes a socket's backlog outlast the daemon, if the client accepts that. It may still be processing one read.
-    fn preserve_backlog(&mut self, key: ClientKey) -> io::Result<()> {
-        let (memory_bytes, budget_bytes) = (self.get_receive_memory_bytes(), self.options.limits.receive_budget_bytes);
-        let connection = &mut self.connections[key];
-        let file_bytes = connection.get_queued_bytes();
-        if let Output::Socket(output) = &mut connection.output
-            && output.accepts_backlog_file
-        {
-            if self.receive_charge.kernel_bytes + file_bytes > budget_bytes / 2
-                || memory_bytes + file_bytes > budget_bytes
-            {
-                return Err(io::ErrorKind::OutOfMemory.into());
-            }
-            output.create_backlog_file(&connection.deferred)?;
-            self.receive_charge.kernel_bytes += file_bytes;
-        }
-        Ok(())
     }
 
     /// Removes a connection once its output is written, or after `timeout`.

@@ -180,8 +180,8 @@ impl Clients {
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
                 if let Output::Socket(output) = &mut connection.output {
                     output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
-                    output.accepts_backlog_file = capabilities & capability::BACKLOG_FILE != 0;
                 }
+                connection.accepts_backlog_file = capabilities & capability::BACKLOG_FILE != 0;
                 if capabilities & capability::SINGLE_PROCESS != 0 {
                     connection.owner_process = OwnerProcess::from_stream(&connection.stream);
                 }

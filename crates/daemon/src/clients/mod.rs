@@ -4,6 +4,7 @@
 //! does a bounded amount of work, and none blocks.
 
 mod access;
+mod backlog_file;
 mod catch_up;
 mod client_socket;
 mod connection;

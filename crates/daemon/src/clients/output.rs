@@ -2,19 +2,19 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, IoSlice, Seek, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
 use nix::errno::Errno;
-use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::sys::socket::{self, ControlMessage, MsgFlags};
+use nix::sys::socket::{self, MsgFlags};
 use ordercast_shm::{ClosedEventQueue, EventSender};
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::frame::{peek_frame, peek_frame_size};
 use ordercast_wire::session::{ControlFrame, Credit, FRAGMENT_BYTES};
 
+use super::backlog_file;
 use super::receive_budget::ReceiveCharge;
 use super::shared_frames::DeferredFrames;
 use super::socket_buffer::{open_notice_space, resize_buffer};
@@ -137,8 +137,6 @@ pub struct SocketOutput {
     pub reported_backlog: Option<bool>,
     /// The last credit and the notice, once the stream has ended. `backlog` ends with the same bytes.
     notice_frames: Vec<u8>,
-    /// Whether the client has announced the capability `BACKLOG_FILE`, and has no other notice than `DaemonStopped`.
-    pub accepts_backlog_file: bool,
     /// The events that the socket has not taken. The notice carries its descriptor.
     backlog_file: Option<File>,
 }
@@ -175,25 +173,23 @@ impl SocketOutput {
 
     /// Copies the events that [`SocketOutput::write_notice_now`] skips, and then `deferred`, to a file in memory.
     pub fn create_backlog_file(&mut self, deferred: &DeferredFrames) -> io::Result<()> {
-        let mut file = File::from(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC)?);
-        let (mut buffer, mut frames) = (Vec::new(), &self.backlog.get_bytes()[self.partial_frame_bytes..]);
-        while let Some(frame) = peek_frame(frames) {
-            if matches!(ControlFrame::decode(frame), Ok(None | Some(ControlFrame::Fragment(_)))) {
-                buffer.extend_from_slice(frame);
+        let file = backlog_file::create_file(|writer| {
+            let (mut buffer, mut frames) = (Vec::new(), &self.backlog.get_bytes()[self.partial_frame_bytes..]);
+            while let Some(frame) = peek_frame(frames) {
+                if matches!(ControlFrame::decode(frame), Ok(None | Some(ControlFrame::Fragment(_)))) {
+                    writer.write_all(frame)?;
+                }
+                frames = &frames[frame.len()..];
             }
-            frames = &frames[frame.len()..];
-        }
-        for (frame, mut offset) in deferred.iterate_frames() {
-            while offset < frame.len() {
-                offset += write_event_part(&mut buffer, frame, offset);
-                if buffer.len() >= MAX_BACKLOG_BYTES {
-                    file.write_all(&buffer)?;
+            for (frame, mut offset) in deferred.iterate_frames() {
+                while offset < frame.len() {
                     buffer.clear();
+                    offset += write_event_part(&mut buffer, frame, offset);
+                    writer.write_all(&buffer)?;
                 }
             }
-        }
-        file.write_all(&buffer)?;
-        file.rewind()?;
+            Ok(())
+        })?;
         self.backlog_file = Some(file);
         Ok(())
     }
@@ -301,16 +297,8 @@ impl SocketOutput {
         }
         // These fail only if the client has left.
         let _ = open_notice_space(stream);
-        if let Some(file) = &self.backlog_file
-            && let Ok(written_bytes) = socket::sendmsg::<()>(
-                stream.as_raw_fd(),
-                &[IoSlice::new(self.backlog.get_bytes())],
-                &[ControlMessage::ScmRights(&[file.as_raw_fd()])],
-                MsgFlags::MSG_NOSIGNAL,
-                None,
-            )
-        {
-            self.backlog.consume(written_bytes);
+        if let Some(file) = &self.backlog_file {
+            self.backlog.consume(backlog_file::send_descriptor(stream, file, self.backlog.get_bytes()));
             self.partial_frame_bytes = self.backlog.get_size();
         }
         let _ = self.write_backlog(stream);

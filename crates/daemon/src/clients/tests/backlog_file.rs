@@ -1,4 +1,4 @@
-//! The events that a socket client receives after its daemon's exit.
+//! The events that a client receives after its daemon's exit.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ fn end_idle_readers(fixture: &mut Fixture, reader_count: usize, reason: NoticeRe
 fn assert_complete_stream(reader: &mut Reader) {
     let result = reader.receive_messages(u64::MAX);
     assert!(matches!(result, Err(Error::Disconnected(NoticeReason::DaemonStopped))), "{result:?}");
-    assert_eq!(reader.received_count, reader.delivered_count);
+    assert_eq!(reader.received_count, reader.delivered_count, "messages are missing before the notice");
 }
 
 #[test]
@@ -51,6 +51,61 @@ fn backlog_of_any_size_outlasts_the_daemon() {
             assert_complete_stream(&mut readers[0]);
         }
     }
+}
+
+/// Returns the shared-memory readers of a daemon that has exited during their catch-up of 4 MiB.
+fn stop_during_catch_up(receive_budget_bytes: usize, reader_count: usize, payload_bytes: usize) -> Vec<Reader> {
+    let mut fixture = create_fixture(receive_budget_bytes);
+    fixture.clients.options.limits.receive_limit_bytes = 1 << 20;
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, reader_count);
+    fixture.clients.report_send_delay(ORIGIN_NAME, true);
+    fixture.deliver_messages(&mut readers, payload_bytes, 4 << 20);
+    readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped));
+    while !fixture.clients.is_drained() {
+        fixture.run_iterations(SECOND);
+        assert!(fixture.clients.get_receive_memory_bytes() <= receive_budget_bytes);
+    }
+    readers
+}
+
+#[test]
+fn backlog_beyond_a_queue_outlasts_the_daemon() {
+    for payload_bytes in [1000, 40_000, 1 << 20] {
+        let reader = &mut stop_during_catch_up(512 << 20, 1, payload_bytes)[0];
+        while reader.received_count < reader.delivered_count {
+            let result = reader.connection.join("g");
+            assert!(matches!(result, Err(Error::Closing)), "{result:?} at received_count = {}", reader.received_count);
+            reader.receive_messages(1).unwrap();
+        }
+        assert_complete_stream(reader);
+    }
+}
+
+#[test]
+fn backlog_file_continues_the_fragments_in_a_queue() {
+    let mut fixture = create_fixture(512 << 20);
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    // Other queues leave this one only its retained pages.
+    let other_bytes = fixture.clients.options.limits.get_max_queue_bytes();
+    fixture.clients.receive_charge.kernel_bytes += other_bytes;
+    fixture.deliver_messages(&mut readers, 1 << 20, 2 << 20);
+    let key = readers[0].key;
+    fixture.clients.end_client(key, NoticeReason::DaemonStopped);
+    assert!(fixture.clients.connections[key].deferred.get_first_frame().is_some_and(|(_, offset)| offset > 0));
+    fixture.clients.receive_charge.kernel_bytes -= other_bytes;
+    fixture.clients.preserve_backlog(key).unwrap();
+    // The socket is readable before the notice, which must not count as the daemon's crash.
+    readers[0].receive_messages(u64::MAX).unwrap();
+    assert!(matches!(readers[0].connection.join("g"), Err(Error::Closing)));
+    fixture.clients.connections[key].close_output();
+    assert_complete_stream(&mut readers[0]);
+}
+
+/// Bug 1012. Each reader needs its own copy, and the queues and files may take three quarters of the budget.
+#[test]
+#[should_panic(expected = "messages are missing before the notice")]
+fn backlogs_whose_copies_exceed_the_budget_outlast_the_daemon() {
+    stop_during_catch_up(16 << 20, 4, 40_000).iter_mut().for_each(assert_complete_stream);
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub struct Fixture {
     pub now: Time,
     /// What the node reports.
     pub state: State,
-    /// While it is false, a new socket reader depends on the daemon's wait in a stop, as with a library of 1f108d6.
+    /// While it is false, a new reader depends on the daemon's wait in a stop, as with a library of 1f108d6.
     pub allows_backlog_files: bool,
     position: u64,
     _directory: tempfile::TempDir,
@@ -120,9 +120,7 @@ impl Fixture {
         let connection = thread.join().unwrap();
         let is_own = |key: &&ClientKey| self.clients.connections[**key].connection_id == connection.get_connection_id();
         let key = *self.clients.sessions.values().find(is_own).unwrap();
-        if let crate::clients::Output::Socket(output) = &mut self.clients.connections[key].output {
-            output.accepts_backlog_file &= self.allows_backlog_files;
-        }
+        self.clients.connections[key].accepts_backlog_file &= self.allows_backlog_files;
         Reader { connection, key, delivered_count: 0, received_count: 0 }
     }
 
