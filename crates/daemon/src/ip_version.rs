@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::admin::{Report, State, Topic};
 use crate::clock::{draw_unique_value, read_clock};
 use crate::config::{Config, ConfigSource, Endpoint, VersionAddresses};
+use crate::early_start::load_early_config;
 use crate::event_loop::Controller;
 use crate::network::{Network, Readable};
 use crate::survey::{CHUNK_MARKER, Round, Surveys};
@@ -29,7 +30,8 @@ enum PeerState {
 
 /// Loads the configuration for a start, with the IP version of the running cluster if one answers.
 pub fn load_start_config(source: &ConfigSource) -> anyhow::Result<Config> {
-    let config = source.load_config()?;
+    let owned_source = source.clone();
+    let config = load_early_config(move |timeout| owned_source.load_config_within(timeout))?;
     match find_better_address(&config, config.node.address) {
         Some(address) => source.load_config_at(&config, address),
         None => Ok(config),
@@ -73,6 +75,13 @@ fn find_better_address(config: &Config, used_address: SocketAddr) -> Option<Sock
     let state = survey_peers(config, other);
     let is_selected = other.own_address == config.node.address;
     (state == PeerState::Admitted || (state == PeerState::Searching && is_selected)).then_some(other.own_address)
+}
+
+/// Returns whether a host with an address in `config` answers that it is admitted. Blocks for up to about 1 s.
+pub fn has_admitted_peer(config: &Config) -> bool {
+    let hosts = config.node.hosts.iter().filter(|host| host.name != config.node.name);
+    let peers = hosts.filter_map(|host| Some((host.name.clone(), host.address?))).collect();
+    survey_peers(config, &VersionAddresses { own_address: config.node.address, peers }) == PeerState::Admitted
 }
 
 /// Ends at the first peer that is admitted. A socket that cannot be bound gets no answer.

@@ -5,6 +5,7 @@ mod build_info;
 mod clients;
 mod clock;
 pub mod config;
+mod early_start;
 mod envelope;
 mod event_loop;
 #[cfg(test)]

@@ -16,8 +16,10 @@ const MAX_AUTOMATIC_REPLICA_COUNT: usize = 75;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
 
+/// An unresolved name counts as a host of its own, so that a DNS fault on the sequencer demotes no follower.
 fn count_hosts(config: &Config) -> usize {
-    HashSet::<_>::from_iter(config.hosts.iter().filter_map(|host| Some(host.address?.ip()))).len()
+    HashSet::<_>::from_iter(config.hosts.iter().map(|host| host.address.map(|address| address.ip()).ok_or(&host.name)))
+        .len()
 }
 
 /// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each

@@ -171,20 +171,6 @@ mod tests {
         assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, false]);
     }
 
-    /// Bug 1129. The default `removal_timeout` is 10 s.
-    #[test]
-    #[should_panic(expected = "the start has waited for the slow lookup")]
-    fn start_does_not_wait_for_a_lookup_that_exceeds_the_removal_timeout() {
-        let resolve = |endpoint: &Endpoint| {
-            if *endpoint == build_endpoints(3)[2] {
-                thread::sleep(Duration::from_secs(10));
-            }
-            Ok(vec![(Ipv4Addr::LOCALHOST, 1).into()])
-        };
-        let results = run_lookups(&Vec::from_iter(&build_endpoints(3)), 2 * LOOKUP_TIMEOUT, LOOKUP_TIMEOUT, resolve);
-        assert!(results[2].is_err(), "the start has waited for the slow lookup");
-    }
-
     #[test]
     fn first_lookup_can_outlast_the_grace_period() {
         let resolve = |_: &Endpoint| {

@@ -13,11 +13,13 @@ use hashbrown::{HashMap, HashSet};
 use ordercast_core::Host;
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
-use super::addresses::{Endpoint, LOOKUP_TIMEOUT, resolve_endpoints, select_address, select_reachable_address};
+use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
 use super::{ConfigFile, HostEntry};
 
 /// How long a reload waits for addresses, and a start once it has this daemon's. systemd allows a start 90 s.
-const LOOKUP_GRACE_PERIOD: Duration = Duration::from_secs(15);
+pub(super) const LOOKUP_GRACE_PERIOD: Duration = Duration::from_secs(15);
+// A cold start outlasts the two attempts of 5 s that glibc makes by default, or a lost query would hide a vetoing host.
+const _: () = assert!(LOOKUP_GRACE_PERIOD.as_secs() > 2 * 5);
 
 /// What distinguishes this daemon from the others that read the same file.
 pub(super) struct Identity {
@@ -79,9 +81,11 @@ impl Entry<'_> {
 }
 
 /// `running_address` is set for a reload, which keeps the daemon's name and does not need its entry.
+/// `timeout` applies to all lookups together.
 pub(super) fn resolve_hosts<'a>(
     file: &'a ConfigFile,
     running_address: Option<SocketAddr>,
+    timeout: Duration,
 ) -> anyhow::Result<ResolvedHosts> {
     let own_name = file.name.as_deref().map(str::trim);
     if file.hosts.is_empty() {
@@ -114,7 +118,6 @@ pub(super) fn resolve_hosts<'a>(
     let mut listed_entries = Vec::from_iter(entries.iter_mut().chain(&mut previous_entries));
     listed_entries.sort_by_key(|entry| get_first_label(entry.name) != own_label);
     let is_start = running_address.is_none();
-    let timeout = if is_start { LOOKUP_TIMEOUT } else { LOOKUP_GRACE_PERIOD };
     resolve_entries(non_voter_entry.iter_mut().filter(|_| is_start).chain(listed_entries).collect(), timeout);
     let identity = match running_address.zip(own_name) {
         Some((address, name)) => build_identity(file, name, address, find_failure_domain(file, name))?,

@@ -23,6 +23,7 @@ pub(crate) use addresses::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
+use hosts::LOOKUP_GRACE_PERIOD;
 pub(crate) use hosts::{VersionAddresses, is_local, is_unassigned};
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
@@ -134,13 +135,18 @@ impl ConfigSource {
     /// # Errors
     /// The alternate format (`{:#}`) of the error names the file, the key and the value.
     pub fn load_config(&self) -> anyhow::Result<Config> {
-        self.load_adjusted_config(None, |_| Ok(()))
+        self.load_config_within(LOOKUP_TIMEOUT)
+    }
+
+    /// Like [`Self::load_config`]. A name is unresolved if its lookup exceeds `lookup_timeout`.
+    pub(crate) fn load_config_within(&self, lookup_timeout: Duration) -> anyhow::Result<Config> {
+        self.load_adjusted_config(None, lookup_timeout, |_| Ok(()))
     }
 
     /// Loads the configuration again for the daemon of `initial`, at `address`.
     pub(crate) fn load_config_at(&self, initial: &Config, address: SocketAddr) -> anyhow::Result<Config> {
         let source = Self { name: Some(initial.node.name.clone()), ..self.clone() };
-        let mut config = source.load_adjusted_config(Some(address), |_| Ok(()))?;
+        let mut config = source.load_adjusted_config(Some(address), LOOKUP_GRACE_PERIOD, |_| Ok(()))?;
         // A reload compares the values as written.
         config.file.name = initial.file.name.clone();
         config.version_addresses = initial.version_addresses.clone();
@@ -150,9 +156,12 @@ impl ConfigSource {
     fn load_adjusted_config(
         &self,
         running_address: Option<SocketAddr>,
+        lookup_timeout: Duration,
         adjust: impl FnOnce(&mut ConfigFile) -> anyhow::Result<()>,
     ) -> anyhow::Result<Config> {
-        let Some(path) = &self.path else { return self.resolve_config(ConfigFile::default(), Path::new(""), None) };
+        let Some(path) = &self.path else {
+            return self.resolve_config(ConfigFile::default(), Path::new(""), None, lookup_timeout);
+        };
         let load_file = || {
             let text = read_text(File::open(path)?)?;
             // A failed deployment must not turn each host into a cluster of its own.
@@ -164,7 +173,7 @@ impl ConfigSource {
                  restore hosts, or for a cluster of one daemon, write `hosts = []`"
             );
             adjust(&mut file)?;
-            self.resolve_config(file, path.parent().unwrap_or(path), running_address)
+            self.resolve_config(file, path.parent().unwrap_or(path), running_address, lookup_timeout)
         };
         load_file().with_context(|| path.display().to_string())
     }
@@ -179,8 +188,9 @@ impl ConfigSource {
         let source = Self { name: Some(error.first_name.clone()), ..self.clone() };
         // Without DNS, an address that is reserved for documentation stands for that of the first host,
         // whose IP version is unknown.
-        let load_at = |ip: IpAddr| {
-            source.load_adjusted_config((!error.has_address).then_some((ip, DEFAULT_PORT).into()), |_| Ok(()))
+        let load_at = |ip: IpAddr| match error.has_address {
+            true => source.load_config(),
+            false => source.load_adjusted_config(Some((ip, DEFAULT_PORT).into()), LOOKUP_GRACE_PERIOD, |_| Ok(())),
         };
         let config = load_at([192, 0, 2, 1].into())
             .or_else(|ipv4_error| load_at([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1].into()).or(Err(ipv4_error)))?;
@@ -212,6 +222,7 @@ impl ConfigSource {
         mut file: ConfigFile,
         directory: &Path,
         running_address: Option<SocketAddr>,
+        lookup_timeout: Duration,
     ) -> anyhow::Result<Config> {
         file.name = self.name.clone().or(file.name);
         check_ranges(&file)?;
@@ -223,7 +234,7 @@ impl ConfigSource {
             endpoints,
             warnings,
             version_addresses,
-        } = hosts::resolve_hosts(&file, running_address)?;
+        } = hosts::resolve_hosts(&file, running_address, lookup_timeout)?;
         let address = identity.address;
         let keys = match &file.key_file {
             Some(path) => keys::read_key_file(&directory.join(path)).with_context(|| format!("key_file = {path:?}"))?,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{bail, ensure};
 
 use super::hosts::describe_replaced_name;
-use super::{Config, ConfigFile, ConfigSource, Endpoint, check_ranges};
+use super::{Config, ConfigFile, ConfigSource, Endpoint, LOOKUP_GRACE_PERIOD, check_ranges};
 
 const RELOADED_KEYS: &[&str] = &[
     "access",
@@ -26,7 +26,7 @@ impl ConfigSource {
     /// need a restart. The daemon keeps its name, and is a non-voter if `hosts` no longer lists it.
     pub(crate) fn reload_config(&self, initial: &Config) -> anyhow::Result<(Config, Vec<String>)> {
         let mut restart_keys = Vec::new();
-        let config = self.load_adjusted_config(Some(initial.node.address), |file| {
+        let config = self.load_adjusted_config(Some(initial.node.address), LOOKUP_GRACE_PERIOD, |file| {
             ensure!(
                 file.hosts.is_empty() == initial.file.hosts.is_empty(),
                 "hosts: a change from or to an empty list needs a restart"
