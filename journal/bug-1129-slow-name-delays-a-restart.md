@@ -1,4 +1,4 @@
-# 1129: one slow host name made a restart exceed `removal_timeout` (open)
+# 1129: one slow host name made a restart exceed `removal_timeout`
 
 **Found by** an independent test of the operator's tools (a model), with the script `slow_name_delays_restart`.
 
@@ -11,6 +11,9 @@
 - 1200, with the script `slow_lookup_skips_veto`: after one lost DNS query, retired hosts started without the address of the host that would veto them, and founded a second cluster.
 - 1206, with `slow_lookup_is_discarded`: a lookup of 7 s was abandoned and repeated, so a restart took over 10 s.
 
-**Left to try.** Let the lookups continue after the start, and found nothing while one is pending.
+**Fix.** After 0.5 s, a second load runs beside the first, with 0.5 s for its lookups. The daemon starts with it only if a resolved host answers that it is admitted. No lookup is abandoned, and a cold start waits as before.
+Holding back only the founding was rejected without a trial: the IP version and the daemon's own entry also depend on the lookups.
 
-**Test.** `start_does_not_wait_for_a_lookup_that_exceeds_the_removal_timeout` is an expected failure. It also fails CI if a start abandons such a lookup again.
+**Cost.** With slow DNS, a start looks up each name twice. A cold start still waits 15 s for a name that times out, but has no clients to lose.
+
+**Tests.** `start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup` fails without the second load, and `cold_start_waits_for_a_slow_lookup` fails if that load is used unconditionally. All three scripts hold in 3 of 3 runs.

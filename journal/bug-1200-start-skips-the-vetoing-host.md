@@ -6,6 +6,6 @@
 
 **Cause.** The fix of 1129 abandoned a lookup before the resolver's first retry.
 
-**Fix.** That fix was undone, so [1129](bug-1129-slow-name-delays-a-restart.md) is open again, which is the cost.
+**Fix.** That fix was undone. [1129](bug-1129-slow-name-delays-a-restart.md) now has another, which abandons no lookup.
 
-**Test.** That of 1129.
+**Test.** `cold_start_waits_for_a_slow_lookup`. A compile-time assertion bounds `LOOKUP_GRACE_PERIOD`.

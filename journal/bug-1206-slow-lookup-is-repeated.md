@@ -6,6 +6,6 @@
 
 **Cause.** The fix of 1129 discarded lookups that were pending 2 s after a majority.
 
-**Fix.** That fix was undone, so [1129](bug-1129-slow-name-delays-a-restart.md) is open again, which is the cost.
+**Fix.** That fix was undone. [1129](bug-1129-slow-name-delays-a-restart.md) now has another, which abandons no lookup.
 
-**Test.** That of 1129.
+**Test.** `cold_start_waits_for_a_slow_lookup`.

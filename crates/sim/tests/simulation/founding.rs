@@ -45,6 +45,16 @@ fn host_without_resolved_names_refuses_nobody() {
 }
 
 #[test]
+fn unresolved_names_do_not_reduce_the_default_replica_count() {
+    let mut parameters = build_parameters(20);
+    parameters.tuning.replica_count = None;
+    let mut simulation = Simulation::new(parameters);
+    (0..19).for_each(|host| simulation.cluster.get_config_mut(host).hosts[19].address = None);
+    expect_founding(&mut simulation, &Vec::from_iter(0..20));
+    simulation.wait_until("every host is a replica", 20 * SECOND, |cluster| cluster.get_status(0).replica_count == 20);
+}
+
+#[test]
 fn first_hosts_with_few_links_do_not_block_a_cold_start() {
     // The first hosts reach each other and the next ones. The other hosts thus disagree on the first that answers.
     for (seed, faulty_count, reached_count) in [(0, 1, 1), (1, 1, 6), (2, 4, 3), (3, 8, 1)] {
