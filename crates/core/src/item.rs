@@ -92,6 +92,9 @@ pub(crate) struct StopState {
     pub has_waiting_ring: bool,
     /// The suspensions of running daemons for which this stop has waited.
     pub suspension_count: u64,
+    /// The running daemons that are suspended, and can thus be stopping without a report. It is 0 if `ends_quorum`,
+    /// because the stop then waits for each of them.
+    pub unreachable_count: u32,
 }
 
 impl StopState {
@@ -156,6 +159,8 @@ pub(crate) enum ClusterItem {
         daemon: String,
         is_delayed: bool,
     },
+    /// To the running daemons, before the removal of a stopping one. A daemon that is stopping repeats its report.
+    StopQuery,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

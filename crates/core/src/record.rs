@@ -43,7 +43,7 @@ pub(crate) enum RecordType {
     Leave,
     /// A `ViewCause`, then the ids of connections whose requests all have a position.
     Disconnect,
-    /// The origin asks for its own removal, unless `StopState::running_count` has fallen below the body.
+    /// The origin asks for its own removal. The body is a [`RemovalRequest`](crate::sequencer::RemovalRequest).
     Stop,
     /// The origin's `HostList`.
     HostList,

@@ -18,6 +18,7 @@ use crate::lifecycle::{Lifecycle, Phase, Presence};
 use crate::participant::Participant;
 use crate::record::StopReport;
 use crate::replica::compute_lease_limit;
+use crate::sequencer::RemovalRequest;
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
 
@@ -37,8 +38,8 @@ pub(crate) struct Stop {
     suspension_count: u64,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
-    /// The `StopState::running_count` in the last request for the removal, and when to repeat that request.
-    removal_request: Option<(usize, Time)>,
+    /// The last request for the removal, and when to repeat it.
+    removal_request: Option<(RemovalRequest, Time)>,
     /// Since when the daemon waits only for its removal.
     requested_at: Option<Time>,
     /// Since when the stream states [`StopStage::Departing`], or the end of the generation.
@@ -77,7 +78,8 @@ impl Stop {
 
     fn send_report(&mut self, context: &mut Context, participant: &mut Participant, is_drained: bool) {
         let report = StopReport { incarnation: participant.identity.incarnation, is_drained };
-        if self.last_report.replace(report) != Some(report) {
+        let is_queried = std::mem::take(&mut participant.delivery.has_stop_query);
+        if self.last_report.replace(report) != Some(report) || is_queried {
             self.report_at = context.now;
         }
         if !context.check_interval(&mut self.report_at, context.get_duration(Timeouts::STOP_REPORT_INTERVAL)) {
@@ -109,11 +111,12 @@ impl Stop {
 
     /// The sequencer ignores a request that precedes the report of a further stop in this daemon's stream. A restart can
     /// undo that change of `running_count` before the next poll, so the request is repeated in any case.
-    fn poll_removal_request(&mut self, context: &mut Context, clients: &mut Clients, running_count: usize) {
-        let (known_count, request_at) = self.removal_request.get_or_insert((running_count, context.now));
+    fn poll_removal_request(&mut self, context: &mut Context, clients: &mut Clients, state: Option<StopState>) {
+        let Some(request) = state.map(StopState::build_request) else { return };
+        let (last_request, request_at) = self.removal_request.get_or_insert((request, context.now));
         if context.check_interval(request_at, context.get_duration(Timeouts::REMOVAL_REQUEST_INTERVAL)) {
-            *known_count = running_count;
-            clients.submit_stop(running_count);
+            *last_request = request;
+            clients.submit_stop(request);
             context.wake_now();
         }
     }
@@ -137,7 +140,11 @@ impl Stop {
         }
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
         let delay = match (state.ends_quorum, state.is_minority) {
-            (false, _) => context.get_duration(Timeouts::MIN_STOP_WAIT),
+            (false, _) => {
+                // Each unreachable daemon can have had the next signal.
+                let unreported_time = state.unreachable_count * context.get_duration(Timeouts::MAX_SIGNAL_GAP);
+                context.get_duration(Timeouts::MIN_STOP_WAIT) + unreported_time.min(context.get_absence_limit())
+            }
             // The quorum depends on suspended daemons, which return or are removed within this time.
             (true, true) => context.get_absence_limit(),
             (true, false) => get_short_timeout(context) + context.get_duration(Timeouts::STOP_REPORT_MARGIN),
@@ -195,8 +202,8 @@ impl Lifecycle {
                 || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
-        let is_blocked = state.is_some_and(StopState::blocks_removals);
-        if stop.removal_request.take_if(|(known_count, _)| is_blocked || *known_count > running_count).is_some() {
+        let is_outdated = |request| state.is_some_and(|state| !state.accepts_request(request));
+        if stop.removal_request.take_if(|(request, _)| is_outdated(*request)).is_some() {
             stop.requested_at = None;
         }
         // Once a majority stops, no daemon replaces a member, so it orders for as long as the others need a ring.
@@ -210,7 +217,7 @@ impl Lifecycle {
         let is_departing = has_ended || state.is_some_and(|state| state.stage == StopStage::Departing);
         stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
         if let Some(requested_at) = stop.requested_at {
-            stop.poll_removal_request(context, &mut self.clients, running_count);
+            stop.poll_removal_request(context, &mut self.clients, state);
             if let Some(progress_at) = replacement_progress_at {
                 return context.check_deadline(requested_at.max(progress_at) + ordering_timeout);
             }
@@ -232,7 +239,7 @@ impl Lifecycle {
         }
         stop.send_report(context, participant, is_drained);
         if is_drained && can_depart && (is_last || stop.check_payload_handover(context, participant)) {
-            stop.poll_removal_request(context, &mut self.clients, running_count);
+            stop.poll_removal_request(context, &mut self.clients, state);
             stop.requested_at = Some(context.now);
             context.wake_now();
             return false;

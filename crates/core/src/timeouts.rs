@@ -304,7 +304,7 @@ impl Timeouts {
     pub const MAX_STOP_WAIT: Timeout = Timeout::from_millis(2000);
     pub const STOP_REPORT_INTERVAL: Timeout = Timeout::from_millis(20);
     /// The gap between two signals up to which their daemons stop together.
-    const MAX_SIGNAL_GAP: Timeout = Timeout::from_millis(100);
+    pub const MAX_SIGNAL_GAP: Timeout = Timeout::from_millis(100);
     /// How long a stopping daemon waits for further stops.
     pub const MIN_STOP_WAIT: Timeout = Timeout::from_millis(300);
     /// What a daemon that the quorum needs adds to the longest gap between two signals, for the next daemon's report.

@@ -82,6 +82,8 @@ pub(crate) struct Delivery {
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
     pub stop_state: Option<StopState>,
+    /// Whether a [`ClusterItem::StopQuery`] has arrived since the last report of a stop.
+    pub has_stop_query: bool,
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
     pub readiness: Readiness,
@@ -379,6 +381,7 @@ impl Delivery {
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
+            ClusterItem::StopQuery => self.has_stop_query = true,
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event
                     && *daemon == context.config.name

@@ -79,6 +79,7 @@ use safe::SafeMessages;
 #[cfg(test)]
 pub(crate) use safe::WaitingRecord;
 pub(crate) use settings::GenerationSettings;
+pub(crate) use stops::RemovalRequest;
 use stops::Stops;
 
 /// A change that the ring member must act on, beyond forwarding items.

@@ -4,6 +4,10 @@
 //! A stop that ends the quorum is complete only once every admitted daemon has acknowledged its last message. That includes
 //! a suspended daemon, which may be stopping too. The failure detector bounds the wait: it removes one that makes no progress.
 //! A daemon can join again after that, so one that is admitted during the stop is awaited only while it is active or stopping.
+//!
+//! Any other stop can be the beginning of a cluster's, whose next signals have reached only daemons that are cut off. The
+//! sequencer therefore grants a removal only once every running daemon has answered a query, or is suspended. The stopping
+//! daemon waits for one further signal for each suspended one.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +15,21 @@ use super::Sequencer;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::item::{ClusterItem, StopStage, StopState};
 use crate::record::StopReport;
+
+/// The body of a [`RecordType::Stop`](crate::record::RecordType::Stop): the counts in the last [`StopState`] of its origin.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RemovalRequest {
+    pub running_count: usize,
+    pub unreachable_count: u32,
+}
+
+/// The removals that wait for the acknowledgements of a [`ClusterItem::StopQuery`].
+#[derive(Serialize, Deserialize)]
+struct PendingRemovals {
+    query_position: u64,
+    request: RemovalRequest,
+    slots: DaemonSet,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Stops {
@@ -26,12 +45,24 @@ pub(crate) struct Stops {
     start_position: Option<u64>,
     /// The last state that was emitted, and the position of its item.
     state: Option<(StopState, u64)>,
+    pending_removals: Option<PendingRemovals>,
 }
 
 impl StopState {
     /// Whether some daemon still needs the quorum that a removal could end.
-    pub fn blocks_removals(self) -> bool {
+    fn blocks_removals(self) -> bool {
         self.ends_quorum && !self.is_complete()
+    }
+
+    pub fn build_request(self) -> RemovalRequest {
+        RemovalRequest { running_count: self.running_count, unreachable_count: self.unreachable_count }
+    }
+
+    /// Whether no stop or suspension has extended the wait that preceded `request`.
+    pub fn accepts_request(self, request: RemovalRequest) -> bool {
+        self.running_count >= request.running_count
+            && self.unreachable_count <= request.unreachable_count
+            && !self.blocks_removals()
     }
 }
 
@@ -55,6 +86,9 @@ impl Stops {
         self.stopping.remove(slot);
         self.drained.remove(slot);
         self.awaited_suspensions.remove(slot);
+        if let Some(pending) = &mut self.pending_removals {
+            pending.slots.remove(slot);
+        }
     }
 }
 
@@ -93,19 +127,36 @@ impl Sequencer {
     }
 
     /// Ignores a daemon that has yet to learn of a further stop or of a suspension. It asks again after its wait.
-    pub(super) fn request_removal(&mut self, slot: Slot, known_running_count: usize) {
-        if self
-            .stops
-            .state
-            .is_none_or(|(state, _)| state.running_count >= known_running_count && !state.blocks_removals())
-        {
-            self.begin_stop(slot);
-            self.emit_stop_state(true);
+    pub(super) fn request_removal(&mut self, slot: Slot, request: RemovalRequest) {
+        match self.stops.state {
+            Some((state, _)) if !state.accepts_request(request) => {}
+            Some((state, _)) if !state.ends_quorum => {
+                if let Some(pending) = &mut self.stops.pending_removals {
+                    return pending.slots.insert(slot);
+                }
+                self.emit_cluster_item_to(ClusterItem::StopQuery, self.list_running_daemons());
+                self.stops.pending_removals =
+                    Some(PendingRemovals { query_position: self.position, request, slots: DaemonSet::from_slot(slot) });
+            }
+            _ => self.grant_removal(slot),
         }
+    }
+
+    fn grant_removal(&mut self, slot: Slot) {
+        self.begin_stop(slot);
+        self.emit_stop_state(true);
     }
 
     pub(super) fn update_stop_state(&mut self) {
         self.emit_stop_state(false);
+        if let Some(pending) = self.stops.pending_removals.take_if(|pending| self.acked_floor >= pending.query_position)
+        {
+            pending.slots.iterate_slots().for_each(|slot| self.grant_removal(slot));
+        }
+    }
+
+    fn list_running_daemons(&self) -> DaemonSet {
+        self.all_daemons.iterate_slots().filter(|&slot| !self.stops.is_stopping(slot)).collect()
     }
 
     /// Emits the state if it has changed.
@@ -114,8 +165,7 @@ impl Sequencer {
             self.stops = Stops::default();
             return;
         }
-        let running: DaemonSet =
-            self.all_daemons.iterate_slots().filter(|&slot| !self.stops.is_stopping(slot)).collect();
+        let running = self.list_running_daemons();
         let iterate_running = || running.iterate_slots();
         let ends_quorum = !self.hosts.is_majority(iterate_running().filter(|&slot| self.is_voter(slot)).count());
         if ends_quorum {
@@ -125,6 +175,7 @@ impl Sequencer {
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
         let has_waiting_ring = ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot));
+        let suspended_count = running.iterate_intersection(&self.suspended_daemons).count() as u32;
         let state = StopState {
             stage,
             running_count: iterate_running().count(),
@@ -132,7 +183,9 @@ impl Sequencer {
             ends_quorum,
             is_minority,
             has_waiting_ring,
+            unreachable_count: if ends_quorum { 0 } else { suspended_count },
         };
+        self.stops.pending_removals.take_if(|pending| ends_quorum || !state.accepts_request(pending.request));
         if ends_quorum {
             self.share_handover(&self.stops.stopping.clone(), is_minority);
         }

@@ -21,8 +21,8 @@ use crate::context::Context;
 use crate::delivery::{Delivery, Traffic};
 use crate::message_checksum::compute_message_checksum;
 use crate::record::{RecordType, encode_disconnects};
-use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
 use crate::sequencer::TokenTable;
+use crate::sequencer::{DEFAULT_GROUP_TABLE_BYTES, RemovalRequest};
 use crate::{ClientKey, Config, Output, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -460,12 +460,12 @@ impl Clients {
     }
 
     /// Asks for this daemon's removal, after the waiting disconnects. See [`RecordType::Stop`].
-    pub fn submit_stop(&mut self, running_count: usize) {
+    pub fn submit_stop(&mut self, request: RemovalRequest) {
         while !self.waiting_disconnects.is_empty() {
             self.submit_disconnects();
         }
         let mut body = Vec::new();
-        crate::datagram::append_encoded(&mut body, &running_count);
+        crate::datagram::append_encoded(&mut body, &request);
         self.origin.push_record(RecordType::Stop, &[&body]);
     }
 

@@ -1,5 +1,6 @@
 //! Graceful stops with a backlog, without a quorum, and of several daemons at once.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ordercast_checker::End;
@@ -577,9 +578,8 @@ fn daemon_that_keeps_rejoining_does_not_block_the_stop_of_a_majority() {
     members.assert_lossless_stop(&ring);
 }
 
-/// Bug 1204. The missing reports look like a gap between the signals, so the first daemon leaves.
+/// Bug 1204. The missing reports look like a gap between the signals.
 #[test]
-#[should_panic(expected = "the stop was not lossless")]
 fn first_daemon_of_a_cluster_stop_waits_for_cut_off_daemons_with_later_signals() {
     let mut members = Members::connect_clients(disable_followers(build_ring_parameters(11, 3)));
     let hosts = [&members.leaves[..], &members.ring].concat();
@@ -592,6 +592,37 @@ fn first_daemon_of_a_cluster_stop_waits_for_cut_off_daemons_with_later_signals()
     members.simulation.cluster.heal_fault(partition);
     members.wait_for_exits(&hosts, 5 * SECOND);
     members.assert_lossless_stop(&hosts);
+}
+
+/// Signals 11 daemons 90 ms apart. Those of the second to fifth signal include `member_count` ring members, and are cut off
+/// during `outage_ms`, which counts from the first signal.
+fn assert_cluster_stop_tolerates_outage(parameters: Parameters, member_count: usize, outage_ms: Range<usize>) {
+    let mut members = Members::connect_clients(parameters);
+    let mut hosts = [&members.leaves[..], &members.ring].concat();
+    hosts[1..].rotate_right(member_count);
+    let mut partition = None;
+    for time_ms in 0..=outage_ms.end.max(900) {
+        if time_ms == outage_ms.start {
+            partition = Some(members.simulation.cluster.inject_fault(Fault::Partition(hosts[1..5].to_vec())));
+            members.send_messages(hosts[1], 1, 100);
+        } else if time_ms == outage_ms.end {
+            members.simulation.cluster.heal_fault(partition.unwrap());
+        }
+        if let Some(&host) = hosts.get(time_ms / 90).filter(|_| time_ms % 90 == 0) {
+            members.stop_daemons(&[host]);
+        }
+        members.simulation.run_for(MILLISECOND);
+    }
+    members.wait_for_exits(&hosts, 5 * SECOND);
+    members.assert_lossless_stop(&hosts);
+}
+
+/// Bug 1204. The first daemon's wait can end before the suspensions.
+#[test]
+fn first_daemon_of_a_cluster_stop_waits_for_daemons_that_are_cut_off_after_its_signal() {
+    for member_count in 0..3 {
+        assert_cluster_stop_tolerates_outage(build_ring_parameters(11, 5), member_count, 85..2000);
+    }
 }
 
 /// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.

@@ -155,10 +155,10 @@ fn promoted_member_fetches_its_old_gaps_from_the_leader() {
         loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
         loaded.simulation.cluster.inject_fault(Fault::Crash(members[1..].to_vec()));
         loaded.simulation.run_until_trigger(Trigger::Datagram("Decided"), SECOND).expect("the ring reforms");
-        // The transfer starts 310 ms after that. The member asks for its removal 185 ms later, 35 ms after the gaps begin.
-        loaded.simulation.run_for(195 * MILLISECOND);
+        // The transfer starts 310 ms after that. Beside two suspended daemons, the member asks for its removal after
+        // 500 ms, which is 40 ms after the gaps begin.
         loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
-        loaded.simulation.run_for(265 * MILLISECOND);
+        loaded.simulation.run_for(460 * MILLISECOND);
         let gaps = loaded.simulation.cluster.inject_fault(Fault::Noise(vec![
             LinkRule::impair_inbound(&[learner], Filter::Kind("Entry"), Impairment::Loss(0.02)),
             LinkRule::impair_outbound(&[learner], Filter::Kind("RepairRequest"), BLOCKED),
