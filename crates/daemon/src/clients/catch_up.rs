@@ -27,7 +27,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
 /// A daemon whose stream lags by this many times `suspicion_timeout` has been suspended.
 const MAX_ACTIVE_LAG_FACTOR: u32 = 10;
-/// A fault explains a catch-up for at most this many times `removal_timeout`. A late leaf can stay suspended indefinitely.
+/// A fault explains a stall or a growing backlog for at most this many times `removal_timeout`. A late leaf can stay
+/// suspended indefinitely.
 const MAX_CATCH_UP_FACTOR: u32 = 3;
 /// A reader above its limit is disconnected once its backlog has not shrunk for this long.
 const SHRINK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +46,9 @@ const USUAL_READ_AHEAD_BYTES: usize = ENLARGED_BUFFER_BYTES + (128 << 10);
 pub struct CatchUp {
     pub is_active: bool,
     pub suspicion_timeout: Duration,
+    /// Whether this daemon is suspended at the stream's position. The missed events can arrive at any time until its resumption.
+    is_suspended: bool,
+    /// Until then, that suspension explains the growth of any backlog.
     suspended_until: Time,
     /// When this daemon was last paused or suspended.
     own_fault_at: Option<Time>,
@@ -153,7 +157,8 @@ impl CatchUp {
         if has_fault(self.stall.start) {
             self.active_until = self.active_until.max(self.stall.end);
         }
-        self.is_active = now < self.suspended_until.max(self.active_until)
+        self.is_active = self.is_suspended
+            || now < self.active_until
             || (now - self.delivered_at >= MIN_STALL && has_fault(self.delivered_at));
     }
 }
@@ -202,7 +207,10 @@ impl Clients {
         let daemon = match event {
             Event::Suspension { daemon, .. } | Event::Resumption { daemon } => daemon,
             Event::Removal { daemon, .. } => return self.report_send_delay(daemon, false),
-            Event::Admission { .. } => return self.catch_up.reporting_origins.clear(),
+            Event::Admission { .. } => {
+                self.catch_up.is_suspended = false;
+                return self.catch_up.reporting_origins.clear();
+            }
             _ => return,
         };
         let catch_up = &mut self.catch_up;
@@ -215,6 +223,7 @@ impl Clients {
                 catch_up.update_activity(self.now);
                 catch_up.fault.end = self.now;
             }
+            catch_up.is_suspended = is_suspended;
             (catch_up.suspended_until, catch_up.own_fault_at) = (catch_up.fault.end, Some(self.now));
         }
         catch_up.update_activity(self.now);

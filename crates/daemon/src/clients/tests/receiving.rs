@@ -239,6 +239,29 @@ fn deliver_catch_up(fixture: &mut Fixture, readers: &mut [Reader], payload_bytes
     fixture.run_iterations(Duration::ZERO);
 }
 
+/// The group has 400 kB/s. The readers take twice that, a tenth and nothing.
+#[test]
+fn catch_up_after_a_long_suspension_evicts_only_slow_readers() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(MIB, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 3);
+        let daemon = fixture.clients.options.daemon_name.clone();
+        report_suspension(&mut fixture, &daemon);
+        for index in 0..400 {
+            fixture.deliver_messages(&mut readers, 40_000, if index == 200 { 4 * MIB } else { 80_000 });
+            fixture.run_iterations(SECOND / 5);
+            readers[0].receive_messages(4).unwrap();
+            _ = readers[1].receive_messages(u64::from(index % 5 == 0));
+        }
+        assert_eq!(Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))), [true, false, false]);
+        // A daemon that is removed during its suspension gets no resumption.
+        fixture.clients.handle_cluster_event(&Event::Admission { generation: 1 });
+        fixture.run_iterations(Duration::ZERO);
+        fixture.deliver_messages(&mut readers, 40_000, 4 * MIB);
+        assert!(!fixture.is_connected(&readers[0]), "new events are exempt from receive_limit_bytes");
+    }
+}
+
 #[test]
 fn reader_that_connects_after_a_catch_up_is_evicted_at_its_limit() {
     let mut fixture = create_fixture(MIB, 512 * MIB);
