@@ -39,12 +39,12 @@ impl Clients {
     pub(super) fn preserve_backlog(&mut self, key: ClientKey) -> io::Result<()> {
         let (memory_bytes, limits) = (self.get_receive_memory_bytes(), &self.options.limits);
         let connection = &mut self.connections[key];
-        let (file_bytes, max_kernel_bytes) = match (connection.accepts_backlog_file, &connection.output) {
-            (true, Output::Socket(_)) => (connection.get_queued_bytes(), limits.receive_budget_bytes / 2),
-            (true, Output::Queue(_)) => (connection.deferred.get_byte_count(), limits.get_max_queue_bytes()),
+        let file_bytes = match (connection.accepts_backlog_file, &connection.output) {
+            (true, Output::Socket(_)) => connection.get_queued_bytes(),
+            (true, Output::Queue(_)) => connection.deferred.get_byte_count(),
             _ => return Ok(()),
         };
-        if self.receive_charge.kernel_bytes + file_bytes > max_kernel_bytes
+        if self.receive_charge.kernel_bytes + file_bytes > limits.get_max_extended_bytes()
             || memory_bytes + file_bytes > limits.receive_budget_bytes
         {
             return Err(io::ErrorKind::OutOfMemory.into());

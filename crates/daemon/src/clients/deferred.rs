@@ -40,9 +40,8 @@ impl Connection {
     /// blocked queue gets half of the reserve, which stalled readers cannot take.
     #[inline]
     fn get_max_queue_bytes(&self, limits: &ClientLimits) -> usize {
-        let (max_bytes, has_emptied_queue) =
-            (limits.get_max_queue_bytes(), self.sharing_limit_bytes > SHARING_UNREAD_BYTES);
-        if has_emptied_queue { max_bytes.midpoint(limits.get_max_kernel_bytes()) } else { max_bytes }
+        let has_emptied_queue = self.sharing_limit_bytes > SHARING_UNREAD_BYTES;
+        if has_emptied_queue { limits.get_max_extended_bytes() } else { limits.get_max_queue_bytes() }
     }
 }
 

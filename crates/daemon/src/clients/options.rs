@@ -74,6 +74,12 @@ impl ClientLimits {
     pub(super) fn get_max_kernel_bytes(&self) -> usize {
         self.receive_budget_bytes / 8 * 7
     }
+
+    /// The queues' part and half of that reserve, which neither the queue nor the socket of a stalled reader can take.
+    #[inline]
+    pub(super) fn get_max_extended_bytes(&self) -> usize {
+        self.get_max_queue_bytes().midpoint(self.get_max_kernel_bytes())
+    }
 }
 
 impl Default for ClientLimits {

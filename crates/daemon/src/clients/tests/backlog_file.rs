@@ -101,7 +101,21 @@ fn backlog_file_continues_the_fragments_in_a_queue() {
     assert_complete_stream(&mut readers[0]);
 }
 
-/// Bug 1012. Each reader needs its own copy, and the queues and files may take three quarters of the budget.
+#[test]
+fn stalled_clients_leave_space_for_a_backlog_file() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(512 << 20);
+        // The most that the socket buffers and queues of idle or stalled clients can have.
+        fixture.clients.receive_charge.kernel_bytes += fixture.clients.options.limits.get_max_queue_bytes();
+        let mut readers = fixture.connect_readers(transport, 1);
+        fixture.deliver_messages(&mut readers, 40_000, 3 << 20);
+        fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
+        (0..60).for_each(|_| fixture.run_iterations(SECOND));
+        assert_complete_stream(&mut readers[0]);
+    }
+}
+
+/// Bug 1012. Each reader needs its own copy, and the queues and files may take 13/16 of the budget.
 #[test]
 #[should_panic(expected = "messages are missing before the notice")]
 fn backlogs_whose_copies_exceed_the_budget_outlast_the_daemon() {
@@ -112,12 +126,12 @@ fn backlogs_whose_copies_exceed_the_budget_outlast_the_daemon() {
 fn stop_waits_up_to_its_limit_for_a_backlog_that_exceeds_the_budget() {
     let receive_budget_bytes = 8 << 20;
     let mut fixture = create_fixture(receive_budget_bytes);
-    let mut readers = end_idle_readers(&mut fixture, 7, NoticeReason::DaemonStopped);
-    assert!(fixture.clients.receive_charge.kernel_bytes <= receive_budget_bytes / 2);
+    let mut readers = end_idle_readers(&mut fixture, 8, NoticeReason::DaemonStopped);
+    assert!(fixture.clients.receive_charge.kernel_bytes <= receive_budget_bytes / 16 * 13);
     readers.sort_by_key(|reader| fixture.is_connected(reader));
-    assert!(!fixture.is_connected(&readers[0]) && fixture.is_connected(&readers[5]));
+    assert!(!fixture.is_connected(&readers[0]) && fixture.is_connected(&readers[6]));
     (0..49).for_each(|_| fixture.run_iterations(SECOND));
-    for reader in &mut readers[..6] {
+    for reader in &mut readers[..7] {
         while reader.receive_messages(u64::MAX).is_ok() {
             fixture.run_iterations(Duration::ZERO);
         }
