@@ -237,6 +237,10 @@ impl Clients {
 pub struct BacklogAllowance {
     /// Frames that were deferred during a catch-up.
     catch_up_bytes: usize,
+    /// The frames of a catch-up that a socket or its library may still have, up to `USUAL_READ_AHEAD_BYTES`.
+    buffered_catch_up_bytes: usize,
+    /// They count for this much longer. Each such frame restarts it, and so does a blocked output.
+    buffered_timeout: Duration,
     /// Frames that were deferred while the output had space, because the daemon was busy with other copies.
     pub copy_delay_bytes: usize,
     /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
@@ -253,7 +257,7 @@ pub struct BacklogAllowance {
     read_ahead_timeout: Duration,
     /// The unreceived bytes of an application that is exactly as fast as its groups, including those in the socket and
     /// in the library. Each frame with a [`DelayCause::Fault`] raises it, and it is at least the actual backlog.
-    pub steady_backlog_bytes: usize,
+    steady_backlog_bytes: usize,
     /// The total of the bytes that had left the backlog at the last heartbeat.
     taken_bytes: u64,
 }
@@ -303,6 +307,15 @@ impl BacklogAllowance {
         self.growth.take_if(|growth| growth.initial_taken_bytes < self.taken_bytes);
     }
 
+    /// Precedes the delivery of a delayed frame, whether or not it is then deferred.
+    pub fn record_delayed_frame(&mut self, frame_bytes: usize, cause: DelayCause) {
+        self.buffered_catch_up_bytes = USUAL_READ_AHEAD_BYTES.min(self.buffered_catch_up_bytes + frame_bytes);
+        self.buffered_timeout = SHRINK_TIMEOUT;
+        if let DelayCause::Fault = cause {
+            self.steady_backlog_bytes += frame_bytes;
+        }
+    }
+
     /// No backlog is expected to shrink while the catch-up after a fault lasts. During a reported delay, it must shrink
     /// from one heartbeat to the next within `SHRINK_TIMEOUT`.
     pub fn add_catch_up_frame(&mut self, frame_bytes: usize, cause: DelayCause) {
@@ -334,12 +347,20 @@ impl Connection {
 
     /// Lowers the allowance to what remains of the backlog `queued_bytes`, and returns it.
     pub fn update_allowance(&mut self, queued_bytes: usize) -> usize {
+        if self.deferred.is_blocked() {
+            self.allowance.buffered_timeout = SHRINK_TIMEOUT;
+        }
         let excess_bytes = self.get_excess_read_ahead_bytes();
         let BacklogAllowance { catch_up_bytes, copy_delay_bytes, .. } = &mut self.allowance;
         *catch_up_bytes = (queued_bytes + excess_bytes).min(*catch_up_bytes);
         *copy_delay_bytes =
             queued_bytes.saturating_sub(*catch_up_bytes).min(self.deferred.get_byte_count()).min(*copy_delay_bytes);
-        *catch_up_bytes + *copy_delay_bytes
+        let allowance_bytes = *catch_up_bytes + *copy_delay_bytes;
+        match self.output {
+            // A socket reports space only once it is nearly empty. Until then, `queued_bytes` grows at any read rate.
+            Output::Socket(_) => allowance_bytes + self.allowance.buffered_catch_up_bytes,
+            _ => allowance_bytes,
+        }
     }
 
     /// Updates the allowance at a heartbeat. Returns whether a socket client that is faster than its groups can still be
@@ -357,6 +378,13 @@ impl Connection {
         } else {
             allowance.read_ahead_timeout.saturating_sub(interval)
         };
+        allowance.buffered_timeout = allowance.buffered_timeout.saturating_sub(interval);
+        // The heartbeat has returned an empty buffer to its base size.
+        if (allowance.buffered_timeout.is_zero() || self.extra_socket_bytes + queued_bytes == 0)
+            && !self.deferred.is_blocked()
+        {
+            allowance.buffered_catch_up_bytes = 0;
+        }
         self.update_allowance(queued_bytes);
         let usual_bytes = queued_bytes + USUAL_READ_AHEAD_BYTES;
         let max_bytes = usual_bytes + self.receive_limit_bytes + self.get_excess_read_ahead_bytes();

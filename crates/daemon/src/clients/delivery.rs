@@ -9,7 +9,6 @@ use ordercast_shm::queue::QueueError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
 use super::Clients;
-use super::catch_up::DelayCause;
 use super::connection::Phase;
 use super::handshake::SOCKET_INTEREST;
 use super::input::Input;
@@ -51,8 +50,8 @@ impl Clients {
             return;
         }
         let delay_cause = self.catch_up.find_delay_cause(self.now, frame);
-        if let Some(DelayCause::Fault) = delay_cause {
-            self.connections[key].allowance.steady_backlog_bytes += frame.len();
+        if let Some(cause) = delay_cause {
+            self.connections[key].allowance.record_delayed_frame(frame.len(), cause);
         }
         let result = match self.copy_frame_now(key, frame, delay_cause.is_some()) {
             Ok(false) => self.defer_frame(key, frame, delay_cause),

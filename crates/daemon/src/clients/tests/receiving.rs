@@ -262,6 +262,29 @@ fn catch_up_after_a_long_suspension_evicts_only_slow_readers() {
     }
 }
 
+/// The group has 500 kB/s, and the reader takes 600 kB/s.
+#[test]
+fn catch_up_evicts_no_fast_socket_reader_whose_limit_is_below_the_socket_buffer() {
+    for (limit_bytes, catch_up_bytes) in [(MIB / 4, 2 * MIB), (MIB / 32, 2 * MIB), (MIB / 32, MIB / 2)] {
+        println!("limit_bytes = {limit_bytes}, catch_up_bytes = {catch_up_bytes}");
+        let mut fixture = create_fixture(limit_bytes, 512 * MIB);
+        let mut readers = fixture.connect_readers(Transport::Socket, 1);
+        let daemon = fixture.clients.options.daemon_name.clone();
+        report_suspension(&mut fixture, &daemon);
+        fixture.deliver_messages(&mut readers, 2000, catch_up_bytes);
+        fixture.clients.handle_cluster_event(&Event::Resumption { daemon });
+        for _ in 0..1250 {
+            fixture.deliver_messages(&mut readers, 2000, 10_000);
+            fixture.run_iterations(Duration::ZERO);
+            readers[0].receive_messages(6).unwrap();
+            fixture.run_iterations(SECOND / 50);
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count);
+        fixture.deliver_messages(&mut readers, 2000, limit_bytes + 3 * MIB / 4);
+        assert!(!fixture.is_connected(&readers[0]), "the allowance outlasts the backlog");
+    }
+}
+
 #[test]
 fn reader_that_connects_after_a_catch_up_is_evicted_at_its_limit() {
     let mut fixture = create_fixture(MIB, 512 * MIB);
