@@ -54,3 +54,17 @@ The overloaded run refused 5% of its sends. No other run refused any. The third 
 | Its steal time, in cores | 13.1, 10.1, 6.4, 7.3, 3.6 | 10.0, 12.4, 8.3, 8.5, 3.3 |
 
 In the last pair, the only one of that series without a refused send, the daemons used 19.4 and 20.2 cores, and the agreed p99 was 350 and 3,539 ms. Total memory in the first series was 3 to 7% higher without followers.
+
+## With message checksums
+
+1f108d6 and 5809159 ran alternately with `--set duration_s=20`. No run had a violation.
+
+| Figure | 1f108d6 | 5809159 |
+| --- | --- | --- |
+| Agreed p99 | 10,093, 58, 36 | 1,376, 5,112, 36 |
+| Safe p99 | 10,158, 118, 70 | 1,466, 5,177, 68 |
+| Its steal time, in cores | 8.2, 1.6, 1.2 | 3.8, 3.5, 0.9 |
+| Agreed p99 with followers | Overloaded, 369, 86 | 561, 836, 138 |
+| Safe p99 with followers | Overloaded, 709, 190 | 930, 1,204, 272 |
+
+Without followers, one run of each build refused 0.3% of its sends. The overloaded run refused 26%. Only the third pair is comparable: its daemons used 20.2 and 21.3 cores. Memory was not recorded.

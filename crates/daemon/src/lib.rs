@@ -16,6 +16,7 @@ mod monitoring;
 mod network;
 mod process;
 mod reload_signal;
+mod reload_wait;
 mod resolver;
 mod survey;
 

@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
-use ordercast_core::status::{Role, State};
+use ordercast_core::status::Role;
 use sd_notify::NotifyState;
 
 use crate::config::{Config, ConfigSource};
@@ -19,13 +19,11 @@ use crate::ip_version::{load_start_config, monitor_ip_version};
 use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
 use crate::reload_signal::ReloadSignal;
+use crate::reload_wait::ReloadWait;
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// A daemon that has just resumed from a pause considers itself active until it hears from the cluster.
-const MIN_CATCH_UP_WAIT: Duration = Duration::from_secs(1);
-const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs a daemon on the calling thread until SIGTERM or SIGINT, with logs on standard error. SIGHUP reloads.
@@ -166,21 +164,23 @@ struct RemoteDaemon {
 impl RemoteDaemon {
     fn reload_config(&self) -> anyhow::Result<()> {
         let reload = self.source.reload_config(&self.initial_config);
-        // A daemon that has missed a change of the host list or the timeouts learns of it only when it catches up.
-        // The reload is in progress meanwhile, and its result is final.
-        let started_at = Instant::now();
-        while started_at.elapsed() < MAX_CATCH_UP_WAIT
-            && let Ok((config, _)) = &reload
-        {
+        let reload = reload.and_then(|reload| self.wait_for_catch_up(&reload.0).map(|()| reload));
+        self.controller.run_command(|event_loop| event_loop.apply_reload(reload))?
+    }
+
+    /// A daemon that has missed a change of the host list or the timeouts learns of it only when it catches up.
+    /// The reload is in progress meanwhile, and its result is final.
+    fn wait_for_catch_up(&self, config: &Config) -> anyhow::Result<()> {
+        let (started_at, mut wait) = (Instant::now(), ReloadWait::default());
+        loop {
             let config = config.clone();
-            let (is_acceptable, state) = (self.controller)
-                .run_command(move |event_loop| (event_loop.prepare_reload(&config), event_loop.get_state()))?;
-            if is_acceptable || (state == State::Active && started_at.elapsed() >= MIN_CATCH_UP_WAIT) {
-                break;
+            let (is_acceptable, metrics) = (self.controller)
+                .run_command(move |event_loop| (event_loop.prepare_reload(&config), event_loop.get_metrics()))?;
+            if is_acceptable || wait.has_ended(started_at.elapsed(), metrics.state, metrics.position)? {
+                return Ok(());
             }
             thread::sleep(CATCH_UP_POLL_INTERVAL);
         }
-        self.controller.run_command(|event_loop| event_loop.apply_reload(reload))?
     }
 }
 
