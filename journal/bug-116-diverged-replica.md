@@ -66,17 +66,43 @@ Two tests in `snapshots` showed that. The appended value is now a permutation of
 **Cost.** 4 bytes for each message, and one more fragment for a message over 16 KiB. One CRC of each message at its origin, one CRC and one copy on each recipient daemon, and one CRC of each record in the log on each replica and at each hop toward the log.
 A corruption between an entry's creation and its transmission ends the generation, with notices.
 
+## Views, positions, descriptors and forwarded records
+
+A second reading (a model) showed that only messages had an end-to-end checksum, and that a token holder ordered forwarded records unverified.
+
+| Check | After a mismatch | Test |
+| --- | --- | --- |
+| Each item gets a checksum of its type, position and content when the sequencer creates it. The recipient verifies that first | `daemon_removed` | `corrupt_view_is_not_delivered`, `message_with_a_corrupt_position_…` |
+| Each entry has a CRC. It replaces the check of each applied record, which omitted `origin_seq`, the incarnation, control records and descriptors | The replica gives that notice, and its leaves move | `entry_with_a_corrupt_…` |
+| A record of descriptors has a checksum until it is in an entry | Likewise | `corrupt_record_stops_its_upstream_…` |
+| An upstream verifies a message before it derives the descriptor | The batch's own records go to the log instead | `message_whose_group_changes_…` |
+| A token holder verifies the forwarded records | A received one is left to its sender. An own one stops the member | `ring::forwarding::tests::corrupt_…` |
+| Each part of a snapshot has a CRC | The learner waits for another transfer | `learner_rejects_a_corrupt_snapshot_…` |
+| A resumption emits the daemon's sum, because a retained item with changed destinations reaches no recipient | `daemon_removed` | `omitted_retained_message_…` |
+
+A stopping replica that had found a mismatch still gave `daemon_stopped`, and now gives `daemon_removed`. A detected mismatch no longer counts as a malformed datagram, so the tests no longer excuse those, except that of the snapshot.
+
+**A first version** started an item's CRC at its type, so an empty item of type 0 had the checksum of a message. The unit test that inverts each bit showed that.
+
+**Cost.** 4 bytes for each item in a stream and each record of descriptors, 9 for each entry, and 8 of memory for each retained item. One more CRC of each message on its upstream, and one more copy of each entry and view. The time was not measured.
+
 ## Still open
 
-**Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap` is expected to fail.
+**Wrong events can precede the notice.** `notice_precedes_every_message_after_the_gap`, `notice_precedes_every_message_after_an_omitted_retained_one` and `diverged_replica_delivers_no_wrong_position_before_its_notice` are expected to fail.
 
 No check can prevent that while a daemon delivers on one replica's word. A replica that has lost a membership sends exactly the stream that a healthy one would send if the client had not been due those messages, and the daemon has no other input.
 So each delivery would have to wait for a second replica's result. That means a second stream for each daemon, or a checkpoint and its reports, about two rotations, before each message.
 The test's case, a crash of the diverged replica, could be closed by a sum at the start of the new stream. The new upstream would have to scan the daemon's whole backlog for it, and the case without a crash would remain, so it was not built.
 
-**Only messages have an end-to-end checksum.** A view or a position that changes in a retained item or a buffer is delivered. `corrupt_messages::corrupt_view_is_not_delivered` is expected to fail.
-A CRC in every item would close that, but not a change in the recipient's own member lists or in a client's queue. Descriptors and control records have no checksum either, so only the digest detects their change, if it reaches a minority of the ring.
-A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.
+**A copy of a diverged leader can stop a healthy member,** with notices. Three of the four tests `copy_of_a_leader_that_diverges_after_…` are expected to fail.
 
-**Limits, by reading.** A record is not verified again after it has waited for the token. With followers, a change there stops every replica, with notices.
-A second reading (a model) found that a stopping daemon gave `daemon_stopped` after a mismatch. It now gives `daemon_removed`, which `corruption_during_a_stop_is_not_reported_as_a_complete_stop` tests.
+**State after the last check is unprotected.** No set of checksums can cover every change: some instruction uses the data after its last verification, and a change in between leaves every compared value intact. A further check only shortens that interval.
+Two such intervals are long, and could be shortened:
+
+| State | Expected failure | Why it has no checksum |
+| --- | --- | --- |
+| A daemon's member lists and local recipients | `corrupt_member_list_is_not_delivered` | Each local join would have to verify the whole list, and each message the whole set of its recipients. Not built |
+| A frame in a client's queue | `frame_that_changes_in_the_queue_is_rejected` | It needs a change of the client protocol, which the libraries of 1f108d6 could not use. Not built |
+
+Datagram headers, and control records before their encoding, have only the authentication on the network.
+A field outside the digest and the groups, such as the list of free group indexes, is still detected only when it changes an item.

@@ -180,8 +180,8 @@ fn describe_event(event: &Event) -> String {
         }
         Event::StateRollback => "this process was restored to an earlier state".into(),
         Event::StateDivergence => "this replica's state differed from the ring's".into(),
-        Event::ChecksumMismatch => "a request differed from its origin's checksum".into(),
-        Event::UpstreamDivergence => "two upstreams differed on this daemon's events".into(),
+        Event::ChecksumMismatch => "a request or an event differed from its checksum".into(),
+        Event::UpstreamDivergence => "an upstream omitted or changed an event for this daemon".into(),
         Event::QuorumChange { has_quorum } => format!("quorum {}", if *has_quorum { "reached" } else { "lost" }),
         Event::HostListChange { host_count } => format!("host list changed to {host_count} hosts"),
         Event::SettingsChange(settings) => format!("settings changed to {}", describe_settings(*settings)),

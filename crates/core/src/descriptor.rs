@@ -1,6 +1,7 @@
 //! Descriptors: what the log holds of a message whose payload travels outside it. See `journal/replicas.md`.
 //!
-//! A [`RecordType::Descriptors`] record is the [`Holders`] of all its payloads, followed by the descriptors.
+//! A [`RecordType::Descriptors`] record is the [`Holders`] of all its payloads, followed by the descriptors, and by a
+//! checksum [like that of a message](crate::message_checksum).
 //! Every replica receives each descriptor, so its encoding omits what the previous one in the record implies:
 //!
 //! | Field | Present |
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 
 use crate::daemon_set::Slot;
 use crate::datagram::{Malformed, append_encoded};
+use crate::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::record::RecordType;
 
 /// A message with more bytes of group names stays in the log.
@@ -134,14 +136,15 @@ pub(crate) fn write_descriptors<'a>(
     let mut descriptors = descriptors.peekable();
     while descriptors.peek().is_some() {
         ordercast_wire::frame::write_frame(output, RecordType::Descriptors as u8, |output| {
-            let (max_end, mut previous) = (output.len() + RECORD_BYTES, None);
+            let (start, mut previous) = (output.len(), None);
             append_encoded(output, holders);
             for descriptor in descriptors.by_ref() {
                 descriptor.write_after(previous.replace(descriptor).as_ref(), output);
-                if output.len() >= max_end {
+                if output.len() >= start + RECORD_BYTES {
                     break;
                 }
             }
+            output.extend_from_slice(&compute_message_checksum(&[&output[start..]]));
         });
     }
 }
@@ -156,7 +159,7 @@ fn read_field<'a, T: Deserialize<'a>>(reader: &mut Reader<'a>) -> Result<T, Malf
 /// Calls `visit` with each descriptor in the `body` of a record, up to the first malformed one.
 #[inline]
 pub(crate) fn visit_descriptors(body: &[u8], mut visit: impl FnMut(&Holders, Descriptor)) -> Result<(), Malformed> {
-    let reader = &mut Reader(body);
+    let reader = &mut Reader(split_message_checksum(body)?.0);
     let holders = read_field(reader)?;
     let (mut next_start, mut names) = (None, SmallVec::<[u8; 64]>::from_slice(&[0]));
     while let Ok(flags) = reader.read_u8() {

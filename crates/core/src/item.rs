@@ -1,15 +1,18 @@
-//! Items: the frames of a daemon's stream. Each starts with its position.
+//! Items: the frames of a daemon's stream. Each starts with its position, and ends with a checksum.
 //!
-//! Messages and views have the encoding that clients receive, apart from a message's [checksum](crate::message_checksum).
+//! Messages and views have the encoding that clients receive, apart from that and a message's
+//! [own checksum](crate::message_checksum).
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use ordercast_wire::Reader;
 use ordercast_wire::event::MESSAGE_FRAME;
-use ordercast_wire::frame::{HEADER_BYTES, write_frame};
+use ordercast_wire::frame::{HEADER_BYTES, split_frame, write_frame};
 use serde::{Deserialize, Serialize};
 
 use crate::daemon_set::DaemonSet;
+use crate::datagram::Malformed;
 use crate::descriptor::PayloadRef;
 use crate::digest::{Digest, flip_last_bit};
 use crate::dynamic_settings::SettingsState;
@@ -141,8 +144,8 @@ pub(crate) enum ClusterItem {
     Acknowledged(u64),
     /// The token of a claim, or the generation's tokens after an admission.
     FencingTokens(TokenTable),
-    /// After the loss of a replica that has served the daemon: the wrapping sum of [`compute_item_checksum`] over the
-    /// daemon's earlier items.
+    /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
+    /// [`Item::checksum`] over the daemon's earlier items.
     PositionSum(u64),
     /// Only causes an acknowledgement. See `sequencer/confirmation_rounds.rs`.
     RoundStart,
@@ -182,30 +185,57 @@ pub(crate) struct MemberStateChange {
     pub id_ranges: Vec<(u64, u64)>,
 }
 
-/// `fields` and `body` are what follows the position in the frame, split anywhere. A message counts only with its
-/// position, because the sequencer only copies the rest.
+/// `fields` and `body` are what follows the position in the frame, split anywhere. The body of a message does not count,
+/// because the sequencer only copies it, and it has a checksum of its own.
 #[inline]
-pub(crate) fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
-    if matches!(item_type, MESSAGE_FRAME | SAFE_PAYLOAD_ITEM) {
-        return position;
-    }
-    let mut hasher = crc32fast::Hasher::new_with_initial(item_type.into());
+fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
+    let body_bytes = match item_type {
+        MESSAGE_FRAME => return position,
+        SAFE_PAYLOAD_ITEM => body.len().min(size_of::<[u64; 2]>() - size_of_val(fields)),
+        _ => body.len(),
+    };
+    let mut hasher = crc32fast::Hasher::new_with_initial(!u32::from(item_type));
     fields.iter().for_each(|field| hasher.update(&field.to_le_bytes()));
-    hasher.update(body);
+    hasher.update(&body[..body_bytes]);
     position ^ (u64::from(hasher.finalize()) << 32)
+}
+
+#[inline]
+fn fold_checksum(checksum: u64) -> [u8; 4] {
+    ((checksum >> 32) as u32 ^ checksum as u32).to_le_bytes()
+}
+
+/// The parts of an item's frame.
+pub(crate) struct ItemFrame<'a> {
+    pub item_type: u8,
+    pub position: u64,
+    /// The bytes between the position and the checksum.
+    pub body: &'a [u8],
+    /// See [`Item::checksum`].
+    pub checksum: u64,
+}
+
+impl<'a> ItemFrame<'a> {
+    /// Fails if `frame` differs from its checksum.
+    #[inline]
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        let (frame, expected_checksum) = frame.split_last_chunk().ok_or(Malformed)?;
+        let (item_type, body) = split_frame(frame)?;
+        let mut reader = Reader(body);
+        let position = reader.read_u64()?;
+        let checksum = compute_item_checksum(item_type, position, &[], reader.0);
+        if fold_checksum(checksum) != *expected_checksum {
+            return Err(Malformed);
+        }
+        Ok(Self { item_type, position, body: reader.0, checksum })
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
     /// The frame has the position, the first `field_count` of `fields`, and `body`, which usually is part of a log entry.
     /// Most replicas never write it.
-    Frame {
-        item_type: u8,
-        field_count: u8,
-        fields: [u64; 2],
-        body: Bytes,
-    },
-    EncodedFrame(Bytes),
+    Frame { item_type: u8, field_count: u8, fields: [u64; 2], body: Bytes },
     /// A message frame whose body is outside the log.
     Payload(PayloadRef),
 }
@@ -215,6 +245,9 @@ pub(crate) enum Content {
 pub(crate) struct Item {
     pub position: u64,
     pub destinations: DaemonSet,
+    /// The [`compute_item_checksum`] at the item's creation, so that a recipient also detects a change during its retention.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
     content: Content,
 }
 
@@ -224,23 +257,31 @@ impl Item {
     pub fn new(item_type: u8, position: u64, fields: &[u64], body: Bytes, destinations: DaemonSet) -> Self {
         let (field_count, mut all_fields) = (fields.len() as u8, [0; 2]);
         all_fields[..fields.len()].copy_from_slice(fields);
-        Self { position, destinations, content: Content::Frame { item_type, field_count, fields: all_fields, body } }
+        let checksum = compute_item_checksum(item_type, position, fields, &body);
+        Self {
+            position,
+            destinations,
+            checksum,
+            content: Content::Frame { item_type, field_count, fields: all_fields, body },
+        }
     }
 
-    /// Wraps a complete frame.
-    pub fn from_frame(position: u64, frame: Vec<u8>, destinations: DaemonSet) -> Self {
-        Self { position, destinations, content: Content::EncodedFrame(frame.into()) }
+    /// Wraps a complete `frame` for clients, which starts with `position`.
+    pub fn from_frame(position: u64, frame: &[u8], destinations: DaemonSet) -> Self {
+        let body = Bytes::copy_from_slice(&frame[HEADER_BYTES + size_of::<u64>()..]);
+        Self::new(frame[HEADER_BYTES - 1], position, &[], body, destinations)
     }
 
     #[inline]
     pub fn from_payload(position: u64, payload: PayloadRef, destinations: DaemonSet) -> Self {
-        Self { position, destinations, content: Content::Payload(payload) }
+        let checksum = compute_item_checksum(MESSAGE_FRAME, position, &[], &[]);
+        Self { position, destinations, checksum, content: Content::Payload(payload) }
     }
 
     #[inline]
     pub fn get_payload_ref(&self) -> Option<&PayloadRef> {
         match &self.content {
-            Content::Frame { .. } | Content::EncodedFrame(_) => None,
+            Content::Frame { .. } => None,
             Content::Payload(payload) => Some(payload),
         }
     }
@@ -252,28 +293,14 @@ impl Item {
             Content::Frame { item_type, field_count, fields, body } => {
                 (*item_type, fields.get(..usize::from(*field_count)).unwrap_or(fields), &body[..])
             }
-            Content::EncodedFrame(frame) => return output.extend_from_slice(frame),
             Content::Payload(_) => (MESSAGE_FRAME, &[][..], payload),
         };
         write_frame(output, item_type, |output| {
             output.extend_from_slice(&self.position.to_le_bytes());
             fields.iter().for_each(|field| output.extend_from_slice(&field.to_le_bytes()));
             output.extend_from_slice(body);
+            output.extend_from_slice(&fold_checksum(self.checksum));
         });
-    }
-
-    #[inline]
-    pub fn compute_checksum(&self) -> u64 {
-        match &self.content {
-            Content::Frame { item_type, field_count, fields, body } => {
-                compute_item_checksum(*item_type, self.position, &fields[..usize::from(*field_count)], body)
-            }
-            Content::EncodedFrame(frame) => {
-                let body = &frame[HEADER_BYTES + size_of::<u64>()..];
-                compute_item_checksum(frame[HEADER_BYTES - 1], self.position, &[], body)
-            }
-            Content::Payload(_) => compute_item_checksum(MESSAGE_FRAME, self.position, &[], &[]),
-        }
     }
 
     /// A message counts with its size and its sender, because the sequencer only copies the rest.
@@ -288,12 +315,15 @@ impl Item {
                     _ => digest.add_word(crc32fast::hash(body).into()),
                 }
             }
-            Content::EncodedFrame(frame) => digest.add_word(crc32fast::hash(frame).into()),
             Content::Payload(PayloadRef { id, .. }) => {
                 digest.add_word(id.incarnation);
                 digest.add_word(id.origin_seq);
             }
         }
+    }
+
+    pub fn is_message(&self) -> bool {
+        matches!(self.content, Content::Frame { item_type: MESSAGE_FRAME, .. } | Content::Payload(_))
     }
 
     /// For tests: changes the body if it is that of a message.
@@ -328,8 +358,36 @@ impl Item {
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.content {
-                Content::Frame { body, .. } | Content::EncodedFrame(body) => body.len(),
+                Content::Frame { body, .. } => body.len(),
                 Content::Payload(payload) => payload.byte_count as usize,
             }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ordercast_wire::event::VIEW_FRAME;
+
+    use super::*;
+
+    /// The messages have no body here, because that has its own checksum.
+    #[test]
+    fn each_changed_bit_after_the_length_of_a_frame_is_detected() {
+        let cases: [(u8, &[u64], &[u8]); 4] = [
+            (MESSAGE_FRAME, &[], b""),
+            (SAFE_PAYLOAD_ITEM, &[7, 6], b""),
+            (ORDERED_ITEM, &[9], b""),
+            (VIEW_FRAME, &[], b"view"),
+        ];
+        for (item_type, fields, body) in cases {
+            let mut frame = Vec::new();
+            Item::new(item_type, 7, fields, body.into(), DaemonSet::default()).write(&mut frame, &[]);
+            assert!(ItemFrame::decode(&frame).is_ok());
+            for bit_index in 8 * (HEADER_BYTES - 1)..8 * frame.len() {
+                let mut frame = frame.clone();
+                frame[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert!(ItemFrame::decode(&frame).is_err(), "item_type = {item_type}, bit_index = {bit_index}");
+            }
+        }
     }
 }

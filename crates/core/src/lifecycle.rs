@@ -186,8 +186,8 @@ impl Lifecycle {
         }
         self.is_available = false;
         if let Phase::Participating(participant) = &mut self.phase {
-            if participant.poll_output(context, &mut self.clients).is_err() {
-                context.counters.malformed_datagram_count += 1;
+            if let Err(error) = participant.poll_output(context, &mut self.clients) {
+                error.report_cause(context);
                 participant.is_removed = true;
             }
             if participant.has_quorum() {

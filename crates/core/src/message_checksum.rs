@@ -25,6 +25,12 @@ pub(crate) fn split_message_checksum(body: &[u8]) -> Result<(&[u8], &MessageChec
     body.split_last_chunk().ok_or(Malformed)
 }
 
+/// Whether `body` ends with the [`compute_message_checksum`] of its other bytes.
+#[inline]
+pub(crate) fn is_message_checksum_valid(body: &[u8]) -> bool {
+    split_message_checksum(body).is_ok_and(|(message, checksum)| compute_message_checksum(&[message]) == *checksum)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -211,6 +211,22 @@ impl Node {
         }
     }
 
+    /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.
+    pub fn corrupt_destinations(&mut self) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.replicated.store.archive.corrupt_destinations();
+        }
+    }
+
+    /// For tests: changes the id of the first member in this daemon's own list for `group`.
+    pub fn corrupt_member_list(&mut self, group: &str) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase {
+            participant.delivery.groups.corrupt_member_list(group);
+        }
+    }
+
     /// The result of the last [`Node::poll_output`].
     pub fn get_input_deferral(&self) -> InputDeferral {
         self.deferral

@@ -11,7 +11,7 @@ use crate::admission::Applicant;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, ItemError};
 use crate::discovery::send_probe;
 use crate::failure_detector::RecordStallDetector;
 use crate::founder_load::scale_request_interval;
@@ -446,7 +446,7 @@ impl Participant {
         }
     }
 
-    pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), Malformed> {
+    pub fn poll_output(&mut self, context: &mut Context, clients: &mut Clients) -> Result<(), ItemError> {
         if self.is_rolled_back() {
             // The lost past may have submitted the clients' requests, so the next incarnation must not.
             self.delivery.has_seen_quorum = true;
@@ -462,7 +462,7 @@ impl Participant {
         self.replica.poll_output(context);
         if !self.is_removed && self.replica.get_upstream_mut().is_some_and(|upstream| upstream.poll_divergence(context))
         {
-            self.is_removed = true;
+            (self.is_removed, self.delivery.has_failed) = (true, true);
             return Ok(());
         }
         self.exchange_locally(context, clients);

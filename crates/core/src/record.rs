@@ -11,10 +11,12 @@ use ordercast_wire::frame::{HEADER_BYTES, write_frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
+use crate::channel::{CHECKED_FRAME_OVERHEAD_BYTES, write_checked_frame};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::{Identity, Malformed, append_encoded};
 use crate::digest::Digest;
 use crate::dynamic_settings::TimeoutRaise;
+use crate::message_checksum::is_message_checksum_valid;
 use crate::rollback::Checksums;
 use crate::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
@@ -110,12 +112,22 @@ pub(crate) fn is_checksum_valid(frame: &[u8]) -> bool {
     })
 }
 
-/// Whether `frame` is an origin's record that differs from its checksum. An upstream admits no such record, so after its
-/// intake this shows a corruption.
+/// Whether `frame` is neither an origin's record nor descriptors that match their checksum. An upstream admits no such
+/// record, so after its intake this shows a corruption.
 #[inline]
 pub(crate) fn is_record_corrupt(frame: &[u8]) -> bool {
-    let record_type = frame.get(HEADER_BYTES - 1).and_then(|&value| RecordType::decode(value).ok());
-    record_type.is_some_and(|record_type| !record_type.is_from_replica()) && !is_checksum_valid(frame)
+    match frame.get(HEADER_BYTES - 1).and_then(|&value| RecordType::decode(value).ok()) {
+        None | Some(RecordType::Control) => true,
+        Some(RecordType::Descriptors) => !is_message_checksum_valid(&frame[HEADER_BYTES..]),
+        Some(_) => !is_checksum_valid(frame),
+    }
+}
+
+/// Returns the log entry that holds `records` and their CRC.
+pub(crate) fn build_entry(records: &[u8]) -> Vec<u8> {
+    let mut entry = Vec::with_capacity(records.len() + CHECKED_FRAME_OVERHEAD_BYTES);
+    write_checked_frame(&mut entry, |entry| entry.extend_from_slice(records));
+    entry
 }
 
 /// Splits what follows the type of an origin's record into `(incarnation, origin_seq, body)`.

@@ -354,8 +354,8 @@ pub enum Event {
     },
     /// This daemon now runs by these settings of its cluster.
     SettingsChange(DynamicSettings),
-    /// This daemon's upstreams disagree on the items that it has been sent. It leaves its generation.
+    /// An upstream has omitted or changed an item for this daemon. It leaves its generation.
     UpstreamDivergence,
-    /// A message or a record on this daemon differs from its origin's checksum. This daemon leaves its generation.
+    /// A record, an entry or an item on this daemon differs from its checksum. This daemon leaves its generation.
     ChecksumMismatch,
 }

@@ -160,3 +160,18 @@ fn signal_returns_after_the_peer_fills_the_counter_and_makes_it_blocking() {
     wakeup.signal();
     assert!(wait_for_edge(&epoll, 0));
 }
+
+/// Bug 116: the frames between a daemon and its clients have no checksum.
+#[test]
+#[should_panic(expected = "the reader returned a changed frame")]
+fn frame_that_changes_in_the_queue_is_rejected() {
+    let ((file, mut writer, mut reader), body) = (create_queue(0), b"original");
+    writer.push(&HEAD, body, usize::MAX).unwrap();
+    writer.publish().unwrap();
+    let mut bytes = vec![0; file.metadata().unwrap().len() as usize];
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    let offset = bytes.windows(body.len()).position(|window| window == body).unwrap();
+    file.write_all_at(b"O", offset as u64).unwrap();
+    assert!(reader.poll_frame());
+    assert!(reader.copy_frame(usize::MAX, &mut Vec::new()).is_err(), "the reader returned a changed frame");
+}

@@ -1,14 +1,19 @@
 //! Makes one replica's sequencer differ from the others, and checks that no other ever does.
 
-use ordercast_core::Corruption;
 use ordercast_core::status::{Event, RemovalReason};
+use ordercast_core::{Corruption, Node};
 
 use crate::{Cluster, DatagramCorruption, Fault, HostIndex, parse_host_name};
 
 impl Cluster {
     /// Corrupts the replica on `host`. The clients of `host` and of `leaves` may get notices from now on.
     pub fn corrupt_sequencer(&mut self, host: HostIndex, leaves: &[HostIndex], corruption: &Corruption) {
-        self.hosts[host].process.as_mut().expect("the host has a process").node.corrupt_sequencer(corruption);
+        self.corrupt_node(host, leaves, |node| node.corrupt_sequencer(corruption));
+    }
+
+    /// Like [`Self::corrupt_sequencer`], for any state that `corrupt_state` changes.
+    pub fn corrupt_node(&mut self, host: HostIndex, leaves: &[HostIndex], corrupt_state: impl FnOnce(&mut Node)) {
+        corrupt_state(&mut self.hosts[host].process.as_mut().expect("the host has a process").node);
         self.record_divergence([&[host], leaves].concat());
     }
 

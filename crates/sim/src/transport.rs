@@ -82,7 +82,7 @@ pub struct DatagramCorruption {
     pub kind: &'static str,
     pub pattern: &'static [u8],
     /// Of the changed byte, from the start of `pattern`.
-    pub offset: usize,
+    pub offset: isize,
 }
 
 impl DatagramCorruption {
@@ -92,7 +92,7 @@ impl DatagramCorruption {
             return None;
         }
         let mut bytes = datagram.bytes.clone();
-        bytes[memchr::memmem::find(&datagram.bytes, self.pattern)? + self.offset] ^= 1;
+        bytes[memchr::memmem::find(&datagram.bytes, self.pattern)?.checked_add_signed(self.offset)?] ^= 1;
         Some(Datagram::new(datagram.source, datagram.source_address, bytes))
     }
 }

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Datagram, NODE_COUNT};
 use crate::messages::{change_message, has_message};
 
 const MAX_STEP_COUNT: usize = 24;
-const MESSAGE_KINDS: [&str; 3] = ["Link", "FeedDown", "FeedUp"];
+const MESSAGE_KINDS: [&str; 5] = ["Link", "FeedDown", "FeedUp", "Entry", "TransferDown"];
 const MAX_WAIT_ITERATION_COUNT: usize = 400;
 
 #[derive(Arbitrary, Debug)]
@@ -38,7 +38,7 @@ enum Step {
         kind_index: u8,
     },
     ChangeDatagram(Change),
-    /// Runs until the next datagram has a message of a link, or of a feed in one direction, and changes that.
+    /// Runs until the next datagram has a frame with a CRC, and the kind with this index in `MESSAGE_KINDS`, and changes that.
     ChangeMessage {
         kind_index: u8,
         message_index: u8,

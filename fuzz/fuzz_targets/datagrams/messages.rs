@@ -1,4 +1,4 @@
-//! Changes a message of a feed or a link inside a datagram, and corrects its checksum so that it reaches the parsers.
+//! Changes an entry or a message between replicas inside a datagram, and corrects its checksum so that it reaches the parsers.
 
 use std::ops::Range;
 

@@ -21,7 +21,9 @@ use crate::context::Context;
 use crate::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, Malformed, MissingRange};
 use crate::rollback::Watermark;
 use crate::timeouts::Timeouts;
-pub(crate) use message::{decode_message, write_message};
+pub(crate) use message::{
+    CHECKED_FRAME_OVERHEAD_BYTES, decode_message, read_checked_frame, write_checked_frame, write_message,
+};
 use receiver::Receiver;
 use sender::Sender;
 use slow_link::SlowLinkDetector;

@@ -110,6 +110,12 @@ impl Groups {
         }
     }
 
+    /// For tests.
+    pub fn corrupt_member_list(&mut self, name: &str) {
+        let group = self.groups.find_group_mut(name.as_bytes()).expect("the group has a local member");
+        group.membership.members.0[0] ^= 1;
+    }
+
     pub(super) fn insert_group(&mut self, index: u32, name: &str, members: &[u8]) {
         self.names_by_index.insert(index, name.as_bytes().into());
         self.memberships.extend(locate_members(members).map(|(id, _)| (id, index)));

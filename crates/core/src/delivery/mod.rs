@@ -21,8 +21,8 @@ use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
 use crate::item::StopState;
 use crate::item::{
-    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM, QuorumState,
-    RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM, compute_item_checksum,
+    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, ItemFrame, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM,
+    QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::message_checksum::{compute_message_checksum, split_message_checksum};
 use crate::reformation::MIN_FAULT_TOLERANT_COUNT;
@@ -37,7 +37,7 @@ use crate::version::decode_versioned;
 use crate::{CopyBacklog, Time};
 use bulk_share::BulkShare;
 use groups::Groups;
-use safe_payloads::{SafePayloads, write_message};
+use safe_payloads::{SafePayloads, write_event};
 pub(crate) use traffic::Traffic;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
@@ -51,6 +51,30 @@ const BYTES_PER_WORK_UNIT: usize = 256;
 const MAX_PREFETCH_COUNT: usize = 64;
 /// The limit of [`Delivery::deferred_items`]. Beyond it, the daemon lags like any other.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
+
+/// Why a daemon cannot handle its next item.
+pub(crate) enum ItemError {
+    Malformed,
+    ChecksumMismatch,
+    /// A [`ClusterItem::PositionSum`] differs from the daemon's own.
+    UpstreamDivergence,
+}
+
+impl<E: Into<Malformed>> From<E> for ItemError {
+    fn from(_: E) -> Self {
+        Self::Malformed
+    }
+}
+
+impl ItemError {
+    pub fn report_cause(self, context: &mut Context) {
+        match self {
+            Self::Malformed => context.counters.malformed_datagram_count += 1,
+            Self::ChecksumMismatch => context.output.report_event(Event::ChecksumMismatch),
+            Self::UpstreamDivergence => context.output.report_event(Event::UpstreamDivergence),
+        }
+    }
+}
 
 /// What one incarnation has learned from its stream.
 #[derive(Default)]
@@ -141,7 +165,7 @@ impl Delivery {
     }
 
     /// Handles a bounded prefix of `items`, and returns its size.
-    fn handle_items(&mut self, context: &mut Context, clients: &mut Clients, items: &[u8]) -> Result<usize, Malformed> {
+    fn handle_items(&mut self, context: &mut Context, clients: &mut Clients, items: &[u8]) -> Result<usize, ItemError> {
         let (mut offset, mut work) = (0, 0);
         self.prefetch_recipients(context, items);
         loop {
@@ -177,7 +201,7 @@ impl Delivery {
         context: &mut Context,
         clients: &mut Clients,
         uplink: &mut Channel,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), ItemError> {
         if self.has_failed {
             return Ok(());
         }
@@ -261,33 +285,34 @@ impl Delivery {
 
     /// Returns the number of deliveries.
     #[inline]
-    fn handle_item(&mut self, context: &mut Context, clients: &mut Clients, frame: &[u8]) -> Result<usize, Malformed> {
-        let (item_type, body) = split_frame(frame)?;
+    fn handle_item(&mut self, context: &mut Context, clients: &mut Clients, frame: &[u8]) -> Result<usize, ItemError> {
+        let ItemFrame { item_type, position, body, checksum } =
+            ItemFrame::decode(frame).map_err(|Malformed| ItemError::ChecksumMismatch)?;
         let mut reader = Reader(body);
-        let position = reader.read_u64()?;
         if position <= self.position {
             return Ok(0);
         }
         (self.position, clients.position, clients.origin.position) = (position, position, position);
         let previous_sum = self.position_sum;
-        self.position_sum = previous_sum.wrapping_add(compute_item_checksum(item_type, position, &[], reader.0));
+        self.position_sum = previous_sum.wrapping_add(checksum);
         self.has_seen_quorum |= matches!(item_type, MESSAGE_FRAME | SAFE_RELEASE_ITEM);
         match item_type {
             MESSAGE_FRAME => {
-                write_verified_message(context, position, reader.0, &mut self.frame_buffer)?;
-                return self.groups.deliver_message(context.output, clients, &self.frame_buffer, true);
+                write_verified_message(position, reader.0, &mut self.frame_buffer)?;
+                return Ok(self.groups.deliver_message(context.output, clients, &self.frame_buffer, true)?);
             }
             VIEW_FRAME => {
                 let daemon_count = self.groups.count_daemons();
-                let result = self.groups.deliver_view(context.output, clients, frame);
+                write_event(VIEW_FRAME, position, body, &mut self.frame_buffer);
+                let recipient_count = self.groups.deliver_view(context.output, clients, &self.frame_buffer)?;
                 if self.groups.count_daemons() > daemon_count {
                     self.host_added_at = Some(context.now);
                 }
-                return result;
+                return Ok(recipient_count);
             }
             SAFE_RELEASE_ITEM | CLAIM_RELEASE_ITEM => {
                 let body = self.safe_payloads.release_payload(reader.read_u64()?)?;
-                write_verified_message(context, position, body, &mut self.frame_buffer)?;
+                write_verified_message(position, body, &mut self.frame_buffer)?;
                 let confirms_request = item_type == SAFE_RELEASE_ITEM;
                 let recipient_count =
                     self.groups.deliver_message(context.output, clients, &self.frame_buffer, confirms_request)?;
@@ -302,12 +327,11 @@ impl Delivery {
             CLUSTER_ITEM => {
                 let item = decode_versioned(reader.0, context.config.tuning.supported_versions)?;
                 if matches!(item, ClusterItem::PositionSum(sum) if sum != previous_sum) {
-                    context.output.report_event(Event::UpstreamDivergence);
-                    return Err(Malformed);
+                    return Err(ItemError::UpstreamDivergence);
                 }
                 self.handle_cluster_item(context, clients, item)
             }
-            _ => return Err(Malformed),
+            _ => return Err(ItemError::Malformed),
         }
         Ok(0)
     }
@@ -361,7 +385,7 @@ impl Delivery {
             ClusterItem::FencingTokens(tokens) => _ = clients.fencing_tokens.merge_table(&tokens),
             ClusterItem::LongerLease { connection_id, body } => {
                 if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {
-                    write_message(self.position, &body, &mut self.frame_buffer);
+                    write_event(MESSAGE_FRAME, self.position, &body, &mut self.frame_buffer);
                     context.output.deliver_frame(client, &self.frame_buffer);
                 }
             }
@@ -397,17 +421,11 @@ impl Delivery {
 
 /// Replaces `frame` with the clients' frame of the message with `body`, and verifies that copy.
 #[inline]
-fn write_verified_message(
-    context: &mut Context,
-    position: u64,
-    body: &[u8],
-    frame: &mut Vec<u8>,
-) -> Result<(), Malformed> {
+fn write_verified_message(position: u64, body: &[u8], frame: &mut Vec<u8>) -> Result<(), ItemError> {
     let (message, checksum) = split_message_checksum(body)?;
-    write_message(position, message, frame);
+    write_event(MESSAGE_FRAME, position, message, frame);
     if compute_message_checksum(&[&frame[frame.len() - message.len()..]]) != *checksum {
-        context.output.report_event(Event::ChecksumMismatch);
-        return Err(Malformed);
+        return Err(ItemError::ChecksumMismatch);
     }
     Ok(())
 }

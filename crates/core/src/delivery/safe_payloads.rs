@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::event::MESSAGE_FRAME;
 use ordercast_wire::frame::write_frame;
 
 use crate::datagram::Malformed;
@@ -12,11 +11,11 @@ use crate::datagram::Malformed;
 /// The capacity that the frame buffer keeps when a small message follows a large one.
 const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
 
-/// Replaces `frame` with the message frame that has `body` after `position`.
-pub(super) fn write_message(position: u64, body: &[u8], frame: &mut Vec<u8>) {
+/// Replaces `frame` with the frame for clients that has `body` after `position`.
+pub(super) fn write_event(frame_type: u8, position: u64, body: &[u8], frame: &mut Vec<u8>) {
     frame.clear();
     frame.shrink_to(MAX_RETAINED_FRAME_BYTES.max(4 * body.len()));
-    write_frame(frame, MESSAGE_FRAME, |frame| {
+    write_frame(frame, frame_type, |frame| {
         frame.extend_from_slice(&position.to_le_bytes());
         frame.extend_from_slice(body);
     });

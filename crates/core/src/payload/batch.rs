@@ -18,6 +18,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::descriptor::{Holders, write_descriptors};
+use crate::message_checksum::is_message_checksum_valid;
 use crate::sequencer::Sequencer;
 
 /// A batch is released without a further copy after this many extra replicas have been late.
@@ -83,6 +84,17 @@ fn bypass_copy(context: &mut Context, backups: &mut Backups, copy: &mut BackupCo
 }
 
 impl Batch {
+    /// For tests: changes the first group name of each message.
+    pub fn corrupt_group_names(&mut self) {
+        for message in self.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
+            let names_offset =
+                message.get_route().get_encoded_names().as_ptr().addr() - message.payload.as_ptr().addr();
+            let mut payload = message.payload.to_vec();
+            payload[names_offset + 1] ^= 1;
+            message.payload = payload.into();
+        }
+    }
+
     /// Stores the payloads of `submissions`, and sends them to the backups and to the recipients in this upstream's column.
     pub fn send_submissions(
         context: &mut Context,
@@ -354,7 +366,10 @@ impl Batch {
         {
             return false;
         }
-        let is_external = |submission: &Submission| is_backed_up && submission.message.is_some();
+        // A descriptor of a corrupt payload could name other groups. The records have their origins' checksums instead.
+        let uses_descriptors =
+            is_backed_up && self.iterate_messages().all(|message| is_message_checksum_valid(&message.payload));
+        let is_external = |submission: &Submission| uses_descriptors && submission.message.is_some();
         for run in self.submissions.chunk_by(|first, second| is_external(first) == is_external(second)) {
             if is_external(&run[0]) {
                 write_descriptors(

@@ -66,6 +66,11 @@ impl Intake {
         self.batches.is_empty() && self.released.get_size() == 0 && self.splitter.is_empty()
     }
 
+    /// For tests.
+    pub fn corrupt_group_names(&mut self) {
+        self.batches.iter_mut().for_each(Batch::corrupt_group_names);
+    }
+
     pub(super) fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
         self.backups.update_replicas(context, sequencer, slot);
     }

@@ -9,7 +9,7 @@ use crate::datagram::{Control, RingMessage};
 use crate::failure_detector::{LatenessReport, StateChangeBatcher};
 use crate::item_recovery::ItemRequest;
 use crate::placement::{Planner, select_spare_host};
-use crate::record::ControlRecord;
+use crate::record::{ControlRecord, build_entry};
 use crate::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
@@ -286,7 +286,9 @@ impl Member {
         let (index, token) = (self.ring.index.expect("the ring lists this daemon"), self.circulation.get_token_mut());
         let budget_bytes =
             self.forwarding.visit_token(token, index, if has_lease { budget_bytes } else { 0 }, &mut add_record);
+        self.upstream.replicated.has_corrupt_record |= self.forwarding.has_corrupt_record;
         self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
+        let entries = entries.iter().map(|records| build_entry(records)).collect();
         let mut load = self.upstream.measure_load(context, &conditions);
         let max_apply_lag = context.get_duration(Timeouts::MAX_APPLY_LAG) + conditions.rotation_time;
         load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();

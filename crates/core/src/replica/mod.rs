@@ -15,10 +15,8 @@ mod upstream;
 
 use std::net::SocketAddr;
 
-use ordercast_wire::frame::peek_frame;
-
 use crate::Time;
-use crate::channel::Channel;
+use crate::channel::{Channel, read_checked_frame};
 use crate::context::Context;
 use crate::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::descriptor::PayloadId;
@@ -27,7 +25,7 @@ use crate::host_list::HostList;
 use crate::item::Item;
 use crate::item_recovery::{ItemRequest, read_chunk};
 use crate::payload::PayloadExchange;
-use crate::record::{ControlRecord, is_record_corrupt};
+use crate::record::ControlRecord;
 use crate::reformation::{Broadcast, Reformation, Witness};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
 use crate::sequencer::{GenerationSettings, Sequencer};
@@ -56,7 +54,7 @@ pub(crate) struct ReplicatedState {
     new_voters: NewVoters,
     /// The snapshot's stall times, until an upstream takes them over.
     progress_tracker: ProgressTracker,
-    /// Whether a record on this replica has differed from its checksum. No further record is applied.
+    /// Whether a record or an entry on this replica has differed from its checksum. No further record is applied.
     has_corrupt_record: bool,
 }
 
@@ -77,15 +75,15 @@ impl ReplicatedState {
         let mut work_bytes = 0;
         while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes && !self.has_corrupt_record {
             let entry = ring.log.get_entry(self.applied_seq + 1).expect("an entry is kept until it is applied");
+            let Ok(entry) = &read_checked_frame(entry).map(|records| entry.slice_ref(records)) else {
+                self.has_corrupt_record = true;
+                break;
+            };
             if self.entry_offset == 0 {
                 self.sequencer.prefetch_state(entry);
             }
             let mut item_count = 0;
             while self.entry_offset < entry.len() && work_bytes < budget_bytes {
-                if peek_frame(&entry[self.entry_offset..]).is_some_and(is_record_corrupt) {
-                    self.has_corrupt_record = true;
-                    break;
-                }
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
                 self.entry_offset += record_bytes;

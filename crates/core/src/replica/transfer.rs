@@ -10,17 +10,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ordercast_wire::frame::{peek_frame, split_frame, write_frame};
+use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 
 use super::incremental_drop::IncrementalDrop;
 use super::lease::NewVoters;
 use super::{ReplicatedState, Upstream};
 use crate::Time;
-use crate::channel::Channel;
+use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::daemon_set::Slot;
-use crate::datagram::{Kind, Malformed, append_encoded};
+use crate::datagram::{Kind, Malformed};
 use crate::delay_estimator::DelayEstimator;
 use crate::failure_detector::ProgressTracker;
 use crate::host_list::HostList;
@@ -218,12 +218,12 @@ impl Transfer {
             && let Some(output) = sender.reserve_frame()
         {
             if let Some(part) = self.parts.pop_front() {
-                write_part(output, &part);
+                write_message(output, &part);
             } else if let Some(item) = items.next() {
-                write_part(output, &Part::Item(item.clone()));
+                write_message(output, &Part::Item(item.clone()));
                 positions.start = item.position;
             } else {
-                write_part(output, &Part::ItemsEnd);
+                write_message(output, &Part::ItemsEnd);
                 (self.item_positions, self.next_checkpoint_at) = (None, Time(0));
                 return;
             }
@@ -246,7 +246,7 @@ impl Transfer {
             let seq = ring.commit_seq;
             // In an idle ring there is no entry to wait for.
             let is_conclusive = self.item_positions.is_none() && (seq >= self.min_ready_seq || seq >= ring.log.aru);
-            write_part(output, &Part::Checkpoint(seq));
+            write_message(output, &Part::Checkpoint(seq));
             self.checkpoint =
                 Some(Checkpoint { end_offset: sender.get_end_offset(), seq, written_at: now, is_conclusive });
             self.next_checkpoint_at = now + context.get_duration(Timeouts::LEARNER_CHECKPOINT_INTERVAL);
@@ -281,10 +281,6 @@ pub(crate) fn poll_export(
     }
     context.wake_now();
     chunks.iter().map(Bytes::len).sum()
-}
-
-fn write_part(output: &mut Vec<u8>, part: &Part) {
-    write_frame(output, 0, |output| append_encoded(output, part));
 }
 
 /// The learner's end.
@@ -323,7 +319,8 @@ impl Learner {
                 context.wake_now();
                 break;
             }
-            let (frame_bytes, part) = (frame.len(), postcard::from_bytes(split_frame(frame)?.1)?);
+            let frame_bytes = frame.len();
+            let part = decode_message(frame).inspect_err(|_| context.counters.malformed_datagram_count += 1)?;
             let cost_factor = if matches!(part, Part::Groups(_)) { GROUP_COST_FACTOR } else { 1 };
             if !self.load_part(context, part)? {
                 break;

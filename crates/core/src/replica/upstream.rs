@@ -123,9 +123,11 @@ impl Upstream {
         pending.chain(&self.applied_abandonments).map(|(name, payload)| (name.as_str(), *payload))
     }
 
-    /// For tests: changes the stored payloads, the messages in the retained items, and the last submitted record.
+    /// For tests: changes the stored payloads, the messages in the intake and in retained items, and the last
+    /// submitted record.
     pub fn corrupt_payloads(&mut self) {
         self.exchange.store.corrupt_payloads();
+        self.exchange.intake.corrupt_group_names();
         self.replicated.store.archive.corrupt_messages();
         self.submitted.corrupt_last_record();
     }

@@ -6,7 +6,7 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::datagram::Identity;
-use crate::record::{ControlRecord, RingChange};
+use crate::record::{ControlRecord, RingChange, build_entry};
 use crate::reformation::WITNESS_INDEX;
 use crate::status::ReformationReason;
 
@@ -56,7 +56,7 @@ impl RingConfig {
     pub fn build_first_entry(&self) -> Vec<u8> {
         let members = self.members.iter().map(|member| member.incarnation).collect();
         let change = RingChange { epoch: self.epoch, reason: self.reason, members, retired: self.retired.clone() };
-        ControlRecord::RingChange(change).encode()
+        build_entry(&ControlRecord::RingChange(change).encode())
     }
 
     pub fn count_voters(&self) -> usize {

@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::frame::{peek_frame, split_frame};
+use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 
 use super::{Circulation, Ring, Token};
 use crate::context::Context;
 use crate::datagram::RingMessage;
-use crate::record::MAX_RECORD_BYTES;
+use crate::record::{MAX_RECORD_BYTES, is_record_corrupt};
 
 /// Further records wait for the member's own visit. This bounds the size of a message.
 const MAX_FORWARDED_BYTES: usize = 32 << 10;
@@ -52,12 +52,14 @@ pub(crate) struct Forwarding {
     target_hop: u64,
     /// By member index, the last message since this member's last visit.
     received: BTreeMap<usize, ForwardedRecords>,
+    /// Whether one of `records` has changed. The sender of a corrupt received record orders its own copy instead.
+    pub has_corrupt_record: bool,
 }
 
-/// Ends at the first record that is incomplete or does not fit an entry.
+/// Ends at the first record that is incomplete, is corrupt or does not fit an entry.
 fn iterate_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
-        let record = peek_frame(bytes).filter(|each| each.len() <= MAX_RECORD_BYTES && split_frame(each).is_ok())?;
+        let record = peek_frame(bytes).filter(|each| each.len() <= MAX_RECORD_BYTES && !is_record_corrupt(each))?;
         bytes = &bytes[record.len()..];
         Some(record)
     })
@@ -122,6 +124,7 @@ impl Forwarding {
                     ordered_bytes = byte_count;
                 }
             }
+            self.has_corrupt_record |= byte_count < self.records.get_size();
             iterate_records(&self.records.get_bytes()[ordered_bytes..]).for_each(&mut add_record);
             budget_bytes = budget_bytes.saturating_sub(byte_count - ordered_bytes);
             self.records.discard(self.records.get_size());

@@ -22,6 +22,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use crate::Time;
+use crate::channel::CHECKED_FRAME_OVERHEAD_BYTES;
 use crate::context::Context;
 use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::delay_estimator::DelayEstimator;
@@ -350,5 +351,6 @@ fn get_fragment_bytes(context: &Context) -> usize {
 /// The size up to which a token holder packs records into one entry: about one GSO send.
 pub(crate) fn get_max_entry_bytes(context: &Context) -> usize {
     let fragment_bytes = get_fragment_bytes(context);
-    (fragment_bytes * (60_000 / fragment_bytes).clamp(1, 64)).max(crate::record::MAX_RECORD_BYTES)
+    (fragment_bytes * (60_000 / fragment_bytes).clamp(1, 64) - CHECKED_FRAME_OVERHEAD_BYTES)
+        .max(crate::record::MAX_RECORD_BYTES)
 }

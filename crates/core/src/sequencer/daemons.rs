@@ -329,6 +329,8 @@ impl Sequencer {
                         self.record_new_voter(slot, true);
                     }
                     self.waiting_daemons.remove(slot);
+                    // No checksum of a frame shows a retained item that a corruption has removed from the stream.
+                    self.emit_position_sum(slot);
                     Event::Resumption { daemon }
                 }
                 StateChange::Remove(reason) => {

@@ -270,6 +270,6 @@ impl Sequencer {
         let (position, generation) = (self.position, self.generation);
         View { position, generation, cause, group, changed: Members(changed), snapshot: Members::default() }
             .write(&mut frame);
-        self.push_item(Item::from_frame(position, frame, destinations));
+        self.push_item(Item::from_frame(position, &frame, destinations));
     }
 }

@@ -9,10 +9,9 @@ use crate::item::{ClusterItem, Item};
 impl Sequencer {
     #[inline]
     pub(super) fn push_item(&mut self, item: Item) {
-        let checksum = item.compute_checksum();
         for slot in item.destinations.iterate_slots() {
             let sum = &mut self.position_sums[usize::from(slot)];
-            *sum = sum.wrapping_add(checksum);
+            *sum = sum.wrapping_add(item.checksum);
         }
         self.effects.items.push(item);
     }

@@ -111,6 +111,12 @@ impl Archive {
         self.kept_items.chunks.iter_mut().chain(&mut self.items.chunks).flatten().for_each(Item::corrupt_message);
     }
 
+    /// For tests.
+    pub fn corrupt_destinations(&mut self) {
+        let mut items = self.kept_items.chunks.iter_mut().chain(&mut self.items.chunks).flatten();
+        items.rfind(|item| item.is_message()).into_iter().for_each(|item| item.destinations = Default::default());
+    }
+
     pub fn is_compacting(&self) -> bool {
         self.is_compacting
     }

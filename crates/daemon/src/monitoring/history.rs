@@ -75,10 +75,10 @@ fn log_event(event: &Event) {
             error!("this replica's state differs from the ring's; its clients and those of its leaves get a notice");
         }
         Event::UpstreamDivergence => {
-            error!("the previous and the present upstream differ on this daemon's events; its clients get a notice");
+            error!("this daemon's events differ from the sequencer's checksum of them; its clients get a notice");
         }
         Event::ChecksumMismatch => {
-            error!("a request differs from its origin's checksum; this daemon's clients get a notice");
+            error!("a request or an event differs from its checksum; this daemon's clients get a notice");
         }
         Event::QuorumChange { has_quorum: true } => info!("a majority of hosts is active"),
         Event::QuorumChange { has_quorum: false } => warn!("no majority of hosts is active, so nothing is ordered"),

@@ -170,7 +170,6 @@ fn replica_stops_by_itself_and_its_leaf_is_removed_although_both_miss_the_announ
 /// The replica acknowledges the messages that it omits, and fails before a checkpoint reveals that.
 fn crash_diverged_replica(target: Target, replica_count: usize, crash_delay: Duration) -> Setup {
     let mut setup = Setup::start_cluster(target, replica_count, 0);
-    setup.simulation.cluster.parameters.allows_malformed_input = true;
     setup.lose_memberships();
     setup.send_messages(crash_delay);
     setup.simulation.cluster.inject_fault(Fault::PowerLoss(vec![setup.replica]));
@@ -198,10 +197,18 @@ fn notice_precedes_every_message_after_the_gap() {
     crash_diverged_replica(Target::Follower, 19, 30 * MILLISECOND).finish_run();
 }
 
+/// Bug 116: a daemon delivers its upstream's items before a checkpoint has compared them.
+#[test]
+#[should_panic(expected = "but it was also delivered at position")]
+fn diverged_replica_delivers_no_wrong_position_before_its_notice() {
+    let mut setup = Setup::start_cluster(Target::Member, 3, 0);
+    setup.corrupt_sequencer(Corruption::SkippedPosition);
+    setup.finish_run();
+}
+
 #[test]
 fn leaf_that_got_a_wrong_view_from_a_replica_that_crashes_gets_a_notice() {
     let mut setup = Setup::start_cluster(Target::Follower, 19, 0);
-    setup.simulation.cluster.parameters.allows_malformed_input = true;
     setup.simulation.cluster.join_group(setup.sender, "g1");
     setup.simulation.run_for(SECOND);
     setup.corrupt_sequencer(Corruption::ChangedMemberName("g1".into()));
@@ -249,13 +256,34 @@ fn copy_of_a_diverged_leader_does_not_outvote_a_healthy_member() {
     }
 }
 
+fn assert_healthy_member_keeps_its_client(delay: Duration) {
+    let mut setup = copy_diverged_leader(Corruption::SpuriousLeaves, delay);
+    setup.simulation.run_for(15 * SECOND);
+    assert!(setup.simulation.cluster.is_open(setup.sender), "the healthy member's client has a notice");
+}
+
+#[test]
+fn copy_of_a_leader_that_diverges_after_0_ms_disconnects_no_client_of_a_healthy_member() {
+    assert_healthy_member_keeps_its_client(Duration::ZERO);
+}
+
 /// Bug 116. If nothing shows which member has diverged, both stop.
 #[test]
 #[should_panic(expected = "the healthy member's client has a notice")]
-fn copy_of_a_diverged_leader_disconnects_no_client_of_a_healthy_member() {
-    for delay_ms in [0, 280, 300, 320] {
-        let mut setup = copy_diverged_leader(Corruption::SpuriousLeaves, delay_ms * MILLISECOND);
-        setup.simulation.run_for(15 * SECOND);
-        assert!(setup.simulation.cluster.is_open(setup.sender), "the healthy member's client has a notice");
-    }
+fn copy_of_a_leader_that_diverges_after_280_ms_disconnects_no_client_of_a_healthy_member() {
+    assert_healthy_member_keeps_its_client(280 * MILLISECOND);
+}
+
+/// Bug 116.
+#[test]
+#[should_panic(expected = "the healthy member's client has a notice")]
+fn copy_of_a_leader_that_diverges_after_300_ms_disconnects_no_client_of_a_healthy_member() {
+    assert_healthy_member_keeps_its_client(300 * MILLISECOND);
+}
+
+/// Bug 116.
+#[test]
+#[should_panic(expected = "the healthy member's client has a notice")]
+fn copy_of_a_leader_that_diverges_after_320_ms_disconnects_no_client_of_a_healthy_member() {
+    assert_healthy_member_keeps_its_client(320 * MILLISECOND);
 }

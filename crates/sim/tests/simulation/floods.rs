@@ -124,7 +124,9 @@ fn flood_to_groups_that_are_dense_only_together_is_paced_and_holds_back_only_its
     simulation.run_for(100 * MILLISECOND);
     // At 150 ns per delivery, that time admits at most 1,434 messages.
     let ordered_count = 2000 - simulation.cluster.count_unordered_requests(sender);
-    assert!((200..1500).contains(&ordered_count), "{ordered_count} messages were ordered");
+    let confirmed_count = 2000 - simulation.cluster.get_unconfirmed_count(sender);
+    assert!(ordered_count < 1500, "{ordered_count} messages were ordered");
+    assert!(confirmed_count >= 200, "{confirmed_count} messages were confirmed");
     assert_eq!(simulation.cluster.get_unconfirmed_count(neighbor), 0);
     simulation.finish_run();
 }

@@ -12,12 +12,15 @@ use ordercast_wire::request::Service;
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
-/// Returns how long a message that is sent now on `host` waits for its position.
-fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> Duration {
+/// Returns how long a message that is sent now on `host` waits for its position, and for its confirmation.
+fn measure_ordering_delay(simulation: &mut Simulation, host: HostIndex) -> [Duration; 2] {
     let sender = simulation.cluster.connect_client(host, "sender").unwrap();
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
     let is_ordered = |cluster: &Cluster| cluster.count_unordered_requests(sender) == 0;
-    simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered)
+    let ordering_delay = simulation.wait_until("the message is ordered", 2 * SECOND, is_ordered);
+    let timeout = (2 * SECOND).saturating_sub(ordering_delay);
+    let round_delay = simulation.wait_until("the message is confirmed", timeout, |cluster| cluster.is_flushed(sender));
+    [ordering_delay, ordering_delay + round_delay]
 }
 
 /// Connects a client to each of `hosts`, which sends every 10 ms for `duration`. Returns the connections.
@@ -112,8 +115,9 @@ fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
     loaded.simulation.wait_until_formed();
     loaded.simulation.cluster.inject_fault(Fault::Crash(vec![loaded.leaves[1]]));
     loaded.simulation.run_for(200 * MILLISECOND);
-    let delay = 200 * MILLISECOND + measure_ordering_delay(&mut loaded.simulation, loaded.ring[0]);
-    assert!((1150 * MILLISECOND..1300 * MILLISECOND).contains(&delay), "it was ordered {delay:?} after the admission");
+    for delay in measure_ordering_delay(&mut loaded.simulation, loaded.ring[0]).map(|delay| 200 * MILLISECOND + delay) {
+        assert!((1150 * MILLISECOND..1300 * MILLISECOND).contains(&delay), "{delay:?} passed since the admission");
+    }
     loaded.finish_run();
 }
 
@@ -121,8 +125,9 @@ fn quorum_that_depends_on_a_restarted_daemon_waits_for_other_leases() {
 fn generation_with_every_host_waits_400_ms() {
     let mut simulation = Simulation::form_cluster(build_parameters(3));
     let formed_at = simulation.cluster.get_time();
-    let delay = measure_ordering_delay(&mut simulation, 0);
-    assert!(formed_at + delay > Time(0) + 400 * MILLISECOND && delay < 500 * MILLISECOND, "{delay:?}");
+    for delay in measure_ordering_delay(&mut simulation, 0) {
+        assert!(formed_at + delay > Time(0) + 400 * MILLISECOND && delay < 500 * MILLISECOND, "{delay:?}");
+    }
 }
 
 #[test]
@@ -134,8 +139,7 @@ fn promoted_members_continue_the_wait_of_a_failed_founder() {
     });
     let founder = simulation.cluster.list_ring_members()[0];
     simulation.cluster.inject_fault(Fault::Crash(vec![founder]));
-    measure_ordering_delay(&mut simulation, (founder + 1) % 7);
-    let ordered_at = simulation.cluster.get_time();
+    let ordered_at = simulation.cluster.get_time() + measure_ordering_delay(&mut simulation, (founder + 1) % 7)[0];
     assert!(ordered_at > Time(0) + 1200 * MILLISECOND, "it was ordered at {ordered_at:?}");
 }
 

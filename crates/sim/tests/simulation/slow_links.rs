@@ -488,9 +488,15 @@ fn burst_passes_an_uplink_of_125_kbit_s() {
 /// Bug 1103.
 #[test]
 #[should_panic(expected = "the leaf's client was disconnected")]
-fn large_messages_pass_a_shaper_of_1_mbit_s() {
-    for queue_bytes in [512_000, 64_000] {
-        let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes };
-        assert_burst_passes_limit(3, limit, true, 60 * SECOND);
-    }
+fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_long_queue() {
+    let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 512_000 };
+    assert_burst_passes_limit(3, limit, true, 60 * SECOND);
+}
+
+/// Bug 1103.
+#[test]
+#[should_panic(expected = "the leaf's client was disconnected")]
+fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_short_queue() {
+    let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 64_000 };
+    assert_burst_passes_limit(3, limit, true, 60 * SECOND);
 }

@@ -1,13 +1,12 @@
-use ordercast_wire::frame::write_frame;
-
 use super::*;
+use crate::record::{RecordType, write_origin_record};
 
 const SENDER_INDEX: usize = 5;
 
 /// Each record's body is one of `values`.
 fn encode_records(values: &[u8]) -> Vec<u8> {
     let mut records = Vec::new();
-    values.iter().for_each(|&value| write_frame(&mut records, 0, |output| output.push(value)));
+    values.iter().for_each(|&value| _ = write_origin_record(&mut records, RecordType::Message, 0, 0, &[&[value]]));
     records
 }
 
@@ -56,4 +55,23 @@ fn restored_sender_orders_the_records_whose_numbers_its_lost_past_has_used() {
     let token = &mut Token::default();
     assert_eq!(visit_recipient(token, 0, &[1, 2], 100), [1, 2]);
     assert_eq!(visit_token(&mut create_sender(&[1, 3, 4]), token, SENDER_INDEX, 100), [1, 3, 4]);
+}
+
+#[test]
+fn corrupt_received_record_is_left_to_its_sender() {
+    let (token, mut recipient, mut records) =
+        (&mut Token::default(), Forwarding::default(), encode_records(&[1, 2, 3]));
+    records[encode_records(&[1, 2]).len() - 1] ^= 4;
+    recipient.handle_records(SENDER_INDEX, ForwardedRecords { preceding_count: 0, records });
+    assert_eq!(visit_token(&mut recipient, token, 0, 100), [1]);
+    assert!(!recipient.has_corrupt_record);
+    assert_eq!(visit_token(&mut create_sender(&[1, 2, 3]), token, SENDER_INDEX, 100), [2, 3]);
+}
+
+#[test]
+fn corrupt_own_record_is_reported_and_not_ordered() {
+    let sender = &mut create_sender(&[1, 2]);
+    *sender.records.get_tail().last_mut().unwrap() ^= 4;
+    assert_eq!(visit_token(sender, &mut Token::default(), SENDER_INDEX, 100), [1]);
+    assert!(sender.has_corrupt_record);
 }

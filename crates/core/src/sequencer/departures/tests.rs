@@ -41,6 +41,7 @@ fn take_views(sequencer: &mut Sequencer) -> Vec<(String, ViewCause)> {
     for item in sequencer.effects.items.drain(..) {
         let mut frame = Vec::new();
         item.write(&mut frame, &[]);
+        frame.truncate(frame.len() - size_of::<u32>());
         if let Ok((VIEW_FRAME, body)) = split_frame(&frame) {
             views.push(View::decode(body).map(|view| (view.group.to_owned(), view.cause)).unwrap());
         }
@@ -138,6 +139,7 @@ fn take_updates(sequencer: &mut Sequencer) -> Vec<(Slot, DepartureUpdate, usize)
     for item in sequencer.effects.items.drain(..) {
         let mut frame = Vec::new();
         item.write(&mut frame, &[]);
+        frame.truncate(frame.len() - size_of::<u32>());
         match split_frame(&frame).unwrap() {
             (VIEW_FRAME, _) => updates.iter_mut().for_each(|(_, _, view_count)| *view_count += 1),
             (CLUSTER_ITEM, body) => {

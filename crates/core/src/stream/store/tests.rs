@@ -54,7 +54,7 @@ fn assert_complete_stream(store: &ItemStore, acked_position: u64) {
     for item in items() {
         let mut frame = Vec::new();
         item.write(&mut frame, &[]);
-        assert_eq!(frame[ordercast_wire::frame::HEADER_BYTES + size_of::<u64>()..], build_body(item.position));
+        assert_eq!(crate::item::ItemFrame::decode(&frame).unwrap().body, build_body(item.position));
     }
 }
 

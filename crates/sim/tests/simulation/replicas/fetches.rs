@@ -81,6 +81,13 @@ fn missing_payload_delays_only_the_streams_that_need_it() {
     assert_delivery_count(&outcome, sender, recipient, 1);
 }
 
+/// Requires that the sender's last `expected_count` requests have no position, and that all others are confirmed.
+#[track_caller]
+fn assert_pending_count(cluster: &ReplicaCluster, expected_count: usize) {
+    let (sender, cluster) = (cluster.sender.connection, &cluster.simulation.cluster);
+    assert_eq!([cluster.count_unordered_requests(sender), cluster.get_unconfirmed_count(sender)], [expected_count; 2]);
+}
+
 /// The recipient's stream has no unacknowledged data meanwhile, like an idle one.
 #[test]
 fn stream_that_awaits_a_payload_acknowledges_no_later_item() {
@@ -90,7 +97,7 @@ fn stream_that_awaits_a_payload_acknowledges_no_later_item() {
     cluster.send_agreed_messages(1, 1000);
     cluster.send_message(Service::Safe, 1000);
     cluster.run_for(300 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 1);
+    assert_pending_count(&cluster, 1);
     // An extra replica has it instead of the recipient's upstream.
     assert_eq!(cluster.simulation.cluster.list_payload_hosts().len(), cluster.holders.len() + 1);
     cluster.heal_fault(payload_loss);
@@ -123,7 +130,7 @@ fn holders_keep_a_payload_whose_descriptor_waits_behind_a_safe_message() {
     cluster.send_message(Service::Safe, 1000);
     cluster.send_agreed_messages(1, 1000);
     cluster.run_for(300 * MILLISECOND);
-    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 2);
+    assert_pending_count(&cluster, 2);
     assert!(cluster.holders.iter().all(|&holder| cluster.get_counters(holder).stored_payload_count == 2));
     cluster.heal_fault(payload_loss);
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 3);
@@ -222,7 +229,7 @@ fn admissions_do_not_multiply_the_retained_bytes_of_a_safe_message() {
     cluster.heal_fault(crash);
     cluster.run_for(300 * MILLISECOND);
     assert!(hosts.iter().all(|&host| cluster.simulation.cluster.get_status(host).state == State::Active));
-    assert_eq!(cluster.simulation.cluster.count_unordered_requests(sender.connection), 1);
+    assert_pending_count(&cluster, 1);
     let retained_bytes = cluster.get_counters(cluster.ring[0]).retained_bytes as usize;
     assert!((MAX_PAYLOAD_BYTES..2 * MAX_PAYLOAD_BYTES).contains(&retained_bytes), "retained_bytes = {retained_bytes}");
     assert_delivery_count(&cluster.finish_run(), sender, recipient, 2);
