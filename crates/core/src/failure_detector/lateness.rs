@@ -162,14 +162,22 @@ impl LatenessMeter {
         self.peers.iter_mut().for_each(|peer| peer.samples.clear());
     }
 
-    /// Sends a round of pings if one is due, and returns whether it has.
-    pub fn poll_pings(&mut self, context: &mut Context, ring: &Ring, sequencer: &Sequencer) -> bool {
+    /// Sends a round of pings if one is due, and returns whether it has. With `has_feed_gap`, a follower applies no item,
+    /// so its `credit` does not show the traffic.
+    pub fn poll_pings(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        sequencer: &Sequencer,
+        has_feed_gap: bool,
+    ) -> bool {
         let now = context.get_real_time();
         let item_count = sequencer.position.saturating_sub(std::mem::replace(&mut self.position, sequencer.position));
         self.credit = self.credit.saturating_add(item_count).min(MAX_CREDIT);
         // A large ring has many members on each host, and rotates slowly.
         let interval = context.get_duration(Timeouts::PING_INTERVAL) * ring.get_member_count().div_ceil(16) as u32;
         if self.credit > 0
+            || has_feed_gap
             || (ring.index.is_some()
                 && context.check_deadline(ring.progress_at + context.get_duration(Timeouts::LATE_TOKEN)))
         {

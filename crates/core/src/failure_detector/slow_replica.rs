@@ -29,7 +29,7 @@ const SATURATED_RATE_PERCENT: u64 = 95;
 const NEGLIGIBLE_RATE: u32 = 1000;
 /// A full queue can drop every report. A replica counts as lossy once the others have each sent this many more.
 const MAX_MISSED_REPORT_COUNT: u64 = 5;
-/// A follower whose feed has stalled reports only once per [`Timeouts::IDLE_PING_INTERVAL`], in which another sends up to six.
+/// A follower whose feed is silent reports only once per [`Timeouts::IDLE_PING_INTERVAL`], in which another sends up to six.
 const MAX_MISSED_FOLLOWER_REPORT_COUNT: u64 = 6;
 
 fn compute_median(values: impl Iterator<Item = u32>) -> u32 {

@@ -75,6 +75,11 @@ impl Follower {
             && !self.has_just_paused(context)
     }
 
+    /// Whether missing data of the feed has been requested repeatedly.
+    pub fn has_feed_gap(&self, context: &Context) -> bool {
+        self.source.channel.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::LATE_TOKEN)
+    }
+
     fn get_token_timeout(&self, context: &Context) -> Duration {
         self.status.conditions.get_token_timeout().max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT))
     }

@@ -537,12 +537,13 @@ impl Replica {
     }
 
     fn measure_lateness(&mut self, context: &mut Context) {
+        let has_feed_gap = matches!(&self.stage, Stage::Follower(follower) if follower.has_feed_gap(context));
         let (ring, upstream) = match &mut self.stage {
             Stage::Follower(follower) => (&mut follower.ring, &follower.upstream),
             Stage::Member(member) => (&mut member.ring, &member.upstream),
             _ => return,
         };
-        if !self.lateness_meter.poll_pings(context, ring, &upstream.replicated.sequencer) {
+        if !self.lateness_meter.poll_pings(context, ring, &upstream.replicated.sequencer, has_feed_gap) {
             return;
         }
         ring.recent_rounds = self.lateness_meter.measure_recent_rounds(context);
