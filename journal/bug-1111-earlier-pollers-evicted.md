@@ -19,6 +19,8 @@ Beyond half of the budget, a client that reads gets only what was waiting for th
 | Only the waiting bytes, in the whole reserve | Tried. A client then stays one poll behind, and `evicted_readers_that_stay_open_do_not_evict_a_polling_reader` failed. That now applies only beyond five eighths of the budget |
 
 **Limit.** The kernel caps a buffer at `net.core.wmem_max`, which the package raises. With the kernel's default, a poll of such a library can end after about 200 KB. All buffers together also stay within three quarters of the budget.
+No change of the daemon can remove that limit: that library ends a poll at the first `EAGAIN`, so only the bytes that are in the socket when the poll begins are certain to arrive. `SO_SNDBUFFORCE` needs `CAP_NET_ADMIN`.
+`polling_socket_reader_without_backlog_frames_takes_more_than_the_largest_buffer` is an expected failure.
 
 **Cost.** Three more system calls for each write to a blocked socket of such a client, or during its refill. If it stalls later, the kernel can hold up to one more receive limit for it.
 

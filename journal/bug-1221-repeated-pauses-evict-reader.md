@@ -9,6 +9,6 @@
 **Fix.** A pause or suspension of the reader's own daemon restarts the measurement of the growth, unless the reader has taken nothing.
 Adding the pauses to the 30 s was rejected on paper, because the daemon measures none under 0.5 s.
 
-**Cost.** While such faults recur at least every 30 s, a slow reader on that daemon can stay until `receive_budget_bytes`, as before 1080's fix.
+**Cost.** While such faults recur at least every 30 s, a slow reader on that daemon can stay until `receive_budget_bytes`, as before 1080's fix. [1160](bug-1160-recurring-catch-ups-keep-slow-reader.md) has since replaced the restart.
 
 **Test.** `repeated_pauses_of_the_daemon_evict_only_the_reader_that_takes_nothing` fails without the fix. The script held in 2 of 2 runs.

@@ -245,7 +245,7 @@ pub struct BacklogAllowance {
     pub copy_delay_bytes: usize,
     /// While the backlog exceeds the limit: its lowest size at a heartbeat, and the time since then.
     lowest_backlog: Option<(usize, Duration)>,
-    /// Exists while the backlog exceeds the limit. No other daemon's fault restarts it.
+    /// Exists while the backlog exceeds the limit. No fault restarts it.
     growth: Option<BacklogGrowth>,
     /// Whether a frame with a [`DelayCause::ReportedDelay`] was deferred since the last heartbeat.
     has_reported_delay: bool,
@@ -271,8 +271,22 @@ struct BacklogGrowth {
     highest_bytes: usize,
     /// The value of `BacklogAllowance::taken_bytes` at that heartbeat.
     initial_taken_bytes: u64,
-    /// The total interval of the later heartbeats at which the output was blocked. At the others, the daemon set the rate.
+    started_at: Time,
+    /// The total interval of the later heartbeats with a blocked output and without a fault of this daemon. At the others,
+    /// the daemon set the rate.
     age: Duration,
+    /// The total interval of the heartbeats with a blocked output, from the last at which the reader had taken a frame.
+    idle_duration: Duration,
+    has_own_fault: bool,
+}
+
+/// One visit of a connection.
+#[derive(Clone, Copy)]
+pub struct Heartbeat {
+    pub now: Time,
+    pub interval: Duration,
+    /// Whether this daemon can have been paused or suspended since the previous visit.
+    pub has_own_fault: bool,
 }
 
 impl BacklogAllowance {
@@ -281,30 +295,35 @@ impl BacklogAllowance {
     fn check_growth(
         &mut self,
         queued_bytes: usize,
-        interval: Duration,
+        heartbeat: Heartbeat,
         min_age: Duration,
         max_delay: Duration,
     ) -> bool {
+        let Heartbeat { now, interval, has_own_fault } = heartbeat;
         let Some(growth) = self.growth.as_mut().filter(|growth| queued_bytes >= growth.lowest_bytes) else {
             self.growth = Some(BacklogGrowth {
                 lowest_bytes: queued_bytes,
                 highest_bytes: queued_bytes,
                 initial_taken_bytes: self.taken_bytes,
+                started_at: now,
                 age: Duration::ZERO,
+                idle_duration: Duration::ZERO,
+                has_own_fault,
             });
             return false;
         };
-        growth.age += interval;
+        growth.idle_duration += interval;
+        growth.has_own_fault |= has_own_fault;
+        growth.age += if has_own_fault { Duration::ZERO } else { interval };
         let is_maximum = queued_bytes > growth.highest_bytes;
         growth.highest_bytes = growth.highest_bytes.max(queued_bytes);
+        // This daemon's delay adds to an origin's. So does each of its pauses, during which the reader gets no refill.
+        let own_delay = (max_delay + (now - growth.started_at)).saturating_sub(growth.age);
+        let max_delay = if growth.has_own_fault { max_delay + own_delay } else { max_delay };
         let taken_bytes = self.taken_bytes.saturating_sub(growth.initial_taken_bytes);
         let max_growth_bytes = taken_bytes as f64 * max_delay.div_duration_f64(growth.age);
-        is_maximum && growth.age >= min_age && (queued_bytes - growth.lowest_bytes) as f64 > max_growth_bytes
-    }
-
-    /// A reader gets no refill while its daemon does not run, so the delays of that daemon's own faults add up without a bound.
-    pub fn restart_growth_after_a_read(&mut self) {
-        self.growth.take_if(|growth| growth.initial_taken_bytes < self.taken_bytes);
+        let is_slow = growth.age >= min_age && (queued_bytes - growth.lowest_bytes) as f64 > max_growth_bytes;
+        is_maximum && (is_slow || (growth.has_own_fault && growth.idle_duration >= min_age + interval))
     }
 
     /// Precedes the delivery of a delayed frame, whether or not it is then deferred.
@@ -370,6 +389,9 @@ impl Connection {
             (self.delivered_bytes.saturating_sub(queued_bytes as u64), self.credit.submitted_bytes);
         let allowance = &mut self.allowance;
         let has_read = std::mem::replace(&mut allowance.taken_bytes, taken_bytes) < taken_bytes;
+        if has_read && let Some(growth) = &mut allowance.growth {
+            growth.idle_duration = Duration::ZERO;
+        }
         let has_request = std::mem::replace(&mut allowance.submitted_bytes, submitted_bytes) < submitted_bytes;
         let has_catch_up_frame = std::mem::take(&mut allowance.has_catch_up_frame);
         allowance.read_ahead_timeout = if has_read && has_request && (has_catch_up_frame || self.deferred.is_blocked())
@@ -398,8 +420,8 @@ impl Connection {
 
     /// Returns whether the backlog has been above the limit for `SHRINK_TIMEOUT` without shrinking, or has grown by more
     /// than a delay explains. It adds up the heartbeats' `interval`, so that a pause of the daemon counts as one.
-    pub fn check_backlog_timeout(&mut self, interval: Duration, removal_timeout: Duration) -> bool {
-        let queued_bytes = self.get_queued_bytes();
+    pub fn check_backlog_timeout(&mut self, heartbeat: Heartbeat, removal_timeout: Duration) -> bool {
+        let (queued_bytes, interval) = (self.get_queued_bytes(), heartbeat.interval);
         // One event may exceed the limit.
         let is_over_limit = queued_bytes > self.receive_limit_bytes && self.deferred.get_frame_count() > 1;
         let has_reported_delay = std::mem::take(&mut self.allowance.has_reported_delay);
@@ -416,6 +438,6 @@ impl Connection {
         let max_delay = MAX_ASSUMED_DELAY.max(MAX_CATCH_UP_FACTOR * removal_timeout);
         // One fault's catch-up can last for `max_delay`, and a read-ahead hides the application's rate for a part of that.
         let min_age = if has_reported_delay && !has_read_ahead { SHRINK_TIMEOUT } else { max_delay };
-        age >= SHRINK_TIMEOUT || self.allowance.check_growth(queued_bytes, interval, min_age, max_delay)
+        age >= SHRINK_TIMEOUT || self.allowance.check_growth(queued_bytes, heartbeat, min_age, max_delay)
     }
 }

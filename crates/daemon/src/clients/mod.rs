@@ -42,7 +42,7 @@ use slab::Slab;
 
 use access::AccessPolicy;
 pub use access::AccessRule;
-use catch_up::CatchUp;
+use catch_up::{CatchUp, Heartbeat};
 use connection::{Connection, Phase};
 pub use handshake::{PREDECESSOR_FAULT, Query};
 use input::Input;
@@ -324,12 +324,11 @@ impl Clients {
             if connection.phase == Phase::Session && connection.output.request_credit_frame() {
                 self.schedule.add_flush(key, connection);
             }
-            if self.catch_up.has_recent_own_fault(2 * self.options.get_heartbeat_interval()) {
-                connection.allowance.restart_growth_after_a_read();
-            }
+            let interval = self.options.get_heartbeat_interval();
+            let has_own_fault = self.catch_up.has_recent_own_fault(2 * interval);
+            let heartbeat = Heartbeat { now: self.now, interval, has_own_fault };
             let is_stalled = connection.phase == Phase::Session
-                && connection
-                    .check_backlog_timeout(self.options.get_heartbeat_interval(), self.options.removal_timeout);
+                && connection.check_backlog_timeout(heartbeat, self.options.removal_timeout);
             if connection.request_charge.buffer_bytes > 0 {
                 self.update_request_charge(key, false);
             }

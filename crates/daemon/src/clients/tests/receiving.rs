@@ -1,5 +1,6 @@
 //! The limits on unread events, with the interleavings and clocks that a test cannot produce from outside.
 
+use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use ordercast::{Error, NoticeReason, Transport};
@@ -10,6 +11,7 @@ use ordercast_wire::event::{Member, Members, View, ViewCause};
 use super::fixture::*;
 use crate::clients::ClientLimits;
 use crate::clients::output::Output;
+use crate::clients::socket_buffer::enlarge_buffer;
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -221,6 +223,23 @@ fn buffer_exceeds_its_usual_size_only_if_a_client_without_backlog_frames_empties
         let expected_bytes = if is_enlarged { 2 * MIB..3 * MIB } else { 0..MIB / 2 };
         assert!(expected_bytes.contains(&requested_bytes), "{reported_backlog:?}, {read_count}: {requested_bytes}");
         fixture.drain_reader(&mut readers[0]);
+    }
+}
+
+/// Bug 1111. Each poll ends at the empty socket, as in the Rust library of 1f108d6. On a host that allows a buffer of over
+/// 16 MiB, the budget has the effect of `net.core.wmem_max`.
+#[test]
+#[should_panic(expected = "Disconnected(SlowReader)")]
+fn polling_socket_reader_without_backlog_frames_takes_more_than_the_largest_buffer() {
+    let buffer_bytes = enlarge_buffer(&UnixStream::pair().unwrap().0, 16 * MIB).unwrap();
+    let mut fixture = create_fixture(2 * buffer_bytes, 64 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    let Output::Socket(output) = &mut fixture.clients.connections[readers[0].key].output else { unreachable!() };
+    output.reported_backlog = None;
+    for _ in 0..10 {
+        fixture.deliver_messages(&mut readers, 40_000, 7 * buffer_bytes / 4);
+        readers[0].receive_messages(u64::MAX).unwrap();
+        fixture.run_iterations(SECOND);
     }
 }
 
@@ -644,6 +663,40 @@ fn repeated_pauses_of_the_daemon_evict_only_the_reader_that_takes_nothing() {
         }
     }
     assert_eq!(Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))), [true, false]);
+}
+
+/// The group has 400 kB/s, and the daemon is suspended once in each `period_s`. Returns which of the readers that take
+/// 600 kB/s, 40 kB/s, and 600 kB/s for only 20 s, are connected after 90 s.
+fn read_through_suspensions(transport: Transport, period_s: usize) -> Vec<bool> {
+    let mut fixture = create_fixture(MIB, 512 * MIB);
+    let mut readers = fixture.connect_readers(transport, 3);
+    let daemon = fixture.clients.options.daemon_name.clone();
+    for index in 0..450 {
+        if index % (5 * period_s) == 0 {
+            report_suspension(&mut fixture, &daemon);
+            fixture.deliver_messages(&mut readers, 40_000, period_s * 400_000);
+            fixture.clients.handle_cluster_event(&Event::Resumption { daemon: daemon.clone() });
+        }
+        fixture.run_iterations(SECOND / 5);
+        readers[0].receive_messages(3).unwrap();
+        _ = readers[1].receive_messages(u64::from(index % 5 == 0));
+        _ = readers[2].receive_messages(if index < 100 { 3 } else { 0 });
+    }
+    readers.iter().map(|reader| fixture.is_connected(reader)).collect()
+}
+
+#[test]
+fn recurring_suspensions_of_its_daemon_keep_no_slow_reader() {
+    for transport in TRANSPORTS {
+        assert_eq!(read_through_suspensions(transport, 4), [true, false, false], "transport = {transport}");
+    }
+}
+
+/// Bug 1160. No heartbeat interval is free of faults, so the reader's rate is never measured.
+#[test]
+#[should_panic(expected = "the slow reader is still connected")]
+fn suspensions_in_every_second_keep_no_slow_reader() {
+    assert!(!read_through_suspensions(Transport::SharedMemory, 1)[1], "the slow reader is still connected");
 }
 
 /// The group has 200 kB/s, and the reader takes twice that. The sends of 30 s arrive in three parts, or those of 100 s in one.
