@@ -23,6 +23,8 @@ use super::socket_buffer::ENLARGED_BUFFER_BYTES;
 const MIN_STALL: Duration = Duration::from_millis(250);
 /// An iteration that starts this long after its deadline shows a pause of the process.
 const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// The same during a suspension, when a short pause causes no further one.
+const MIN_SUSPENDED_PAUSE: Duration = Duration::from_millis(50);
 /// A fault explains a stall that starts up to this long after it.
 const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
 /// A daemon whose stream lags by this many times `suspicion_timeout` has been suspended.
@@ -195,7 +197,8 @@ impl Clients {
         if was_paused || (catch_up.has_been_active && state == State::NoQuorum) {
             catch_up.record_fault(now, removal_timeout);
         }
-        if was_paused || now < catch_up.suspended_until {
+        let has_short_pause = catch_up.is_suspended && now - deadline.max(previous_time) >= MIN_SUSPENDED_PAUSE;
+        if was_paused || has_short_pause || now < catch_up.suspended_until {
             catch_up.own_fault_at = Some(now);
         }
         catch_up.has_been_active |= state == State::Active;

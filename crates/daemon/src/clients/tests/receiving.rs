@@ -665,6 +665,23 @@ fn repeated_pauses_of_the_daemon_evict_only_the_reader_that_takes_nothing() {
     assert_eq!(Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader))), [true, false]);
 }
 
+/// The group has 200 kB/s. The reader takes 250 kB/s, but the suspended daemon runs for only 0.2 s of every 0.6 s.
+#[test]
+fn short_pauses_during_a_long_suspension_evict_no_fast_reader() {
+    let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+    let mut readers = fixture.connect_readers(Transport::Socket, 1);
+    let daemon = fixture.clients.options.daemon_name.clone();
+    report_suspension(&mut fixture, &daemon);
+    for _ in 0..300 {
+        let deadline = fixture.now;
+        fixture.now = deadline + 2 * SECOND / 5;
+        fixture.clients.update_catch_up(fixture.now, deadline, State::Suspended);
+        fixture.deliver_messages(&mut readers, 10_000, 120_000);
+        readers[0].receive_messages(5).unwrap();
+        fixture.run_iterations(SECOND / 5);
+    }
+}
+
 /// The group has 400 kB/s, and the daemon is suspended once in each `period_s`. Returns which of the readers that take
 /// 600 kB/s, 40 kB/s, and 600 kB/s for only 20 s, are connected after 90 s.
 fn read_through_suspensions(transport: Transport, period_s: usize) -> Vec<bool> {
