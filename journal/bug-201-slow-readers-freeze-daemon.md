@@ -44,3 +44,20 @@ All ran on 3 cores of a busy host, without LTO, for 50 to 60 s. None had a viola
 
 The second row had the code of b78fa45, and the others that of 3e55845. Each cell is one run, and the last two rows do not show a wait of at most 250 ms. A separate client there waited at most 138 and 163 ms.
 Each daemon had an `RLIMIT_DATA` of 256 MiB, which covers neither queue pages nor socket buffers. No run had a memory cgroup or 400 daemons.
+
+## The cause of the waits over 250 ms
+
+The runs below used 5809159, 360 slow readers unless stated, and the limits above. They also sampled each thread's `schedstat`. The benchmark's latency includes the wait for its one generator thread, which serves all clients.
+
+| Daemons × clients | The generator | Highest latency, ms | Of a separate client | Longest token rotation | Generator's longest wait for a core in one sample window |
+| --- | --- | --- | --- | --- | --- |
+| 40 × 150 | Shares 3 cores | 834 | 161 | 24 | 714 |
+| 40 × 150, no slow reader | Shares 3 cores | 444 | 164 | 19 | 580 |
+| 40 × 150, two runs | Has 1 of the 3 | 272 and 181 | 151 and 164 | 30 and 31 | 35 and 32 |
+| 16 × 150 | Has 1 of the 3 | 219 | 124 | 57 | 28 |
+| 3 × 1,500 | Shares 3 cores | 272 | 54 | 26 | 83 |
+
+A window lasted at least 0.5 s. With 40 daemons, a daemon's thread waited up to 570 to 730 ms of one for a core, and ran for at most 100 to 230 ms. With 1,500 clients each, the generator ran for 464 ms of one.
+The excess thus follows the contention for the cores and the generator, and also occurs without slow readers. No run shows the bound for 40 daemons on enough cores.
+The run with 16 daemons had one suspension, which was not traced. None had a violation, a refusal or the disconnect of a healthy client.
+With ten times the usual clients, a daemon's RSS reached 63 MiB under an `RLIMIT_DATA` of 256 MiB. No memory cgroup was used.

@@ -46,6 +46,7 @@ No client library calls `write` on a queue file. No fix was built:
 | Option | Why it was rejected on paper |
 | --- | --- |
 | A read-only descriptor, or `F_SEAL_FUTURE_WRITE` | Released libraries need a writable mapping of both queues |
+| Queues in `memfd_secret` files, which have no `write` | They need Linux 5.14, count against `RLIMIT_MEMLOCK`, and cannot free a range of pages |
 | A check of the lock before the call | Linux has none, and the client could win the race |
 | Freeing pages in another thread | It would erase frames, unless the queue avoids the range until the call returns. One stalled client would also stop that thread for all others, so each call needs its own |
 | The same, with a bounded wait in the event loop | A sweep frees the pages of up to 256 queues, each with two context switches then. On a busy host, a timeout would also keep memory that the receive budget counts on, and evict healthy clients |

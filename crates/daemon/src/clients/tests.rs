@@ -43,6 +43,24 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
     assert!(clients.connections[0].disconnect_cause.is_some());
 }
 
+/// Bug 1314.
+#[test]
+#[should_panic(expected = "the stop has overfilled the send buffer")]
+fn stop_submits_no_request_beyond_the_send_buffer() {
+    let mut fixture = Fixture::new(ClientLimits::default());
+    let count_bytes = |clients: &Clients| -> u64 {
+        clients.connections.iter().map(|(_, connection)| connection.credit.get_unconfirmed_bytes()).sum()
+    };
+    let mut senders = fixture.connect_readers(Transport::SharedMemory, 10);
+    for sender in &mut senders {
+        while sender.connection.send(ordercast::Service::Agreed, &["g"], &[0; 100_000]).is_ok() {}
+    }
+    fixture.run_iterations(Duration::ZERO);
+    let full_bytes = count_bytes(&fixture.clients);
+    fixture.clients.begin_stop(&mut fixture.node);
+    assert_eq!(count_bytes(&fixture.clients), full_bytes, "the stop has overfilled the send buffer");
+}
+
 #[test]
 fn exit_rejects_incomplete_handshakes_and_the_accept_backlog() {
     let mut fixture = Fixture::new(ClientLimits::default());
