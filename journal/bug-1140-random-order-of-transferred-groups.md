@@ -11,7 +11,4 @@ They are only looked up, filtered, summed or sorted first, except that a snapsho
 
 **Test.** `ring_handover::transfers_of_a_founder_and_of_a_former_learner_are_deterministic` failed in 3 of 3 runs without the seed. A first version with 4,000 groups passed without it.
 
-**Cause of the timeout.** 2 of 560 simulator seeds show it, 65 and 496 on fa558a1. The transfers overflow the leader's transmit queue of 64 KiB, so it counts as lossy, and leaves the ring for `packet_loss` before they end.
-The next leader starts the transfers again, which takes longer than the 12 s that the test allows between two exits.
-
-The remaining members keep waiting, and the generation was intact at the timeout, so this was not changed. The test's limit is unchanged too: a change of the core's timing still has a chance of about 0.4% to make it fail, but then in every run.
+**The timeout** showed in 2 of 560 simulator seeds. It is bug [1331](bug-1331-transfer-drops-token.md).

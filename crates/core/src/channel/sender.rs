@@ -19,6 +19,9 @@ const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_CONGESTION_WINDOW_BYTES: u64 = 1 << 20;
 /// The limit while the path has a long queue. A deep queue drops nothing, but delays others.
 const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
+/// After a queue has overflowed, a transfer's window grows by this fraction per round trip. At the usual rate it would
+/// overflow the queue again at once, and the token shares that. See `journal/bug-1331-transfer-drops-token.md`.
+const CONGESTED_GROWTH_DIVISOR: u64 = 32;
 /// A smaller opening stays unused, because each tiny segment's acknowledgement would cause another tiny segment.
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
 /// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
@@ -46,6 +49,8 @@ pub(crate) struct Sender {
     is_one_of_many: bool,
     /// Whether the rate of the data is given, so that a small window would only turn a delay into a growing lag.
     is_inelastic: bool,
+    /// Whether the data is a snapshot, which fills any window for as long as it lasts.
+    is_transfer: bool,
     /// Whether a long round trip counts as a queue on this daemon's link. A snapshot's first transmission alone can fill that.
     pub reports_queue_delay: bool,
     /// Whether the data is a leaf's records, and includes a request with fragments. On a slow link, repetitions and a long
@@ -64,7 +69,7 @@ pub(crate) struct Sender {
     pub congested_at: Option<Time>,
     /// Whether the last round-trip sample, or the delay of a later request, was far above the shortest round trip.
     is_queueing: bool,
-    /// Whether new data must wait, because the channels that share the link have too much in flight.
+    /// Whether new data must wait, because the link has too much in flight, or the peer has yet to answer.
     pub is_link_full: bool,
     /// Multiplies the retransmission timeout.
     pub timer_factor: u32,
@@ -99,6 +104,7 @@ impl Sender {
             window_bytes,
             is_one_of_many: matches!(kind, Kind::StreamUp | Kind::Link),
             is_inelastic: kind == Kind::FeedDown,
+            is_transfer: kind == Kind::TransferDown,
             reports_queue_delay: false,
             has_large_request: false,
             slow_until: Time(0),
@@ -224,7 +230,9 @@ impl Sender {
                 } else {
                     MAX_CONGESTION_WINDOW_BYTES
                 };
-                self.congestion_window_bytes = (self.congestion_window_bytes + acked_bytes / 2).min(max_bytes);
+                let divisor =
+                    if self.is_transfer && self.congested_at.is_some() { CONGESTED_GROWTH_DIVISOR } else { 2 };
+                self.congestion_window_bytes = (self.congestion_window_bytes + acked_bytes / divisor).min(max_bytes);
             }
             self.queue.discard(acked_bytes as usize);
             (self.acked_offset, self.advanced_at) = (received_offset, context.now);

@@ -464,7 +464,7 @@ fn restarted_host_is_the_witness_during_its_long_transfer() {
     assert_generation_survives(loaded, &ring[1..]);
 }
 
-/// Bug 931. The transfers take about 15 s.
+/// Bug 931. The transfers take about 10 s.
 #[test]
 fn restart_of_a_majority_waits_for_a_long_transfer() {
     let mut parameters = disable_followers(build_ring_parameters(5, 3));
@@ -480,6 +480,9 @@ fn restart_of_a_majority_waits_for_a_long_transfer() {
     let mut stops =
         Vec::from_iter(ring.iter().map(|&host| (host, simulation.cluster.inject_fault(Fault::Stop(vec![host])))));
     simulation.run_for(8 * SECOND);
+    // Bug 1331: the leader's queue drops the token too.
+    let usage = simulation.cluster.get_link_usage(ring[0]);
+    assert!(usage.dropped_bytes < 5_000_000, "dropped_bytes = {} for snapshots of 20 MB", usage.dropped_bytes);
     restart_after_exits(&mut simulation, &mut stops);
     simulation.run_for(12 * SECOND);
     assert_eq!(simulation.cluster.get_status(survivor).generation, generation);
