@@ -27,7 +27,7 @@ It was the rest of [993](bug-993-slow-downlink-removes-leaf.md). 1f108d6 has it 
 
 Both rules held in 22 of 24 further runs, in each direction at 1, 4 and 12 Mbit/s with queues of 64 and 512 kB. Without them, 10 of those failed.
 
-**Still open.** The other two had messages of 1 MB and a downlink of 1 Mbit/s. `large_messages_pass_a_shaper_of_1_mbit_s` is an expected failure.
+The other two had messages of 1 MB and a downlink of 1 Mbit/s. See [below](#large-messages-at-1-mbits).
 
 A first version also counted a burst from before the suspension, and held in all 24. But it kept a leaf whose full datagrams were then lost at its second upstream, and `changes_of_upstream_do_not_postpone_the_removal_of_a_leaf_that_none_can_serve` failed.
 
@@ -38,3 +38,18 @@ The silence of 0.8 s first applied to any link. A leaf with 25% loss and recurri
 **Test.** `slow_links::burst_through_a_shaper_that_passes_whole_batches_causes_few_moves`, with the simulator's new `Impairment::BatchRateLimit`.
 
 **Script runs.** It held in 3 of 3 runs at 4 Mbit/s, with 7.3 to 7.6 MB on the link for 6 MB of messages, and in its one run at 10 Mbit/s.
+
+## Large messages at 1 Mbit/s
+
+Their datagrams showed two more causes.
+
+| Cause | Fix |
+| --- | --- |
+| The leaf moved every 0.2 s, and each upstream queued 64 KiB, which take 0.5 s | A new upstream waits for the leaf's answer. See [1304](bug-1304-burst-keeps-leaf-at-faulty-upstream.md) |
+| Once the window fitted one burst, the link stopped counting as slow, and the next move restarted the message | During a suspension, each burst renews a known slow link |
+
+Nine runs with queues of 64 to 512 kB then held, in 22 to 28 s. The two tests `large_messages_pass_a_shaper_of_1_mbit_s_…` were an expected failure, and fail without either fix.
+
+**Rejected.** Letting duplicates renew the state held too, but an upstream that cannot hear the leaf sends duplicates indefinitely. Counting only requested duplicates had no effect.
+
+**Cost.** If such a link becomes fast during a catch-up, it counts as slow until 5 s after the resumption.

@@ -116,13 +116,12 @@ impl Channel {
     /// that link can interrupt it for over a second.
     pub fn is_transferring_slowly(&self, context: &Context) -> bool {
         let slow_until = self.inbound_slow_until.max(self.sender.slow_until);
-        slow_until - context.now > context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2
+        slow_until - context.now > context.get_duration(Timeouts::SLOW_LINK_LIFETIME) - get_max_transfer_gap(context)
     }
 
     /// Whether a burst of new data has recently arrived. A shaper can pass nothing for a long time after one.
     pub fn has_recent_burst(&self, context: &Context) -> bool {
-        let max_age = context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2;
-        self.burst_at.is_some_and(|time| context.now - time < max_age)
+        self.burst_at.is_some_and(|time| context.now - time < get_max_transfer_gap(context))
     }
 
     pub fn is_addressed_by(&self, header: &ChannelHeader) -> bool {
@@ -206,7 +205,10 @@ impl Channel {
             self.burst_at = Some(now);
         }
         let is_shaped = counts_bursts && self.slow_link.is_burst_spaced;
-        if !is_slow && !is_shaped {
+        // A window that fits one burst shows no spacing.
+        let is_still_shaped =
+            now < self.inbound_slow_until && header.watermark.is_suspended != 0 && self.slow_link.has_burst();
+        if !is_slow && !is_shaped && !is_still_shaped {
             return;
         }
         self.inbound_slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
@@ -390,6 +392,11 @@ impl Channel {
             watermark: self.watermark,
         }
     }
+}
+
+/// How long a transfer counts as running without new data. A leaf stays that long with an upstream that cannot hear it.
+fn get_max_transfer_gap(context: &Context) -> Duration {
+    (context.get_duration(Timeouts::SLOW_LINK_LIFETIME) / 2).min(context.get_absence_limit() / 3)
 }
 
 fn get_segment_bytes(context: &Context) -> usize {

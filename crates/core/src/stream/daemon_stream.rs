@@ -29,6 +29,9 @@ const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 /// A daemon that takes its items at this rate, 200 Mbit/s, is not late however many there are.
 const MIN_BYTES_PER_MICROSECOND: u64 = 25;
 
+/// See [`DaemonStream::is_awaiting_first_answer`].
+const MAX_UNANSWERED_BYTES: usize = 8 << 10;
+
 /// Once the daemon has consumed the channel up to `offset`, it has all of its items up to `position`.
 struct Checkpoint {
     offset: u64,
@@ -286,6 +289,15 @@ impl DaemonStream {
         let is_answering =
             sender.get_unanswered_since().is_some_and(|since| context.now - since < context.get_max_retry_interval());
         if is_answering { sender.sent_offset - sender.acked_offset } else { 0 }
+    }
+
+    /// Whether the backlog of a suspended daemon waits until that has answered a heartbeat. On a slow link, each move would
+    /// otherwise queue a further window behind those of the previous upstreams.
+    #[inline]
+    pub(super) fn is_awaiting_first_answer(&self) -> bool {
+        self.channel.heard_at.is_none()
+            && self.channel.watermark.is_suspended != 0
+            && self.channel.sender.get_unconsumed_bytes() > MAX_UNANSWERED_BYTES
     }
 
     pub fn is_window_full(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, ReformationReason, Role, SuspensionReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
+    Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
     WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
@@ -471,7 +471,6 @@ fn burst_through_a_shaper_that_passes_whole_batches_causes_few_moves() {
 
 /// Bug 994.
 #[test]
-#[should_panic(expected = "the leaf's client was disconnected")]
 fn burst_passes_a_downlink_of_250_kbit_s() {
     let limit = Impairment::RateLimit { kilobits_per_second: 250, queue_bytes: 512_000 };
     assert_burst_passes_limit(2, limit, true, 200 * SECOND);
@@ -487,7 +486,6 @@ fn burst_passes_an_uplink_of_125_kbit_s() {
 
 /// Bug 1103.
 #[test]
-#[should_panic(expected = "the leaf's client was disconnected")]
 fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_long_queue() {
     let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 512_000 };
     assert_burst_passes_limit(3, limit, true, 60 * SECOND);
@@ -495,8 +493,71 @@ fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_long_queue() {
 
 /// Bug 1103.
 #[test]
-#[should_panic(expected = "the leaf's client was disconnected")]
 fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_short_queue() {
     let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 64_000 };
     assert_burst_passes_limit(3, limit, true, 60 * SECOND);
+}
+
+/// Bug 1304. During a catch-up, the leaf's datagrams to its second upstream are lost.
+#[test]
+fn leaf_leaves_an_unreachable_upstream_within_half_of_removal_timeout() {
+    let mut parameters = disable_followers(build_ring_parameters(6, 5));
+    parameters.settings.suspicion_timeout = 450 * MILLISECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let cluster = &mut simulation.cluster;
+    let (ring, leaf) = (cluster.list_ring_members(), cluster.list_hosts_with_role(Role::Leaf)[0]);
+    let [sender, recipient] = [ring[0], leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+    cluster.join_group(recipient, "g0");
+    simulation.run_for(3 * SECOND);
+    let limit = Impairment::RateLimit { kilobits_per_second: 50_000, queue_bytes: 500_000 };
+    simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(&[leaf], Filter::All, limit)]));
+    let block_upstreams = |simulation: &mut Simulation, hosts| {
+        let rule = LinkRule::impair_outbound(&[leaf], Filter::All, BLOCKED);
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule { destinations: HostSet::Only(hosts), ..rule }]))
+    };
+    let first_upstream = simulation.cluster.get_upstream(leaf);
+    let first_fault = block_upstreams(&mut simulation, Vec::from_iter(first_upstream));
+    for _ in 0..6 {
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 1_000_000));
+        simulation.wait_until("the message is confirmed", 10 * SECOND, |cluster| cluster.is_flushed(sender));
+    }
+    simulation.wait_until("the leaf moves", 5 * SECOND, |cluster| cluster.get_upstream(leaf) != first_upstream);
+    simulation.cluster.heal_fault(first_fault);
+    simulation.run_for(300 * MILLISECOND);
+    let upstream = simulation.cluster.get_upstream(leaf);
+    block_upstreams(&mut simulation, Vec::from_iter(upstream));
+    simulation.wait_until("the leaf moves again", 5 * SECOND, |cluster| cluster.get_upstream(leaf) != upstream);
+    simulation.run_for(10 * SECOND);
+    assert!(simulation.cluster.is_open(recipient));
+    simulation.finish_run();
+}
+
+/// Bug 1304. Each forwarded request selects a random follower.
+#[test]
+fn leaf_with_a_backlog_finds_the_only_follower_that_it_reaches() {
+    for seed in 0..4 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(14, 3) };
+        parameters.tuning.replica_count = Some(9);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until_replicated(9);
+        simulation.run_for(SECOND);
+        let cluster = &mut simulation.cluster;
+        let (leaves, followers) =
+            (cluster.list_hosts_with_role(Role::Leaf), cluster.list_hosts_with_role(Role::Replica));
+        let (member, leaf) = (cluster.list_ring_members()[0], leaves[0]);
+        let follower = followers.into_iter().find(|&host| Some(host) != cluster.get_upstream(leaf)).unwrap();
+        let [sender, recipient] = [member, leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+        cluster.join_group(recipient, "g0");
+        simulation.run_for(SECOND);
+        let destinations = HostSet::Except([&leaves[..], &[follower]].concat());
+        let rule = LinkRule { destinations, ..LinkRule::impair_outbound(&[leaf], Filter::All, BLOCKED) };
+        simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 200_000));
+        simulation.wait_until("the leaf has a reachable upstream", 5 * SECOND, |cluster| {
+            cluster.get_upstream(leaf) == Some(follower)
+        });
+        simulation.run_for(SECOND);
+        assert!(simulation.cluster.is_open(recipient), "seed = {seed}");
+        simulation.finish_run();
+    }
 }
