@@ -108,15 +108,24 @@ fn select_witness(context: &Context, sequencer: &Sequencer, current: &RingConfig
     needs_witness(&context.config.settings, members.len()).then(|| select_spare_host(sequencer, current, members))?
 }
 
-/// Returns the best witness beside `members`, or beside some of them.
+/// Returns the best witness beside `members`, or beside some of them. A suspended host is better than none, because its
+/// votes do not depend on its stream.
 pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
-    let hosts =
-        sequencer.iterate_daemons().filter(|&(slot, _)| sequencer.is_voter(slot) && !sequencer.stops.is_stopping(slot));
-    let peers = hosts.map(|(slot, daemon)| (slot, get_peer(daemon))).filter(|(_, peer)| !members.contains(peer));
-    peers
-        .min_by_key(|&(slot, peer)| (sequencer.suspended_daemons.contains(slot), Some(peer) != current.witness))
-        .map(|(_, peer)| peer)
-        .or(current.witness.filter(|peer| !members.contains(peer)))
+    let select_host = |is_candidate: &dyn Fn(Slot, &Daemon) -> bool| {
+        (sequencer.iterate_daemons())
+            .filter(|&(slot, daemon)| is_candidate(slot, daemon) && !sequencer.stops.is_stopping(slot))
+            .map(|(slot, daemon)| (slot, get_peer(daemon)))
+            .filter(|(_, peer)| !members.contains(peer))
+            .min_by_key(|&(slot, peer)| (sequencer.suspended_daemons.contains(slot), Some(peer) != current.witness))
+            .map(|(_, peer)| peer)
+    };
+    let witness = current.witness.filter(|peer| !members.contains(peer));
+    select_host(&|slot, _| sequencer.is_voter(slot))
+        .or(witness.filter(|peer| sequencer.find_slot(peer.incarnation).is_some()))
+        .or_else(|| {
+            select_host(&|slot, daemon| daemon.is_configured && daemon.is_confirmed && !sequencer.is_responsive(slot))
+        })
+        .or(witness)
 }
 
 impl Planner {

@@ -225,3 +225,27 @@ fn simulator_accepts_the_loss_of_a_ring_that_faults_have_shrunk() {
 fn simulator_rejects_the_loss_of_a_ring_that_has_shrunk_without_a_fault() {
     crash_members_of_a_shrunken_ring(Fault::Noise);
 }
+
+/// Bug 1302. The loss of its stream keeps host 2 suspended, as a long catch-up does.
+#[test]
+fn refilled_ring_of_two_has_a_suspended_host_as_its_witness() {
+    let mut simulation = Simulation::form_cluster(build_parameters(3));
+    let clients = [0, 2].map(|host| simulation.cluster.connect_client(host, "member").unwrap());
+    clients.iter().for_each(|&client| simulation.cluster.join_group(client, "g0"));
+    simulation.run_for(2 * SECOND);
+    let rule = LinkRule::impair_inbound(&[2], Filter::Kind("StreamDown"), BLOCKED);
+    let loss = simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    for (host, expected_count) in [(2, 2), (0, 1)] {
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![host]));
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.cluster.get_status(1).ring.len(), expected_count);
+        simulation.cluster.heal_fault(pause);
+    }
+    simulation.run_for(4 * SECOND);
+    assert_eq!(simulation.cluster.get_status(1).ring.len(), 2);
+    simulation.cluster.inject_fault(Fault::Crash(vec![1]));
+    simulation.cluster.heal_fault(loss);
+    simulation.run_for(11 * SECOND);
+    assert!(clients.iter().all(|&client| simulation.cluster.is_open(client)), "a client was disconnected");
+    simulation.finish_run();
+}
