@@ -564,6 +564,28 @@ fn stop_of_a_majority_without_followers_waits_for_a_catch_up() {
     assert_eq!(members.finish_run(&[leaf]).1, 400, "the stop was not lossless");
 }
 
+/// Bug 1340. The quorum needs either the stopping daemon or the suspended one, whose catch-up takes 12 s.
+#[test]
+fn stop_of_a_minority_does_not_wait_for_a_long_catch_up() {
+    let mut members = Members::connect_clients(build_parameters(3));
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![2]));
+    for _ in 0..2 {
+        members.send_messages(0, 300, 20_000);
+        members.simulation.run_for(SECOND);
+    }
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 32 << 10 };
+    members.simulation.cluster.inject_fault(Fault::SlowLink(vec![0, 1], capacity));
+    members.simulation.cluster.heal_fault(pause);
+    members.stop_daemons(&[1]);
+    members.wait_for_exits(&[1], 6 * SECOND);
+    assert_eq!(members.simulation.cluster.get_status(0).active_daemon_count, 1, "the catch-up has ended");
+    members.send_messages(0, 2, 100);
+    let sender = members.clients[0];
+    // The suspended daemon counts only after one lease of 1.3 s.
+    members.simulation.wait_until("the sends are confirmed", 1300 * MILLISECOND, |cluster| cluster.is_flushed(sender));
+    assert_eq!(members.finish_run(&[2]).1, 602, "the stop was not lossless");
+}
+
 /// Bug 1201.
 #[test]
 fn daemon_that_keeps_rejoining_does_not_block_the_stop_of_a_majority() {
