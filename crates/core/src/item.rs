@@ -91,8 +91,10 @@ pub(crate) struct StopState {
     pub ends_quorum: bool,
     /// Whether they include a majority of the hosts, if suspended ones count too.
     pub is_minority: bool,
-    /// Whether they are no quorum, but include an active one that can keep the ring until the others return.
+    /// Whether they are no quorum, but include one that can keep the ring until the others return.
     pub has_waiting_ring: bool,
+    /// Whether such a daemon is suspended in [`StopStage::Departing`], which no suspension interrupts.
+    pub has_suspended_successor: bool,
     /// The suspensions of running daemons for which this stop has waited.
     pub suspension_count: u64,
     /// The running daemons that are suspended, and can thus be stopping without a report. It is 0 if `ends_quorum`,

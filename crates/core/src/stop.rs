@@ -197,7 +197,12 @@ impl Lifecycle {
         let running_count = state.map_or(0, |state| state.running_count);
         let handover_progress_at = participant.replica.get_replacement_progress_time().filter(|_| running_count > 0);
         if participant.is_removed {
-            let deadline = handover_progress_at.map(|time| time + get_short_timeout(context));
+            // A successor that is paused or cut off can lack the decision.
+            let timeout = match state {
+                Some(state) if state.has_waiting_ring => context.get_absence_limit(),
+                _ => get_short_timeout(context),
+            };
+            let deadline = handover_progress_at.map(|time| time + timeout);
             return !participant.replica.is_awaiting_successor()
                 || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
@@ -214,7 +219,11 @@ impl Lifecycle {
         let (progress_count, ordering_timeout) =
             (participant.get_progress_count(), get_ordering_timeout(context, participant));
         let has_ended = participant.delivery.ended_at.is_some();
-        let is_departing = has_ended || state.is_some_and(|state| state.stage == StopStage::Departing);
+        // A member's short waits count from the return of the daemon that can take over.
+        let awaits_successor =
+            handover_progress_at.is_some() && state.is_some_and(|state| state.has_suspended_successor);
+        let is_departing =
+            has_ended || (!awaits_successor && state.is_some_and(|state| state.stage == StopStage::Departing));
         stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
         if let Some(requested_at) = stop.requested_at {
             stop.poll_removal_request(context, &mut self.clients, state);

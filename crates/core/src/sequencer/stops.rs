@@ -174,7 +174,11 @@ impl Sequencer {
         let stage = self.compute_stop_stage(ends_quorum, has_granted_removal);
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
-        let has_waiting_ring = ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot));
+        let has_suspended_successor = stage == StopStage::Departing
+            && (self.suspended_daemons.iterate_slots())
+                .any(|slot| self.is_eligible(slot) && self.was_admitted_before_stop(slot));
+        let has_waiting_ring = has_suspended_successor
+            || (ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot)));
         let suspended_count = running.iterate_intersection(&self.suspended_daemons).count() as u32;
         let state = StopState {
             stage,
@@ -183,6 +187,7 @@ impl Sequencer {
             ends_quorum,
             is_minority,
             has_waiting_ring,
+            has_suspended_successor,
             unreachable_count: if ends_quorum { 0 } else { suspended_count },
         };
         self.stops.pending_removals.take_if(|pending| ends_quorum || !state.accepts_request(pending.request));

@@ -649,7 +649,6 @@ fn first_daemon_of_a_cluster_stop_waits_for_daemons_that_are_cut_off_after_its_s
 
 /// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.
 #[test]
-#[should_panic(expected = "the paused daemon's client was disconnected")]
 fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
     let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
     let (leaves, hosts) = (members.leaves.clone(), [&members.ring[..], &members.leaves[1..]].concat());
