@@ -166,6 +166,8 @@ pub(crate) enum ClusterItem {
     },
     /// To the running daemons, before the removal of a stopping one. A daemon that is stopping repeats its report.
     StopQuery,
+    /// Grants a [`RemovalRequest`](crate::sequencer::RemovalRequest) with `has_client_backlog`.
+    EndClients,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

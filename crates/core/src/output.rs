@@ -71,6 +71,11 @@ pub trait Output {
     /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
     fn report_send_delay(&mut self, _daemon_name: &str, _is_delayed: bool) {}
 
+    /// Whether the caller holds events that a client has no space for, and that would delay its exit after a stop.
+    fn has_client_backlog(&self) -> bool {
+        false
+    }
+
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
 

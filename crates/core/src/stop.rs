@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use ordercast_wire::event::NoticeReason;
+use ordercast_wire::event::{NoticeReason, ViewCause};
 
 use crate::Time;
 use crate::context::Context;
@@ -44,6 +44,8 @@ pub(crate) struct Stop {
     requested_at: Option<Time>,
     /// Since when the stream states [`StopStage::Departing`], or the end of the generation.
     departing_since: Option<Time>,
+    /// Whether the clients have had their notices before the removal.
+    has_ended_clients: bool,
 }
 
 fn get_short_timeout(context: &Context) -> Duration {
@@ -69,6 +71,7 @@ impl Stop {
             removal_request: None,
             requested_at: None,
             departing_since: None,
+            has_ended_clients: false,
         }
     }
 
@@ -111,14 +114,25 @@ impl Stop {
 
     /// The sequencer ignores a request that precedes the report of a further stop in this daemon's stream. A restart can
     /// undo that change of `running_count` before the next poll, so the request is repeated in any case.
-    fn poll_removal_request(&mut self, context: &mut Context, clients: &mut Clients, state: Option<StopState>) {
-        let Some(request) = state.map(StopState::build_request) else { return };
+    fn poll_removal_request(&mut self, context: &mut Context, clients: &mut Clients, request: Option<RemovalRequest>) {
+        let Some(request) = request else { return };
         let (last_request, request_at) = self.removal_request.get_or_insert((request, context.now));
         if context.check_interval(request_at, context.get_duration(Timeouts::REMOVAL_REQUEST_INTERVAL)) {
             *last_request = request;
             clients.submit_stop(request);
             context.wake_now();
         }
+    }
+
+    /// Ends every connection as the removal would, so that the backlogs drain while this daemon still counts for quorum.
+    fn end_clients(&mut self, context: &mut Context, clients: &mut Clients, participant: &mut Participant) {
+        for (client, connection_id) in Vec::from_iter(clients.iterate_clients()) {
+            clients.disconnect_client(client, ViewCause::DaemonStopped);
+            participant.delivery.groups.close_connection(connection_id);
+            context.output.end_client(client, NoticeReason::DaemonStopped);
+        }
+        (self.has_ended_clients, self.removal_request, self.requested_at) = (true, None, None);
+        context.wake_now();
     }
 
     /// Returns whether other replicas have confirmed their copies of this daemon's payloads, or have copied none for
@@ -206,7 +220,15 @@ impl Lifecycle {
             return !participant.replica.is_awaiting_successor()
                 || (replacement_progress_at.is_none() && deadline.is_none_or(|time| context.check_deadline(time)));
         }
+        if std::mem::take(&mut participant.delivery.must_end_clients) && !stop.has_ended_clients {
+            stop.end_clients(context, &mut self.clients, participant);
+        }
         let can_depart = state.is_some_and(|state| stop.check_departure(context, state));
+        // The process exits only after its wait for slow readers, which can outlast the running daemons' wait for a quorum.
+        let awaits_readers = can_depart
+            && state.is_some_and(|state| state.ends_quorum && running_count > 0)
+            && context.output.has_client_backlog();
+        let request = state.map(|state| state.build_request(awaits_readers));
         let is_outdated = |request| state.is_some_and(|state| !state.accepts_request(request));
         if stop.removal_request.take_if(|(request, _)| is_outdated(*request)).is_some() {
             stop.requested_at = None;
@@ -222,11 +244,11 @@ impl Lifecycle {
         // A member's short waits count from the return of the daemon that can take over.
         let awaits_successor =
             handover_progress_at.is_some() && state.is_some_and(|state| state.has_suspended_successor);
-        let is_departing =
-            has_ended || (!awaits_successor && state.is_some_and(|state| state.stage == StopStage::Departing));
+        let is_departing = has_ended
+            || (!awaits_successor && !awaits_readers && state.is_some_and(|state| state.stage == StopStage::Departing));
         stop.departing_since = is_departing.then(|| stop.departing_since.unwrap_or(context.now));
         if let Some(requested_at) = stop.requested_at {
-            stop.poll_removal_request(context, &mut self.clients, state);
+            stop.poll_removal_request(context, &mut self.clients, request);
             if let Some(progress_at) = replacement_progress_at {
                 return context.check_deadline(requested_at.max(progress_at) + ordering_timeout);
             }
@@ -247,8 +269,9 @@ impl Lifecycle {
                 || context.check_deadline(progress_at.max(departing_since) + get_short_timeout(context));
         }
         stop.send_report(context, participant, is_drained);
-        if is_drained && can_depart && (is_last || stop.check_payload_handover(context, participant)) {
-            stop.poll_removal_request(context, &mut self.clients, state);
+        let can_request = is_drained && can_depart && !(awaits_readers && stop.has_ended_clients);
+        if can_request && (is_last || stop.check_payload_handover(context, participant)) {
+            stop.poll_removal_request(context, &mut self.clients, request);
             stop.requested_at = Some(context.now);
             context.wake_now();
             return false;

@@ -76,6 +76,27 @@ fn stop_waits_for_a_socket_client_that_keeps_reading() {
     assert!(cluster.wait_for_exit(0, TIMEOUT).unwrap().success());
 }
 
+/// Bug 1320. The reader's backlog exceeds its socket's buffer, so the daemon cannot exit and start again.
+#[test]
+fn daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves() {
+    const MESSAGE_COUNT: usize = 250;
+    let mut cluster = TestCluster::start(3, &[]);
+    cluster.stop_daemon(2);
+    let mut reader = connect_member(&cluster, 1, Transport::Socket);
+    let [mut sender, mut idle_client] =
+        [0, 1].map(|index| Connection::connect(cluster.get_socket_path(index)).unwrap());
+    for _ in 0..MESSAGE_COUNT {
+        sender.send_blocking(Service::Agreed, &["g"], &[0; 64 << 10], Some(TIMEOUT)).unwrap();
+    }
+    sender.flush(Some(TIMEOUT)).unwrap();
+    cluster.send_signal(1, Signal::SIGTERM).unwrap();
+    assert_eq!(receive_until_notice(&mut idle_client, Duration::ZERO), (0, NoticeReason::DaemonStopped));
+    sender.send(Service::Safe, &["g"], b"text").unwrap();
+    sender.flush(Some(TIMEOUT)).expect("the stopping daemon still counts for quorum");
+    assert_eq!(receive_until_notice(&mut reader, Duration::ZERO), (MESSAGE_COUNT, NoticeReason::DaemonStopped));
+    assert!(cluster.wait_for_exit(1, TIMEOUT).unwrap().success());
+}
+
 #[test]
 fn stop_extends_the_timeout_of_systemd() {
     let mut cluster = TestCluster::start(3, &[]);

@@ -108,6 +108,8 @@ pub(crate) struct Delivery {
     pub stop_state: Option<StopState>,
     /// Whether a [`ClusterItem::StopQuery`] has arrived since the last report of a stop.
     pub has_stop_query: bool,
+    /// Whether the stop has yet to handle a [`ClusterItem::EndClients`].
+    pub must_end_clients: bool,
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
     pub readiness: Readiness,
@@ -406,6 +408,7 @@ impl Delivery {
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
             ClusterItem::Stop(state) => self.stop_state = Some(state),
             ClusterItem::StopQuery => self.has_stop_query = true,
+            ClusterItem::EndClients => self.must_end_clients = true,
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event
                     && *daemon == context.config.name

@@ -16,11 +16,13 @@ use crate::daemon_set::{DaemonSet, Slot};
 use crate::item::{ClusterItem, StopStage, StopState};
 use crate::record::StopReport;
 
-/// The body of a [`RecordType::Stop`](crate::record::RecordType::Stop): the counts in the last [`StopState`] of its origin.
+/// The body of a [`RecordType::Stop`](crate::record::RecordType::Stop), with counts of the last [`StopState`] of its origin.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RemovalRequest {
     pub running_count: usize,
     pub unreachable_count: u32,
+    /// Whether the origin only asks to end its connections. It asks again once their clients have their events.
+    pub has_client_backlog: bool,
 }
 
 /// The removals that wait for the acknowledgements of a [`ClusterItem::StopQuery`].
@@ -54,8 +56,12 @@ impl StopState {
         self.ends_quorum && !self.is_complete()
     }
 
-    pub fn build_request(self) -> RemovalRequest {
-        RemovalRequest { running_count: self.running_count, unreachable_count: self.unreachable_count }
+    pub fn build_request(self, has_client_backlog: bool) -> RemovalRequest {
+        RemovalRequest {
+            running_count: self.running_count,
+            unreachable_count: self.unreachable_count,
+            has_client_backlog,
+        }
     }
 
     /// Whether no stop or suspension has extended the wait that preceded `request`.
@@ -137,6 +143,9 @@ impl Sequencer {
                 self.emit_cluster_item_to(ClusterItem::StopQuery, self.list_running_daemons());
                 self.stops.pending_removals =
                     Some(PendingRemovals { query_position: self.position, request, slots: DaemonSet::from_slot(slot) });
+            }
+            _ if request.has_client_backlog && !self.get_daemon(slot).is_stopping => {
+                self.emit_cluster_item(ClusterItem::EndClients, Some(slot))
             }
             _ => self.grant_removal(slot),
         }

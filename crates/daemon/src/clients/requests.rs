@@ -7,7 +7,7 @@ use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
 use super::Clients;
-use super::connection::Connection;
+use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
 use super::output::Output;
 
@@ -34,6 +34,15 @@ impl Clients {
             self.serve_session(key, node, true);
         }
         node.begin_stop();
+    }
+
+    /// Implements `Output::has_client_backlog`.
+    pub fn has_event_backlog(&self) -> bool {
+        self.connections.iter().any(|(_, connection)| {
+            let has_backlog = connection.deferred.get_byte_count() > 0
+                || matches!(&connection.output, Output::Socket(output) if output.has_backlog());
+            connection.has_unsent_notice() || (connection.phase == Phase::Session && has_backlog)
+        })
     }
 
     /// Returns the unconfirmed bytes that each connection may have, or `None` if the send buffer has space for all.

@@ -64,6 +64,10 @@ impl Output for NodeOutput<'_> {
         self.clients.report_send_delay(daemon_name, is_delayed);
     }
 
+    fn has_client_backlog(&self) -> bool {
+        self.clients.has_event_backlog()
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.end_client(client, reason);
     }
