@@ -313,6 +313,10 @@ impl Planner {
         let has_new_witness = witness != ring.config.witness
             && ((has_no_candidate && self.transfers.is_empty()) || (has_long_transfer && is_witness_removed));
         let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
+        // A leader that receives nothing takes the others for lossy, and its ballot would preempt their reformation.
+        if context.now - ring.get_activity_time() > circulation.get_conditions(context).get_reformation_timeout() {
+            return None;
+        }
         let reason = match fault {
             Some((peer, reason)) if !members.contains(&peer) => {
                 self.demotions.record_replacement(context.now, ring.is_new_member(&peer));

@@ -180,12 +180,20 @@ impl Coordinator {
     }
 
     /// Whether each member has promised, or has been silent throughout a token timeout and one repeated request.
+    /// The longer wait after a recent stall also does not apply to a member that keeps running, and does not answer.
     fn has_all_promises(&self, context: &mut Context, ring: &Ring, heartbeats: &Heartbeats) -> bool {
         let mut missing = (0..ring.get_member_count()).filter(|&index| !self.has_replied[index]).peekable();
         let wait = get_retry_interval(context, ring) + get_reply_delay(context, ring);
+        let Phase::Prepare { wait: promise_wait, .. } = self.phase else { return false };
+        let max_running_time = promise_wait.max(context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
+        let is_unreachable = |index| {
+            ring.stalls.get_min_limit(context) > max_running_time
+                && !ring.recent_rounds.is_late()
+                && heartbeats.get_running_time(index, self.phase_started_at) > max_running_time
+        };
         missing.peek().is_none()
             || (self.plan.is_none()
-                && missing.all(|index| heartbeats.is_member_silent(context, ring, index))
+                && missing.all(|index| heartbeats.is_member_silent(context, ring, index) || is_unreachable(index))
                 && context.check_deadline(self.phase_started_at + wait))
     }
 

@@ -183,7 +183,7 @@ impl Reformation {
             }
             ReformationMessage::Heartbeat(stall) => {
                 ring.stalls.record_stall(context, stall);
-                return self.heartbeats.record_heartbeat(context.now, sender_index);
+                return self.heartbeats.record_heartbeat(context, sender_index);
             }
             ReformationMessage::HopStored(hop) => return self.witness_link.record_confirmation(hop),
             ReformationMessage::HopMissing => return self.witness_link.record_missing_hop(ring),

@@ -294,3 +294,19 @@ fn member_whose_repair_succeeds_during_the_loss_probe_stays_on_the_ring() {
         loaded.finish_run().assert_only_affected(&sole_holders);
     }
 }
+
+/// Bug 1300. The stall raises the silence limit to about 300 ms, and the leader's heartbeats still arrive.
+#[test]
+fn leader_that_receives_nothing_after_a_stall_costs_only_one_raised_silence_limit() {
+    for seed in 4..8 {
+        let mut loaded = LoadedCluster::start_default(Parameters { seed, ..build_parameters(10) });
+        let leader = loaded.ring[0];
+        loaded.run_fault(Fault::Pause(vec![leader]), 98 * MILLISECOND);
+        loaded.simulation.run_for(1600 * MILLISECOND);
+        assert_eq!(loaded.simulation.cluster.list_ring_members(), loaded.ring);
+        loaded.simulation.get_workload_mut().safe_probability = 0.0;
+        loaded.simulation.run_for(50 * MILLISECOND);
+        loaded.run_fault(Fault::Links(vec![LinkRule::impair_inbound(&[leader], Filter::All, BLOCKED)]), SECOND);
+        loaded.finish_run().assert_max_wait(&[leader], 450 * MILLISECOND);
+    }
+}
