@@ -40,7 +40,7 @@ pub(crate) struct Planner {
     transfers: Vec<Transfer>,
     /// The incarnations whose transfer has given way to another. None gives way to them, or two would alternate for ever.
     distant_learners: Vec<u64>,
-    /// When a learner last acknowledged a part of its snapshot.
+    /// When a learner last acknowledged a part of its snapshot, or a successor of the last members was catching up.
     transfer_progress_at: Option<Time>,
     /// Since when a member has been waiting for its removal, in this epoch.
     stopping_since: Option<Time>,
@@ -265,6 +265,13 @@ impl Planner {
             self.begin_transfers(context, ring, upstream, learners);
         }
         let sequencer = &upstream.replicated.sequencer;
+        // A daemon that counts for quorum during its catch-up can take over after that. It ceases to count if it stalls.
+        if members.is_empty()
+            && sequencer.stops.is_minority()
+            && sequencer.waiting_daemons.iterate_slots().any(|slot| sequencer.is_eligible(slot))
+        {
+            self.transfer_progress_at = Some(context.now);
+        }
         let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
         // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
         // checkpoint that follows it, by about one rotation.

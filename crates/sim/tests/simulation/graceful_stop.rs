@@ -586,6 +586,31 @@ fn stop_of_a_minority_does_not_wait_for_a_long_catch_up() {
     assert_eq!(members.finish_run(&[2]).1, 602, "the stop was not lossless");
 }
 
+/// Bug 1303. Both leaves count for quorum during their catch-ups, but neither can be promoted.
+#[test]
+fn sole_member_waits_for_the_catch_up_of_a_successor() {
+    let mut parameters = disable_followers(build_ring_parameters(3, 1));
+    parameters.settings.removal_timeout = 3 * SECOND;
+    let mut members = Members::connect_clients(parameters);
+    let (ring, leaves) = (members.ring.clone(), members.leaves.clone());
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(leaves.clone()));
+    for _ in 0..350 {
+        assert!(members.simulation.cluster.send_message(members.clients[ring[0]], Service::Agreed, &["g0"], 20_000));
+    }
+    members.simulation.run_for(500 * MILLISECOND);
+    let capacity = LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 32 << 10 };
+    members.simulation.cluster.inject_fault(Fault::SlowLink(ring.clone(), capacity));
+    members.simulation.cluster.heal_fault(pause);
+    members.simulation.run_for(3 * SECOND);
+    assert_eq!(members.simulation.cluster.get_status(ring[0]).active_daemon_count, 1, "a catch-up has ended");
+    members.stop_daemons(&ring);
+    members.wait_for_exits(&ring, 30 * SECOND);
+    members.simulation.run_for(4 * SECOND);
+    let is_open = |&leaf: &HostIndex| members.simulation.cluster.is_open(members.clients[leaf]);
+    assert!(leaves.iter().all(is_open), "a leaf's client was disconnected");
+    assert_eq!(members.finish_run(&leaves).1, 700);
+}
+
 /// Bug 1201.
 #[test]
 fn daemon_that_keeps_rejoining_does_not_block_the_stop_of_a_majority() {
