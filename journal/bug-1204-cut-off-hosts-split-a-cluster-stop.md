@@ -27,3 +27,5 @@ A sweep that was not kept had 162 schedules: with and without followers, 0 to 2 
 
 **Changed test.** `member_replacement::promoted_member_fetches_its_old_gaps_from_the_leader` uses a stop beside two crashed hosts to start a reformation at a given time.
 It signals 195 ms earlier, so that the reformation keeps that time. Its faults, limits and assertions are unchanged.
+
+**Script runs.** It held in 3 of 3.

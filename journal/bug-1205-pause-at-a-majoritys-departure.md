@@ -16,3 +16,5 @@
 
 **Test.** `graceful_stop::majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal` was an expected failure.
 A sweep that was not kept had 132 schedules: 3, 5 and 12 hosts, and a pause or a partition of 6 s from 22 times around the departure. 10 failed without the fix, and none with it.
+
+**Script runs.** With a pause of 6 s, it held in 3 of 3. Only one of those runs hit the window.

@@ -15,3 +15,5 @@
 **Cost.** None found.
 
 **Test.** `member_blame::leader_that_receives_nothing_after_a_stall_costs_only_one_raised_silence_limit`. Its schedule exceeds its limit without the fix.
+
+**Script runs.** It held in one run of five trials, with waits of 0.43 to 0.45 s.

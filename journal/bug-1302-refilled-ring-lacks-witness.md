@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `ring_redundancy::refilled_ring_of_two_has_a_suspended_host_as_its_witness` fails without the fix.
+
+**Script runs.** It held in 3 of 3, and once with a restart as the first fault.
