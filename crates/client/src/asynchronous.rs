@@ -113,7 +113,7 @@ connection.join("depot/7").await?;
 assert!(matches!(connection.receive().await?, Event::View(_)));
 "#)]
     pub async fn receive(&mut self) -> Result<Event> {
-        self.wait_until(Connection::poll_event).await?;
+        self.wait_until(|connection| connection.poll_with_refills(true)).await?;
         self.connection.take_owned_event()
     }
 
@@ -124,7 +124,7 @@ connection.join("depot/7").await?;
 assert!(matches!(connection.receive_ref().await?, EventRef::View(view) if view.group == "depot/7"));
 "#)]
     pub async fn receive_ref(&mut self) -> Result<EventRef<'_>> {
-        self.wait_until(Connection::poll_event).await?;
+        self.wait_until(|connection| connection.poll_with_refills(true)).await?;
         self.connection.take_event()
     }
 

@@ -146,10 +146,10 @@ impl Channel {
     }
 
     /// See [`SocketChannel::wait_for_refill`]. A queue in shared memory can hold the whole receive limit.
-    pub fn wait_for_refill(&mut self) -> bool {
+    pub fn wait_for_refill(&mut self, has_event_loop: bool) -> bool {
         match &mut self.carrier {
             Carrier::SharedMemory(_) => false,
-            Carrier::Socket(socket) => socket.wait_for_refill(&self.stream),
+            Carrier::Socket(socket) => socket.wait_for_refill(&self.stream, has_event_loop),
         }
     }
 

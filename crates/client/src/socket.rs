@@ -34,6 +34,7 @@ const PROGRESS_READ_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// How long a receive that has emptied the socket waits for frames that the daemon has announced.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_WAIT_BUDGET: Duration = Duration::from_millis(100);
 
 /// Returns whether `stream` has one of `flags`, a hang-up or an error within `timeout`. A signal ends the wait early.
 pub fn poll_socket(stream: &UnixStream, flags: PollFlags, timeout: Duration) -> bool {
@@ -77,6 +78,10 @@ pub struct SocketChannel {
     has_backlog: bool,
     /// Whether the daemon has more bytes, and no wait for those has begun since the last read.
     is_refill_due: bool,
+    /// When a receive in an event loop first returned instead of that wait, until the next event is taken.
+    refill_skipped_at: Option<Instant>,
+    /// For how long such receives wait nevertheless. A loop that returns late would get one socket buffer per iteration.
+    wait_budget: Duration,
     /// Signals the events that a call other than a receive has taken out of the socket.
     pub wakeup: Wakeup,
     pub credit: Credit,
@@ -103,6 +108,8 @@ impl SocketChannel {
             read_at: Instant::now(),
             has_backlog: false,
             is_refill_due: false,
+            refill_skipped_at: None,
+            wait_budget: Duration::ZERO,
             wakeup: Wakeup::new()?,
             credit: Credit::default(),
             ending: None,
@@ -128,12 +135,28 @@ impl SocketChannel {
     }
 
     /// Returns whether the daemon has announced more bytes, and has then written some within [`REFILL_TIMEOUT`].
-    pub fn wait_for_refill(&mut self, stream: &UnixStream) -> bool {
-        std::mem::take(&mut self.is_refill_due) && poll_socket(stream, PollFlags::IN, REFILL_TIMEOUT)
+    pub fn wait_for_refill(&mut self, stream: &UnixStream, has_event_loop: bool) -> bool {
+        if !self.is_refill_due {
+            return false;
+        }
+        let start = Instant::now();
+        if has_event_loop && self.wait_budget.is_zero() {
+            self.refill_skipped_at.get_or_insert(start);
+            return false;
+        }
+        self.is_refill_due = false;
+        let is_refilled = poll_socket(stream, PollFlags::IN, REFILL_TIMEOUT);
+        self.wait_budget = self.wait_budget.saturating_sub(start.elapsed());
+        is_refilled
     }
 
     /// Returns the next event frame. [`SocketChannel::poll_frame`] must have returned true.
     pub fn take_frame(&mut self) -> &[u8] {
+        if let Some(delay) = self.refill_skipped_at.take().map(|time| time.elapsed())
+            && delay >= REFILL_TIMEOUT
+        {
+            self.wait_budget = (delay / 4).min(MAX_WAIT_BUDGET);
+        }
         let frame_bytes = peek_frame_size(self.events.get_bytes()).expect("a frame is available");
         self.taken_bytes += frame_bytes;
         self.events.consume(frame_bytes)
@@ -339,6 +362,30 @@ mod tests {
             channel.read_credit(&stream, awaited_bytes).unwrap();
             assert_eq!(channel.events.get_bytes().len(), expected_count * frame.len());
         }
+    }
+
+    #[test]
+    fn event_loop_waits_for_a_refill_only_within_the_budget_of_a_late_iteration() {
+        let (mut channel, stream, mut daemon_stream) = create_channel();
+        let mut frames = Vec::new();
+        write_frame(&mut frames, MESSAGE_FRAME, |body| body.push(0));
+        ControlFrame::Backlog(true).write(&mut frames);
+        daemon_stream.write_all(&frames).unwrap();
+        let mut run_receive = |channel: &mut SocketChannel| {
+            assert!(channel.poll_frame(&stream));
+            channel.take_frame();
+            daemon_stream.write_all(&frames).unwrap();
+            channel.wait_for_refill(&stream, true)
+        };
+        assert!(!run_receive(&mut channel));
+        *channel.refill_skipped_at.as_mut().unwrap() -= Duration::from_secs(1);
+        assert!(run_receive(&mut channel));
+        assert!(channel.poll_frame(&stream));
+        for _ in 0..MAX_WAIT_BUDGET.as_millis() / REFILL_TIMEOUT.as_millis() {
+            channel.is_refill_due = true;
+            assert!(!channel.wait_for_refill(&stream, true));
+        }
+        assert_eq!(channel.wait_budget, Duration::ZERO);
     }
 
     #[test]

@@ -179,7 +179,7 @@ assert!(connection.try_receive_ref()?.is_none());
     /// Waits for the frames that the daemon has announced to an empty socket, and returns whether some have arrived.
     /// Without this, an application that polls would receive only one socket buffer in each interval.
     pub(crate) fn wait_for_refill(&mut self) -> bool {
-        self.channel.wait_for_refill()
+        self.channel.wait_for_refill(false)
     }
 
     /// Whether the application has a descriptor that signals a refill.

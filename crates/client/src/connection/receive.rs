@@ -97,8 +97,13 @@ assert_eq!(names, [connection.get_name()]);
 
     #[inline]
     fn poll_refilled_event(&mut self) -> Result<bool> {
+        self.poll_with_refills(self.has_event_loop())
+    }
+
+    #[inline]
+    pub(crate) fn poll_with_refills(&mut self, has_event_loop: bool) -> Result<bool> {
         while !self.poll_event()? {
-            if self.has_event_loop() || !self.wait_for_refill() {
+            if !self.channel.wait_for_refill(has_event_loop) {
                 return Ok(false);
             }
         }
