@@ -415,10 +415,12 @@ def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluste
 )
 def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_count, is_reboot):
     cluster = start_cluster(daemon_count)
-    with ordercast.connect(cluster.socket_paths[0]) as holder:
+    with ordercast.connect(cluster.socket_paths[0]) as holder, ordercast.connect(cluster.socket_paths[-1]) as observer:
         holder.join(GROUP)
         holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
-        holder.flush(TIMEOUT)
+        # A busy machine can suspend the last daemon, and a flush would then not wait for it.
+        holder.send(observer.member.direct_address, b"")
+        observer.receive(TIMEOUT)
     for index in range(daemon_count):
         cluster.kill_daemon(index)
         # Of three daemons, only the last keeps its file.
