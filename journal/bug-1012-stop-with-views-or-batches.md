@@ -46,9 +46,12 @@ The kernel discards a passed descriptor if the receiver has no free one.
 | Peek before each read | It doubles the system calls of every receive |
 | Receive in a thread with its own descriptor table | Sandboxes deny `unshare`, and Python's garbage collector could close descriptors in that thread |
 
+**Incomplete first fix.** With three connections on three threads, one lost its file in 1 of 3 runs on real daemons, because another's read had taken the spare descriptor.
+A library now peeks for the second copy, and retries for 1 s. A connection that gets the process's last descriptor also copies its file. Test: `test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor`, for Python only.
+
 **Cost.** One descriptor in each client process. A hung shared-memory client whose file does not fit the budget delays the exit by 60 s instead of 10 s.
 
 **Tests.** `backlog_beyond_a_queue_outlasts_the_daemon`, `backlog_file_continues_the_fragments_in_a_queue` and `test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor` fail without the fix.
 
 **Still open.** Each client needs its own copy. If those exceed their part of the budget, a client that reads nothing for 60 s misses the rest: `backlogs_whose_copies_exceed_the_budget_outlast_the_daemon` is an expected failure.
-One file for all would show a client the messages of groups that the access rules deny it. Another thread can also take the spare descriptor between its close and the read, which has no test.
+One file for all would show a client the messages of groups that the access rules deny it. The application can also take the spare descriptor between its close and the read, and keep it for over 1 s, which has no test.

@@ -7,6 +7,7 @@ import itertools
 import os
 import pickle
 import random
+import resource
 import signal
 import socket
 import struct
@@ -247,6 +248,28 @@ def test_batches_include_the_backlog_file_before_the_notice(daemon, monkeypatch,
             positions.extend(message.position for batch in batches for message in batch)
         assert positions == [1, 2, 3]
         assert connection._backlog_file.closed
+
+
+def test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor(daemon, monkeypatch):
+    limits, other_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE), []
+    with daemon.connect_client() as connection, tempfile.TemporaryFile() as file:
+        os.pwrite(file.fileno(), encode_message(1), 0)
+        notice = encode_frame(NOTICE, b"\2")
+        for index in range(2):
+            socket.send_fds(daemon.socket, [notice[index : index + 1]], [file.fileno()])
+        daemon.socket.sendall(notice[2:])
+        monkeypatch.setattr("ordercast._channel.sleep", lambda _: os.close(other_descriptors.pop()))
+        other_descriptors.append(ordercast._fork._spare_descriptors.pop())
+        resource.setrlimit(resource.RLIMIT_NOFILE, (other_descriptors[0] + 1, limits[1]))
+        try:
+            with contextlib.suppress(OSError):
+                while True:
+                    other_descriptors.append(os.dup(file.fileno()))
+            assert connection.receive().position == 1
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+            for descriptor in other_descriptors:
+                os.close(descriptor)
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

@@ -12,7 +12,7 @@ use ordercast_wire::handshake::{
     Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, REPLY_FRAME, WELCOME_FRAME, check_client_name,
 };
 use rustix::io::Errno;
-use rustix::net::{SendFlags, SocketAddrUnix};
+use rustix::net::{RecvFlags, SendFlags, SocketAddrUnix};
 
 use crate::channel::Channel;
 use crate::fork::ProcessSocket;
@@ -144,8 +144,9 @@ fn write_opening(socket: &TimedSocket, mut frame: &[u8]) -> io::Result<()> {
 fn read_answer(socket: &mut TimedSocket) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
     let mut answer_frame = vec![0; LENGTH_BYTES];
     let mut descriptors = Vec::new();
-    let byte_count =
-        socket.run_call(|stream| read_with_descriptors(stream, &mut answer_frame, &mut descriptors))?.bytes;
+    let byte_count = socket
+        .run_call(|stream| read_with_descriptors(stream, &mut answer_frame, &mut descriptors, RecvFlags::empty()))?
+        .bytes;
     socket.read_exact(&mut answer_frame[byte_count..])?;
     let frame_bytes = peek_frame_size(&answer_frame).expect("the prefix is complete");
     socket.take((frame_bytes - LENGTH_BYTES) as u64).read_to_end(&mut answer_frame)?;

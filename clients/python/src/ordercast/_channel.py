@@ -11,7 +11,7 @@ import struct
 from collections.abc import Callable, Generator, Iterable
 from functools import partial
 from io import BytesIO, FileIO
-from time import monotonic
+from time import monotonic, sleep
 from typing import Final, NamedTuple, TypeAlias, TypeVar
 
 from . import _codec
@@ -36,6 +36,8 @@ _DESCRIPTOR_FIELD: Final = struct.Struct("i")
 _CONTROL_BYTES: Final = socket.CMSG_LEN(_DESCRIPTOR_FIELD.size)
 _RECEIVE_FLAGS: Final = int(socket.MSG_CMSG_CLOEXEC)
 _TRUNCATION_FLAG: Final = int(socket.MSG_CTRUNC)
+_PEEK_INTERVAL: Final = 0.005
+_MAX_PEEK_COUNT: Final = 200
 _SYSTEM_SOCKET_PATH: Final = "/run/ordercast/ordercast.sock"
 _CONNECT_RETRY_INTERVAL: Final = 0.01
 # A client that only sends reads this often, in order to learn of a full or silent daemon.
@@ -363,27 +365,33 @@ class Channel:
         if self._backlog_file is not None and self._deferred_notice is not None:
             return self._backlog_file.read(max_bytes)
         if self._is_descriptor_discarded and self._backlog_file is None:
-            return use_spare_descriptor(partial(self._read_socket, max_bytes))
-        return self._read_socket(max_bytes)
+            # Another thread can take the spare descriptor first, so the second copy stays in the socket for a retry.
+            for _ in range(_MAX_PEEK_COUNT):
+                _, is_discarded = use_spare_descriptor(partial(self._read_socket, 1, _RECEIVE_FLAGS | socket.MSG_PEEK))
+                if not is_discarded:
+                    break
+                sleep(_PEEK_INTERVAL)
+        return self._read_socket(max_bytes, _RECEIVE_FLAGS)[0]
 
-    def _read_socket(self, max_bytes: int) -> bytes:
+    def _read_socket(self, max_bytes: int, flags: int) -> tuple[bytes, bool]:
+        """Also returns whether the kernel has discarded a descriptor."""
         try:
-            data, control_messages, flags, _ = self._socket.recvmsg(max_bytes, _CONTROL_BYTES, _RECEIVE_FLAGS)
+            data, control_messages, result_flags, _ = self._socket.recvmsg(max_bytes, _CONTROL_BYTES, flags)
         except ConnectionResetError:
-            return b""
+            return b"", False
         for _, _, descriptors in control_messages:
             for (descriptor,) in _DESCRIPTOR_FIELD.iter_unpack(descriptors):
-                if self._backlog_file is not None:
-                    os.close(descriptor)
-                elif self._is_descriptor_discarded:
-                    # The other connections need the spare descriptor too.
-                    with FileIO(descriptor) as file:
-                        self._backlog_file = BytesIO(file.readall())
-                else:
+                if self._backlog_file is None:
                     self._backlog_file = FileIO(descriptor)
-        if flags & _TRUNCATION_FLAG:
-            self._is_descriptor_discarded = True
-        return data
+                else:
+                    os.close(descriptor)
+        is_discarded = bool(result_flags & _TRUNCATION_FLAG)
+        self._is_descriptor_discarded |= is_discarded
+        if self._is_descriptor_discarded and isinstance(self._backlog_file, FileIO):
+            # The other connections need the process's last descriptor too.
+            with self._backlog_file as file:
+                self._backlog_file = BytesIO(file.readall())
+        return data, is_discarded
 
     def _write_frame(self, frame: bytes) -> bool:
         """Returns whether the socket took at least the first byte."""

@@ -11,11 +11,12 @@ import socket
 import threading
 import weakref
 from collections.abc import Callable
-from typing import Final
+from typing import Final, TypeVar
 
 from ._errors import InheritedConnectionError
 
 _MADV_WIPEONFORK: Final = 18
+_Result = TypeVar("_Result")
 
 # The first byte is zero in a child until it connects. The kernel clears it even if C code forks without running
 # Python's fork handlers, as uWSGI does. Some sandboxes reject the advice, so `_detach_child` clears it too.
@@ -68,7 +69,7 @@ class ProcessSocket(socket.socket):
                     _close_spare_descriptor()
 
 
-def use_spare_descriptor(read: Callable[[], bytes]) -> bytes:
+def use_spare_descriptor(read: Callable[[], _Result]) -> _Result:
     """Lets `read` open one descriptor even if the process is at its limit. `read` must close it again."""
     with _lock:
         try:
