@@ -20,7 +20,7 @@ Leaving early cannot let two generations order: for the lease and the continuity
 **Rejected.** Leaving at the proof in every case would cut short the [exchange of committed items](bug-109-survivors-differ.md) with a survivor that returns within `removal_timeout`.
 
 **What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s. Closing the first would need a round trip to a majority for each hello.
-A daemon that is still away when the new generation loses its quorum [cannot restore that](bug-1211-replaced-daemon-misses-quorum.md).
+[1211](bug-1211-replaced-daemon-misses-quorum.md) covers a daemon that is still away when the new generation loses its quorum.
 
 **Cost.** Only while two generations exist: up to 128 queries in 100 ms from each daemon without a working ring.
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::daemon_set::Slot;
 use crate::datagram::compute_digest;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,7 +26,12 @@ impl HostList {
     }
 
     pub fn contains(&self, name: &str) -> bool {
-        self.name_digests.binary_search(&compute_digest(name.bytes())).is_ok()
+        self.find_index(name).is_some()
+    }
+
+    /// Returns an index that is equal in all lists with this `digest`.
+    pub fn find_index(&self, name: &str) -> Option<Slot> {
+        self.name_digests.binary_search(&compute_digest(name.bytes())).ok().map(|index| index as Slot)
     }
 
     pub fn is_majority(&self, host_count: usize) -> bool {

@@ -168,6 +168,9 @@ pub(crate) enum ClusterItem {
     StopQuery,
     /// Grants a [`RemovalRequest`](crate::sequencer::RemovalRequest) with `has_client_backlog`.
     EndClients,
+    /// A quorum of hosts, by their indexes in the host list. Each has consumed an item that follows the first quorum and
+    /// the admissions of all of them.
+    WitnessedHosts(DaemonSet),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -29,7 +29,8 @@ pub(crate) enum Phase {
     Stopped,
 }
 
-/// States that a daemon has been in no other generation since `position` of `generation`. See `sequencer/continuity.rs`.
+/// States that a daemon has been in no other generation since `position` of `generation`, except in one that `generation`
+/// has replaced. See `sequencer/continuity.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Presence {
     pub generation: u64,
@@ -61,6 +62,8 @@ pub(crate) struct Lifecycle {
     pub host_change: HostChange,
     /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
     pub previous_presence: Option<Presence>,
+    /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
+    replaced_generation: Option<(u64, Time)>,
 }
 
 impl Lifecycle {
@@ -79,6 +82,7 @@ impl Lifecycle {
             started_at: now,
             host_change,
             previous_presence: None,
+            replaced_generation: None,
         }
     }
 
@@ -153,6 +157,9 @@ impl Lifecycle {
             (Control::Redirect(member), Phase::Searching(discovery)) => {
                 discovery.handle_redirect(context, applicant, member)
             }
+            // An admission there would end the presence in the successor.
+            (Control::Offer { generation, .. }, Phase::Searching(_))
+                if self.replaced_generation.is_some_and(|(id, end)| id == generation && context.now < end) => {}
             (Control::Offer { generation, position }, Phase::Searching(_)) if !context.has_inherited_lease() => {
                 let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
                 if let Some(presence) = self.previous_presence.filter(|presence| presence.generation == generation) {
@@ -240,7 +247,11 @@ impl Lifecycle {
             let (generation, was_removed) = (participant.generation, participant.is_removed);
             context.output.report_event(Event::GenerationAbandoned { generation, was_removed });
         }
-        if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
+        if let Some(successor) = participant.replacement_survey.successor.filter(|_| !participant.is_rolled_back()) {
+            // The successor's proof extends beyond this daemon's admission here, so it covers every earlier position too.
+            self.previous_presence = Some(Presence::new(successor, 0));
+            self.replaced_generation = Some((participant.generation, context.now + context.get_absence_limit()));
+        } else if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
             // Daemons that return after their timeout must not keep a generation without a quorum alive.
             self.previous_presence = None;
         } else if let Some(position) = participant.delivery.presence_position {

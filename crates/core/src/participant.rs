@@ -23,6 +23,7 @@ use crate::sequencer::Sequencer;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
 use crate::timeouts::Timeouts;
+pub(crate) use replacement_survey::GenerationReply;
 use replacement_survey::ReplacementSurvey;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.
@@ -116,7 +117,7 @@ impl Participant {
             is_removed: false,
             is_rolled_back: false,
             other_generations: VecDeque::new(),
-            replacement_survey: ReplacementSurvey::default(),
+            replacement_survey: ReplacementSurvey::new(context),
         }
     }
 
@@ -304,22 +305,25 @@ impl Participant {
                 self.replica.get_upstream_mut().into_iter().for_each(|upstream| upstream.handle_timeout_raise(raise))
             }
             (
-                Control::GenerationQuery { generation, incarnation }
-                | Control::Reattach { generation, incarnation, is_forwarded: false, .. },
+                Control::GenerationQuery { generation, incarnation, position }
+                | Control::Reattach { generation, incarnation, position, is_forwarded: false, .. },
                 _,
-            ) if generation != self.generation && self.delivery.has_quorum() && !self.is_rolled_back => context
-                .send_control(
-                    source,
-                    &Control::OtherGeneration {
-                        incarnation,
-                        name: self.identity.name.clone(),
-                        age: context.now - self.started_at,
-                    },
-                ),
-            (Control::OtherGeneration { incarnation, name, age }, _)
-                if incarnation == self.identity.incarnation && self.delivery.has_seen_quorum =>
+            ) if generation != self.generation && self.delivery.can_announce_generation() && !self.is_rolled_back => {
+                let reply = GenerationReply {
+                    incarnation,
+                    position,
+                    sender: self.applicant.clone(),
+                    generation: self.generation,
+                    age: context.now - self.started_at,
+                    max_age: context.get_lease_time() - self.replacement_survey.lease_started_at,
+                    witnessed_hosts: self.delivery.witnessed_hosts.clone(),
+                };
+                context.send_control(source, &Control::OtherGeneration(Box::new(reply)))
+            }
+            (Control::OtherGeneration(reply), _)
+                if reply.incarnation == self.identity.incarnation && self.delivery.has_seen_quorum =>
             {
-                self.replacement_survey.record_reply(context, name, age)
+                self.replacement_survey.record_reply(context, &self.delivery, *reply)
             }
             (Control::RoundQuery(query), _)
                 if query.incarnation == self.identity.incarnation && !self.is_rolled_back && !self.is_removed =>
@@ -391,7 +395,8 @@ impl Participant {
     }
 
     fn build_generation_query(&self) -> Control {
-        Control::GenerationQuery { generation: self.generation, incarnation: self.identity.incarnation }
+        let (generation, incarnation) = (self.generation, self.identity.incarnation);
+        Control::GenerationQuery { generation, incarnation, position: self.delivery.position }
     }
 
     /// Returns whether the generation was replaced, and no other daemon of it can supply or need an item any longer.
@@ -415,7 +420,7 @@ impl Participant {
 
     /// Answers a replica that counts on an earlier incarnation of this daemon.
     pub fn announce_generation(&self, context: &mut Context, member: SocketAddr) {
-        if self.delivery.has_quorum() {
+        if self.delivery.can_announce_generation() {
             context.send_control(member, &Control::ActiveGeneration(self.generation));
         }
     }

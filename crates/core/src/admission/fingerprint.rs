@@ -88,7 +88,7 @@ impl Fingerprint {
         (entries.filter(|&entry| is_listed(entry)).count(), possible_entries.count())
     }
 
-    fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
+    pub fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
         let (common_count, possible_count) = self.count_common_entries(sample);
         // One common entry can be a reused address, unless neither list has another.
         let is_sufficient = |count: usize| count > sample.0.len() / 2 && count >= self.host_count.min(2);

@@ -21,6 +21,7 @@ use settings_check::{check_settings, report_refusal};
 
 use crate::context::Context;
 use crate::datagram::{Control, Identity, ProbeOptions, RingMessage, SearchState, Suffix};
+use crate::delivery::WitnessedHosts;
 use crate::discovery::{send_probe, send_probe_with_options};
 use crate::dynamic_settings::SettingsProposal;
 use crate::host_list::HostList;
@@ -268,6 +269,13 @@ impl Lifecycle {
                 }
                 let refusal = Refusal { is_received: true, daemon: reply.name, address: source, reason };
                 admission.refusals.record_refusal(context, refusal);
+            }
+            // Another cluster with equal names can have reused the sender's address.
+            Control::OtherGeneration(mut reply)
+                if admission.fingerprint.compare_entries(&reply.sender.hosts, true) != Membership::SameCluster =>
+            {
+                reply.witnessed_hosts = WitnessedHosts::default();
+                return Some(Control::OtherGeneration(reply));
             }
             Control::Claim(claim) => {
                 if let Phase::Participating(participant) = &self.phase

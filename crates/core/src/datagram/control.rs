@@ -12,6 +12,7 @@ use crate::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::failure_detector::{LatenessReport, Ping};
 use crate::item_recovery::{ItemChunk, ItemRequest};
 use crate::origin_exchange::OriginMessage;
+use crate::participant::GenerationReply;
 use crate::placement::CheckMessage;
 use crate::record::StopReport;
 use crate::reformation::{ReformationMessage, WitnessRequest};
@@ -157,7 +158,7 @@ pub(crate) enum Control {
     Decided(RingConfig),
     /// From a stopping leaf to its upstream.
     Stopping(StopReport),
-    /// Answers a datagram for an earlier incarnation: the sender is now in this generation, which has a quorum.
+    /// Answers a datagram for an earlier incarnation: the sender is now in this generation, which has had a quorum.
     /// A ring member of another generation must verify its own quorum again.
     ActiveGeneration(u64),
     /// Answers a [`Control::Reattach`]: the generation has a quorum, and will either serve or remove this incarnation.
@@ -195,18 +196,13 @@ pub(crate) enum Control {
     /// From an upstream to a leaf that waits for a payload.
     RoundQuery(RoundQuery),
     RoundReply(RoundQuery),
-    /// Asks whether the receiver is in another generation than the sender.
+    /// Asks whether the receiver is in another generation than the sender. `position` is that of the sender's last item.
     GenerationQuery {
         generation: u64,
         incarnation: u64,
+        position: u64,
     },
-    /// Answers that query or a [`Control::Reattach`] of `incarnation`: the host `name` is, and that generation has a quorum.
-    OtherGeneration {
-        incarnation: u64,
-        name: String,
-        /// The time since the host asked for its admission there.
-        age: std::time::Duration,
-    },
+    OtherGeneration(Box<GenerationReply>),
 }
 
 impl Control {

@@ -5,6 +5,7 @@ mod groups;
 mod safe_payloads;
 mod state_views;
 mod traffic;
+mod witnessed_hosts;
 
 use std::net::SocketAddr;
 
@@ -39,6 +40,7 @@ use bulk_share::BulkShare;
 use groups::Groups;
 use safe_payloads::{SafePayloads, write_event};
 pub(crate) use traffic::Traffic;
+pub(crate) use witnessed_hosts::WitnessedHosts;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
 /// so a lower value spends most of a backlog's time on wake-ups. See `journal/large-fan-out.md`.
@@ -97,6 +99,7 @@ pub(crate) struct Delivery {
     pub has_departing_predecessor: bool,
     /// See [`AdmissionState::presence_position`](crate::item::AdmissionState::presence_position).
     pub presence_position: Option<u64>,
+    pub witnessed_hosts: WitnessedHosts,
     /// When an item has stated that the generation has ended.
     pub ended_at: Option<Time>,
     /// Present while `has_seen_quorum` waits for a new generation's ring to tolerate a failure.
@@ -133,6 +136,11 @@ impl Delivery {
 
     pub fn has_quorum(&self) -> bool {
         self.quorum.as_ref().is_some_and(|quorum| quorum.has_quorum)
+    }
+
+    /// A generation that has lost its quorum can need the daemons of the one that it has replaced.
+    pub fn can_announce_generation(&self) -> bool {
+        self.has_quorum() || !self.witnessed_hosts.is_empty()
     }
 
     /// Whether the cluster has seen this incarnation consume an item or create a record, and this process has not.
@@ -341,6 +349,9 @@ impl Delivery {
     fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut Clients, item: ClusterItem) {
         match item {
             ClusterItem::Admission(state) => self.presence_position = Some(state.presence_position),
+            ClusterItem::WitnessedHosts(indexes) => {
+                self.witnessed_hosts.add_hosts(&self.hosts, &context.config.name, &indexes)
+            }
             ClusterItem::Quorum(quorum) => {
                 self.ended_at = self.ended_at.or(quorum.has_ended.then_some(context.now));
                 if quorum.has_quorum != self.has_quorum() {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Daemon, Sequencer};
 use crate::host_list::HostList;
+use crate::item::ClusterItem;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Continuity {
@@ -19,6 +20,8 @@ pub(super) struct Continuity {
     required_position: u64,
     /// Whether the proof does not cover half of the hosts. Too few witnesses then remain, for good.
     pub is_lost: bool,
+    /// A [`ClusterItem::WitnessedHosts`] is due once every active daemon has consumed this position.
+    report_position: Option<u64>,
 }
 
 impl Continuity {
@@ -27,12 +30,21 @@ impl Continuity {
         self.proven_position.is_none_or(|position| daemon.identity.presence_position <= position)
     }
 
-    pub fn record_admission(&mut self, presence_position: u64) {
+    pub fn record_admission(&mut self, presence_position: u64, admitted_position: u64) {
         self.required_position = self.required_position.max(presence_position);
+        self.request_report(admitted_position);
     }
 
     pub fn record_quorum(&mut self, position: u64) {
-        self.proven_position.get_or_insert(position);
+        if self.proven_position.is_none() {
+            self.proven_position = Some(position);
+            self.request_report(position + 1);
+        }
+    }
+
+    /// Every daemon must get an item at or after `position`.
+    pub fn request_report(&mut self, position: u64) {
+        self.report_position = Some(position);
     }
 }
 
@@ -64,6 +76,25 @@ impl Sequencer {
         let is_added =
             |daemon: &Daemon| (start_position + 1..=end_position).contains(&daemon.identity.presence_position);
         end_position > start_position && self.iterate_daemons().any(|(_, daemon)| is_added(daemon))
+    }
+
+    /// Tells the active daemons that they all were in this generation at `report_position`, once each has shown that.
+    pub(super) fn report_witnessed_hosts(&mut self) {
+        let Some(position) = self.continuity.report_position.filter(|&position| position <= self.acked_floor) else {
+            return;
+        };
+        let is_witness = |daemon: &Daemon| {
+            (position..=self.position).contains(&daemon.consumed_position) && self.continuity.covers_daemon(daemon)
+        };
+        let iterate_slots = || self.iterate_active_daemons().map(|(slot, _)| slot);
+        if !self.iterate_active_daemons().all(|(_, daemon)| is_witness(daemon))
+            || self.find_quorum_index(iterate_slots()).is_none()
+        {
+            return;
+        }
+        let indexes = iterate_slots().filter_map(|slot| self.hosts.find_index(&self.get_daemon(slot).identity.name));
+        self.emit_cluster_item_to(ClusterItem::WitnessedHosts(indexes.collect()), iterate_slots().collect());
+        self.continuity.report_position = None;
     }
 
     pub(super) fn update_continuity_loss(&mut self) {

@@ -178,7 +178,7 @@ impl Sequencer {
         self.suspended_member_slots.remove(slot);
         (self.acked_positions[index], self.position_sums[index]) = (self.position, 0);
         identity.presence_position = identity.presence_position.min(self.position + 1);
-        self.continuity.record_admission(identity.presence_position);
+        self.continuity.record_admission(identity.presence_position, self.position + 1);
         let has_current_list = identity.hosts_digest == self.hosts.digest;
         let removal = self.removals.iter().rfind(|removal| removal.name == identity.name);
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
@@ -277,6 +277,7 @@ impl Sequencer {
         if self.extend_continuity() || has_confirmation {
             self.update_quorum();
         }
+        self.report_witnessed_hosts();
     }
 
     fn update_acked_floor(&mut self) {

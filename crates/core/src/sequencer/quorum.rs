@@ -144,6 +144,7 @@ impl Sequencer {
         let new_voters = voters.into_iter().filter(|&slot| !previous_voters.contains(slot));
         self.effects.new_voters.extend(new_voters.map(|slot| (slot, false)));
         self.emit_cluster_item(ClusterItem::Hosts(hosts.clone()), None);
+        self.continuity.request_report(self.position);
         self.hosts = hosts;
     }
 

@@ -314,3 +314,18 @@ fn clone_that_receives_every_datagram_is_not_admitted() {
     let simulation = run_clone_with_all_traffic(3, 0);
     assert_eq!(count_admissions(&simulation.cluster, CLONE), 0, "the clone has replaced a running daemon");
 }
+
+/// The reply from the reused address would otherwise prove that the second cluster has replaced the first.
+#[test]
+fn daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generation() {
+    let mut simulation = build_simulation(5, 3, 0);
+    start_daemons(&mut simulation, &[0, 1, 2]);
+    wait_for_cluster(&mut simulation, &[0, 1, 2], 2 * SECOND);
+    let generation = simulation.cluster.get_status(0).generation;
+    simulation.cluster.inject_fault(Fault::Partition(vec![1]));
+    configure_cluster(&mut simulation.cluster, &[4, 2], &[3, 4, 2], &[0, 1, 2]);
+    simulation.cluster.restart_daemons(&[4, 2]);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(simulation.cluster.get_status(2).state, State::Active);
+    assert_eq!(simulation.cluster.get_status(0).generation, generation);
+}

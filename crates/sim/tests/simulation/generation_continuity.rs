@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, State};
 use ordercast_core::{Node, Time};
-use ordercast_sim::{Cluster, ConnectionIndex, Fault, HostIndex, Parameters, Simulation, WorkloadParameters};
+use ordercast_sim::{Cluster, ConnectionIndex, Fault, FaultId, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
 use crate::quorum_lease::send_periodically;
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters};
+use crate::support::{
+    LoadedCluster, MILLISECOND, Outcome, SECOND, build_parameters, build_ring_parameters, disable_followers,
+};
 
 /// Returns a cluster of 11 hosts, 5 hosts that are a majority of its ring, and the other hosts.
 fn form_two_sides() -> (Simulation, Vec<HostIndex>, Vec<HostIndex>) {
@@ -523,18 +525,98 @@ fn daemon_of_a_replaced_generation_completes_a_transfer_of_large_items() {
     assert_catch_up_precedes_notice(1_000_000, [(1, 9 * SECOND), (0, 9 * SECOND)]);
 }
 
-/// Bug 1211. As after a reboot, no majority can witness the admission of the resumed daemon.
-#[test]
-#[should_panic(expected = "the quorum was not restored")]
-fn daemon_of_a_replaced_generation_restores_the_quorum_of_the_next() {
-    let mut simulation = Simulation::form_cluster(build_parameters(3));
-    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
-    simulation.cluster.restart_daemons(&[1, 2]);
+/// Stops host 2, and then heals `fault`, which has kept host 0 out of the generation of hosts 1 and 2.
+fn assert_quorum_is_restored(mut simulation: Simulation, fault: FaultId) {
     simulation.run_for(3 * SECOND);
     let client = connect_earliest_client(&mut simulation, 1);
     simulation.cluster.inject_fault(Fault::Stop(vec![2]));
     simulation.wait_until("the daemon has exited", 5 * SECOND, |cluster| cluster.get_node(2).is_none());
-    simulation.cluster.heal_fault(pause);
+    simulation.cluster.heal_fault(fault);
+    assert_request_is_confirmed(simulation, client);
+}
+
+fn assert_request_is_confirmed(mut simulation: Simulation, client: ConnectionIndex) {
+    assert!(simulation.cluster.send_message(client, Service::Agreed, &["g0"], 10));
     simulation.run_for(12 * SECOND);
     assert!(simulation.cluster.is_open(client), "the quorum was not restored");
+    assert_eq!(simulation.cluster.get_unconfirmed_count(client), 0);
+    simulation.finish_run();
+}
+
+/// Bug 1211.
+#[test]
+fn daemon_of_a_replaced_generation_restores_the_quorum_of_the_next() {
+    for build_fault in [Fault::Pause, Fault::Partition] {
+        let mut simulation = Simulation::form_cluster(build_parameters(3));
+        let fault = simulation.cluster.inject_fault(build_fault(vec![0]));
+        simulation.cluster.restart_daemons(&[1, 2]);
+        assert_quorum_is_restored(simulation, fault);
+    }
+}
+
+/// Bug 1211. Hosts 0 and 1 have the same state if host 2 has been in their generations in the other order.
+#[test]
+#[should_panic(expected = "the quorum was not restored")]
+fn daemon_of_a_replaced_generation_restores_the_quorum_beside_a_host_that_it_has_not_witnessed() {
+    let mut simulation = Simulation::new(build_parameters(3));
+    [0, 2].into_iter().for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.run_for(3 * SECOND);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.reboot_hosts(&[2]);
+    simulation.cluster.start_daemon(1);
+    assert_quorum_is_restored(simulation, pause);
+}
+
+/// Two ring members keep a working ring in the replaced generation, and two leaves have no replica of its state.
+#[test]
+fn members_or_leaves_of_a_replaced_generation_restore_the_quorum_of_the_next() {
+    for has_old_ring in [true, false] {
+        let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(5, 3)));
+        simulation.run_for(SECOND);
+        let ring = simulation.cluster.list_ring_members();
+        let old_hosts = Vec::from_iter((0..5).filter(|host| ring.contains(host) == has_old_ring).take(2));
+        let new_hosts = Vec::from_iter((0..5).filter(|host| !old_hosts.contains(host)));
+        let pause = simulation.cluster.inject_fault(Fault::Pause(old_hosts));
+        simulation.cluster.reboot_hosts(&new_hosts);
+        simulation.run_for(5 * SECOND);
+        let client = connect_earliest_client(&mut simulation, new_hosts[0]);
+        simulation.cluster.inject_fault(Fault::Stop(new_hosts[1..].to_vec()));
+        simulation.wait_until("two daemons have exited", 5 * SECOND, |cluster| cluster.list_running_hosts().len() == 3);
+        simulation.cluster.heal_fault(pause);
+        assert_request_is_confirmed(simulation, client);
+    }
+}
+
+/// Hosts 0 and 1 each keep a ring without a quorum, and the generation of host 1 has ordered last.
+#[test]
+fn daemon_of_a_later_generation_restores_no_quorum_of_the_replaced_one() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(3, 1));
+    let old_senders = send_periodically(&mut simulation, &[0], SECOND);
+    let partition = simulation.cluster.inject_fault(Fault::Partition(vec![0]));
+    simulation.cluster.restart_daemons(&[1, 2]);
+    let new_senders = send_periodically(&mut simulation, &[1], 3 * SECOND);
+    let stop = simulation.cluster.inject_fault(Fault::Stop(vec![2]));
+    simulation.wait_until("the daemon has exited", 5 * SECOND, |cluster| cluster.get_node(2).is_none());
+    assert!(simulation.cluster.send_message(old_senders[0], Service::Agreed, &["g0"], 10));
+    simulation.cluster.heal_fault(partition);
+    simulation.wait_until("the old client has a notice", 2 * SECOND, |cluster| !cluster.is_open(old_senders[0]));
+    simulation.cluster.heal_fault(stop);
+    assert_request_is_confirmed(simulation, new_senders[0]);
+}
+
+/// Host 0 was witnessed in the later generation, and then replies from the earlier one.
+#[test]
+fn reply_of_a_restored_daemon_ends_no_later_generation() {
+    let (mut simulation, snapshot) = Simulation::take_snapshot(|| {
+        let mut simulation = Simulation::form_cluster(build_parameters(3));
+        simulation.run_for(SECOND);
+        (simulation, 0)
+    });
+    simulation.cluster.restart_daemons(&[0, 1, 2]);
+    simulation.run_for(3 * SECOND);
+    let client = connect_earliest_client(&mut simulation, 1);
+    simulation.cluster.inject_fault(Fault::Pause(vec![2]));
+    simulation.restore_snapshot(snapshot, SECOND);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.cluster.is_open(client) && simulation.cluster.can_bind_connections(1));
 }
