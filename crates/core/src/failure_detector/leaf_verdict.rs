@@ -109,6 +109,7 @@ pub(super) fn assess_active_leaf(
         _ if silence > silence_limit * 2 / 3 => return LeafVerdict::Imminent(ChangeKind::Suspend),
         _ => return LeafVerdict::Unchanged,
     };
+    stream.silent_at = (reason == SuspensionReason::Silent).then_some(now);
     LeafVerdict::Due(StateChange::Suspend(reason))
 }
 
@@ -165,7 +166,9 @@ pub(super) fn assess_suspended_daemon(
     let is_late = check_lateness(context, stream, threshold);
     let max_silence =
         context.get_duration(Timeouts::IDLE_HEARTBEAT_DELAY) + context.get_duration(Timeouts::NORMAL_LAG) + threshold;
+    // The delays of other daemons can raise `max_silence` above the silence that has caused the suspension.
     let is_answering = stream.channel.heard_at.is_some_and(|heard_at| now - heard_at < max_silence)
+        && stream.channel.heard_at >= stream.silent_at
         && stream.channel.receiver.estimate_gap_age(context) < context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
     // Without a quorum, a late daemon is better than none.
     let is_needed = !sequencer.has_quorum;

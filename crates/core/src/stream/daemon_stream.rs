@@ -105,6 +105,8 @@ pub(crate) struct DaemonStream {
     pub late_period: Option<Range<Time>>,
     /// Whether the daemon is late, and will be suspended at the end of its late period unless it recovers.
     pub is_suspension_expected: bool,
+    /// When this upstream last requested a suspension for silence.
+    pub silent_at: Option<Time>,
     /// Since when the daemon has answered and kept up.
     pub healthy_since: Option<Time>,
     /// Whether, at the last token visit, its records had long been requested without an answer.
@@ -140,6 +142,7 @@ impl DaemonStream {
             silence_history: SilenceHistory::default(),
             late_period: None,
             is_suspension_expected: false,
+            silent_at: None,
             healthy_since: None,
             are_records_lost: false,
             abandoned_payload: None,

@@ -178,7 +178,6 @@ fn leaf_that_crashes_without_a_quorum_does_not_count_as_catching_up() {
 
 /// Bug 1151. The paused leaf's delay raises the silence with which the crashed one counts as answering.
 #[test]
-#[should_panic(expected = "timed out waiting until the client has a notice")]
 fn leaf_that_crashes_during_a_loss_of_the_quorum_is_not_resumed() {
     let mut simulation = Simulation::form_cluster(disable_followers(build_ring_parameters(9, 3)));
     simulation.run_for(SECOND);
