@@ -1,14 +1,32 @@
 //! One daemon's part in a change of the host list. `sequencer/quorum.rs` has the cluster's part.
 
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
 use crate::context::Context;
-use crate::datagram::append_encoded;
+use crate::datagram::{Suffix, append_encoded};
+use crate::delivery::Delivery;
 use crate::host_list::HostList;
 use crate::item::QuorumState;
 use crate::participant::Participant;
 use crate::record::RecordType;
 use crate::status::HostListMismatch;
 use crate::submission::Clients;
-use crate::{Config, Host};
+use crate::{Config, Host, Time};
+
+/// How long an adoption waits for added hosts, once every active daemon has the list. It is limited because an operator
+/// may start them only after `ordercast wait`, whose default timeout is 60 s.
+const MAX_ADOPTION_DELAY: Duration = Duration::from_secs(10);
+const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The body of a [`RecordType::HostList`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HostListRecord {
+    pub hosts: HostList,
+    /// Whether the cluster must not adopt the list yet. See [`needs_added_hosts`].
+    pub is_deferred: Suffix<bool>,
+}
 
 /// Why [`Node::set_hosts`](crate::Node::set_hosts) refuses a list: it and a list in use can have disjoint majorities.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +49,44 @@ struct Proposal {
     cluster_digest: u64,
 }
 
-#[derive(Clone)]
+/// Present while the last record has [`HostListRecord::is_deferred`].
+#[derive(Clone, Copy, Default)]
+struct Deferral {
+    check_at: Time,
+    /// When every active daemon first had the list.
+    agreed_at: Option<Time>,
+}
+
+impl Deferral {
+    fn poll_end(&mut self, context: &mut Context, hosts: &HostList, delivery: &Delivery, quorum: &QuorumState) -> bool {
+        if !context.check_interval(&mut self.check_at, DEFERRAL_CHECK_INTERVAL) {
+            return false;
+        }
+        if matches!(&quorum.host_list_users[..], [users] if users.hosts_digest == hosts.digest) {
+            self.agreed_at.get_or_insert(context.now);
+        }
+        self.agreed_at.is_some_and(|time| context.now - time >= MAX_ADOPTION_DELAY)
+            || !needs_added_hosts(context.config, hosts, delivery)
+    }
+}
+
+/// Whether an added host is not active, and the quorum tolerates a failure under the cluster's list but not under `hosts`.
+/// After such a failure, no majority could witness the admission of that host.
+fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> bool {
+    let iterate_daemons = || delivery.groups.iterate_daemons();
+    let iterate_active_hosts =
+        || iterate_daemons().filter(|&(name, is_suspended)| !is_suspended && hosts.contains(name));
+    let tolerates_failure = |list: &HostList, count: usize| list.is_majority(count.saturating_sub(1));
+    let added_count = config.hosts.iter().filter(|host| !delivery.hosts.contains(&host.name)).count();
+    iterate_active_hosts().filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
+        && !tolerates_failure(hosts, iterate_active_hosts().count())
+        && tolerates_failure(
+            &delivery.hosts,
+            iterate_daemons().filter(|(name, _)| delivery.hosts.contains(name)).count(),
+        )
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct HostChange {
     /// The list of the last generation in which this daemon has seen a quorum, or else its initial list.
     pub cluster_hosts: HostList,
@@ -42,11 +97,12 @@ pub(crate) struct HostChange {
     pub refuser_digest: Option<u64>,
     /// `None` until this process has seen a quorum.
     proposal: Option<Proposal>,
+    deferral: Option<Deferral>,
 }
 
 impl HostChange {
     pub fn new(hosts: &HostList) -> Self {
-        Self { cluster_hosts: hosts.clone(), is_own_list_newer: false, refuser_digest: None, proposal: None }
+        Self { cluster_hosts: hosts.clone(), ..Self::default() }
     }
 
     /// Decides whether `hosts` and `previous_hosts` may replace those in `config`.
@@ -105,11 +161,16 @@ impl HostChange {
         let proposal = Proposal { incarnation, own_digest, cluster_digest };
         let previous = self.proposal.replace(proposal).filter(|previous| previous.incarnation == incarnation);
         let stated_digest = previous.map_or(identity.hosts_digest, |previous| previous.own_digest);
-        if previous != Some(proposal)
-            && (own_digest != stated_digest || own_digest != cluster_digest || quorum.is_joint)
-        {
-            let mut body = Vec::new();
-            append_encoded(&mut body, hosts);
+        let is_record_due = if previous == Some(proposal) {
+            self.deferral.take_if(|deferral| deferral.poll_end(context, hosts, delivery, quorum)).is_some()
+        } else {
+            let is_deferred = own_digest != cluster_digest && needs_added_hosts(context.config, hosts, delivery);
+            self.deferral = is_deferred.then(Deferral::default);
+            own_digest != stated_digest || own_digest != cluster_digest || quorum.is_joint
+        };
+        if is_record_due {
+            let (mut body, is_deferred) = (Vec::new(), Suffix(self.deferral.is_some()));
+            append_encoded(&mut body, &HostListRecord { hosts: hosts.clone(), is_deferred });
             clients.origin.push_record(RecordType::HostList, &[&body]);
             context.wake_now();
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Change, Feed, Sequencer};
 use crate::daemon_set::{DaemonSet, Slot};
 use crate::datagram::Identity;
-use crate::host_list::HostList;
+use crate::host_change::HostListRecord;
 use crate::item::{AdmissionState, ClusterItem};
 use crate::record::{Attachment, StateChange};
 use crate::rollback::Watermark;
@@ -72,7 +72,7 @@ pub(crate) struct Daemon {
     /// The `origin_seq` of the first of those, and the checksum before it.
     pub(super) partial_start: Option<(u64, u32)>,
     /// The last host list that this daemon proposed, while the cluster uses another.
-    pub(super) proposed_hosts: Option<HostList>,
+    pub(super) proposed_hosts: Option<HostListRecord>,
     /// The value of its last [`RecordType::SendDelay`](crate::record::RecordType::SendDelay).
     pub(super) has_send_delay: bool,
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Daemon, Sequencer};
 use crate::Host;
 use crate::daemon_set::{DaemonSet, Slot};
+use crate::host_change::HostListRecord;
 use crate::host_list::HostList;
 use crate::item::{ClusterItem, HostListUsers, QuorumState};
 
@@ -77,11 +78,11 @@ impl Sequencer {
         }
     }
 
-    pub(super) fn propose_hosts(&mut self, slot: Slot, hosts: HostList) {
-        let is_current = hosts.digest == self.hosts.digest;
+    pub(super) fn propose_hosts(&mut self, slot: Slot, record: HostListRecord) {
+        let is_current = record.hosts.digest == self.hosts.digest;
         let daemon = self.get_daemon_mut(slot);
-        daemon.identity.hosts_digest = hosts.digest;
-        daemon.proposed_hosts = (!is_current).then_some(hosts);
+        daemon.identity.hosts_digest = record.hosts.digest;
+        daemon.proposed_hosts = (!is_current).then_some(record);
         if !std::mem::replace(&mut daemon.is_host_list_checked, true) {
             self.record_new_voter(slot, false);
         }
@@ -100,7 +101,11 @@ impl Sequencer {
     /// Returns the host list that every active daemon has, if they are a majority of it as well as of the present one.
     /// The present list then has no quorum in any other generation, however many names differ.
     fn find_agreed_hosts(&self) -> Option<HostList> {
-        let hosts = self.iterate_voting_daemons().find_map(|daemon| daemon.proposed_hosts.as_ref())?;
+        let iterate_records = || self.iterate_voting_daemons().filter_map(|daemon| daemon.proposed_hosts.as_ref());
+        let hosts = &iterate_records().next()?.hosts;
+        if iterate_records().any(|record| record.is_deferred.0) {
+            return None;
+        }
         let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);
         let is_listed =
             |daemon: &&Daemon| hosts.contains(&daemon.identity.name) && self.continuity.covers_daemon(daemon);
@@ -137,7 +142,7 @@ impl Sequencer {
         for daemon in self.daemons.iter_mut().flatten() {
             daemon.is_configured = hosts.contains(&daemon.identity.name);
             daemon.is_host_list_checked |= daemon.identity.hosts_digest == hosts.digest;
-            daemon.proposed_hosts.take_if(|proposed| proposed.digest == hosts.digest);
+            daemon.proposed_hosts.take_if(|record| record.hosts.digest == hosts.digest);
         }
         let voters: Vec<_> = self.iterate_voters().map(|(slot, _)| slot).collect();
         self.voter_count = voters.len();

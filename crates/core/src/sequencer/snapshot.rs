@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::*;
 use crate::VersionRange;
 use crate::datagram::Identity;
+use crate::host_change::HostListRecord;
 use crate::version::decode_versioned;
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +95,7 @@ struct DaemonFormat {
     #[serde(with = "serde_bytes")]
     partial_body: Vec<u8>,
     partial_start: Option<(u64, u32)>,
-    proposed_hosts: Option<HostList>,
+    proposed_hosts: Option<HostListRecord>,
     has_send_delay: bool,
 }
 

@@ -1,6 +1,7 @@
 //! Changes of several hosts, and daemons that miss a change. The simulator checks P10.1 at every ordered request.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use ordercast_core::status::{RefusalReason, State};
 use ordercast_core::{Config, HostChangeError};
@@ -491,4 +492,36 @@ fn voter_wait_covers_an_added_host_that_starts_after_the_adoption() {
     let [own_wait_ms, other_wait_ms] = [5, 0].map(|host| simulation.cluster.get_status(host).voter_wait_ms);
     // Each estimate is that of the last poll, which is up to one heartbeat interval old.
     assert!(own_wait_ms > 1000 && other_wait_ms + 50 >= own_wait_ms, "d0 waits {other_wait_ms} of {own_wait_ms} ms");
+}
+
+/// Three hosts reload a list of `host_count`, and one crashes after `crash_delay`. The added hosts start one second later.
+fn assert_crash_before_start_disconnects_nobody(host_count: usize, crash_delay: Duration) {
+    let mut simulation = form_partial_cluster(build_parameters(host_count), 3);
+    let client = simulation.cluster.connect_client(0, "client").unwrap();
+    let (previous_hosts, hosts) = (list_hosts(0..3), list_hosts(0..host_count));
+    hosts.iter().for_each(|&host| simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap());
+    simulation.run_for(crash_delay);
+    simulation.cluster.inject_fault(Fault::Crash(vec![2]));
+    simulation.run_for(SECOND);
+    (3..host_count).for_each(|host| simulation.cluster.start_daemon(host));
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.cluster.get_status(0).configured_daemon_count, host_count);
+    simulation.run_for(8 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the client was disconnected");
+    simulation.finish_run();
+}
+
+/// Bug 1322.
+#[test]
+fn crash_between_a_reload_and_the_start_of_the_added_hosts_disconnects_nobody() {
+    for host_count in [4, 5] {
+        assert_crash_before_start_disconnects_nobody(host_count, 9 * SECOND);
+    }
+}
+
+/// Bug 1322. The cluster has adopted the list, and no majority can witness the admission of the added host.
+#[test]
+#[should_panic(expected = "the client was disconnected")]
+fn crash_before_a_late_start_of_the_added_host_disconnects_nobody() {
+    assert_crash_before_start_disconnects_nobody(4, 12 * SECOND);
 }
