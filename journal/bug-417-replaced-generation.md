@@ -26,7 +26,7 @@ Leaving early cannot let two generations order: for the lease and the continuity
 
 **Tests.** In `generation_continuity`:
 
-- `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client` was the expected failure.
+- `daemon_whose_generation_was_replaced_at_the_start_of_its_pause_serves_a_new_client` has the schedule of the former expected failure. In `daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client`, the others restart 50 ms later.
 - `daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host` also fails without the fix. `daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time` was not run without it.
 - `daemon_that_is_restored_into_a_later_generation_ends_its_connections` requires the notice within 1 s. a006c47 had allowed 11 s.
 - `replies_from_a_replaced_generation_end_no_later_one` has answers from an outdated minority.

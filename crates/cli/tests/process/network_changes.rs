@@ -230,3 +230,28 @@ fn cold_start_resolves_previous_hosts_after_a_dns_outage() {
     cluster.publish_records("10.0.1.2 h1 old1\n10.0.2.2 h2 old2\n10.0.3.2 h3 old3\n");
     cluster.wait_for_daemons(&[1, 2, 3]);
 }
+
+/// Bug 1202. The rule causes the same ICMP message as a closed port.
+#[test]
+fn restarted_majority_waits_for_a_host_behind_a_reject_rule() {
+    let Some(mut cluster) = RoutedCluster::start("suspicion_timeout_ms = 200\nremoval_timeout_ms = 600000") else {
+        return;
+    };
+    let mut connection = Connection::connect(cluster.get_socket_path(1)).unwrap();
+    for host in [2, 3] {
+        let mut daemon = cluster.daemons[host - 1].take().unwrap();
+        daemon.send_signal(Signal::SIGTERM);
+        daemon.wait_for_exit().expect_success();
+    }
+    let table = "table ip faults { chain input { type filter hook input priority 0; udp dport 4813 reject; }; }";
+    if !cluster.run_script(&format!("ip netns exec h1 nft '{table}' || echo failed")).is_empty() {
+        return eprintln!("skipped a test that needs nftables");
+    }
+    (2..=3).for_each(|host| cluster.start_daemon(host));
+    wait_until("the socket of h2", || cluster.run_command(2, &["status"]).stdout.contains("h2"));
+    cluster.run_command(2, &["wait", "--timeout", "4s"]).expect_failure(&["searching"]);
+    cluster.run_script("ip netns exec h1 nft delete table ip faults");
+    cluster.wait_for_daemons(&[1, 2, 3]);
+    connection.join("g").unwrap();
+    connection.receive(Some(TIMEOUT)).unwrap();
+}

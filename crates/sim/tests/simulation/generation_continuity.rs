@@ -418,8 +418,7 @@ fn replace_generation(
     (simulation, leaves[1])
 }
 
-fn assert_new_client_is_served(seed: u64, connection_delay: Duration) {
-    let (mut simulation, host) = replace_generation(seed, Fault::Pause, 5 * SECOND, false);
+fn assert_new_client_is_served((mut simulation, host): (Simulation, HostIndex), connection_delay: Duration) {
     simulation.run_for(connection_delay);
     let client = simulation.cluster.connect_client(host, "new").unwrap();
     simulation.run_for(15 * SECOND);
@@ -429,14 +428,30 @@ fn assert_new_client_is_served(seed: u64, connection_delay: Duration) {
 
 #[test]
 fn daemon_whose_generation_was_replaced_during_its_pause_serves_a_new_client() {
-    (0..8).for_each(|seed| assert_new_client_is_served(seed, SECOND));
+    (0..8).for_each(|seed| {
+        assert_new_client_is_served(replace_generation(seed, Fault::Pause, 5 * SECOND, false), SECOND)
+    });
+}
+
+/// The other daemons restart at the start of the pause, so no datagram of their old generation is queued.
+#[test]
+fn daemon_whose_generation_was_replaced_at_the_start_of_its_pause_serves_a_new_client() {
+    for seed in 0..8 {
+        let parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+        let LoadedCluster { mut simulation, ring, leaves, .. } = LoadedCluster::start_default(parameters);
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![leaves[1]]));
+        simulation.cluster.restart_daemons(&[&ring[..], &leaves[..1]].concat());
+        simulation.run_for(5 * SECOND);
+        simulation.cluster.heal_fault(pause);
+        assert_new_client_is_served((simulation, leaves[1]), SECOND);
+    }
 }
 
 /// Bug 417. The daemon has not yet learned of the replacement.
 #[test]
 #[should_panic(expected = "the new client was disconnected")]
 fn client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation() {
-    assert_new_client_is_served(0, Duration::ZERO);
+    assert_new_client_is_served(replace_generation(0, Fault::Pause, 5 * SECOND, false), Duration::ZERO);
 }
 
 /// The silent host could still have or need items.
