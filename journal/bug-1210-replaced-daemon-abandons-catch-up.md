@@ -6,7 +6,7 @@
 
 **Cause.** The daemon counted `removal_timeout` from the start of its own pause, although the ring was lost later. Only whole items counted as progress of a transfer.
 
-**Fix.** Each answer states how long its host has been in the other generation, and the timeout counts from the departure of a majority. Each request for items and each chunk postpones the early exit by 2 s.
+**Fix.** Each answer states how long its host has been in the other generation, and the timeout counts from the departure of a majority. Each [request for an available item](bug-1301-replaced-daemons-wait-for-each-other.md) and each chunk postpones the early exit by 2 s.
 The daemon's own `removal_timeout` still bounds the wait.
 
 **Cost.** With a silent host, the daemon joins the new generation later, so more hellos reach their limit of 9 s. `docs/guarantees.md` had omitted that limit, which the same test reported as 1212.

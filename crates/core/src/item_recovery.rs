@@ -13,6 +13,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::{Control, Malformed};
 use crate::delivery::Delivery;
+use crate::item::Item;
 use crate::replica::ReplicatedState;
 use crate::stream::PayloadSource;
 use crate::timeouts::Timeouts;
@@ -47,12 +48,7 @@ pub(crate) struct ItemChunk {
     bytes: Vec<u8>,
 }
 
-/// Returns the bytes at `cursor`, up to the first item whose payload is missing, and starts to fetch those.
-pub(crate) fn read_chunk(
-    replicated: &ReplicatedState,
-    payloads: &mut impl PayloadSource,
-    cursor: ItemCursor,
-) -> Option<ItemChunk> {
+fn iterate_missing_items(replicated: &ReplicatedState, cursor: ItemCursor) -> Option<impl Iterator<Item = &Item>> {
     let sequencer = &replicated.sequencer;
     // A restored daemon can lack items that are freed.
     let slot = sequencer.find_slot(cursor.incarnation)?;
@@ -60,7 +56,21 @@ pub(crate) fn read_chunk(
         return None;
     }
     let start = cursor.position.max(sequencer.acked_positions[usize::from(slot)]);
-    let mut items = replicated.store.iterate_after(start).filter(|item| item.destinations.contains(slot));
+    Some(replicated.store.iterate_after(start).filter(move |item| item.destinations.contains(slot)))
+}
+
+/// Whether this replica has an item that follows `cursor`, with or without its payload.
+pub(crate) fn has_next_item(replicated: &ReplicatedState, cursor: ItemCursor) -> bool {
+    iterate_missing_items(replicated, cursor).is_some_and(|mut items| items.next().is_some())
+}
+
+/// Returns the bytes at `cursor`, up to the first item whose payload is missing, and starts to fetch those.
+pub(crate) fn read_chunk(
+    replicated: &ReplicatedState,
+    payloads: &mut impl PayloadSource,
+    cursor: ItemCursor,
+) -> Option<ItemChunk> {
+    let mut items = iterate_missing_items(replicated, cursor)?;
     let (mut frames, end) = (Vec::new(), cursor.offset.saturating_add(MAX_CHUNK_BYTES));
     while frames.len() < end
         && let Some(item) = items.next()

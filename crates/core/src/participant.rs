@@ -16,7 +16,7 @@ use crate::discovery::send_probe;
 use crate::failure_detector::RecordStallDetector;
 use crate::founder_load::scale_request_interval;
 use crate::host_list::HostList;
-use crate::item_recovery::ItemRecovery;
+use crate::item_recovery::{ItemRecovery, has_next_item};
 use crate::placement::CheckMessage;
 use crate::replica::Replica;
 use crate::sequencer::Sequencer;
@@ -235,9 +235,17 @@ impl Participant {
         uplink.handle_datagram(context, header, body)
     }
 
+    /// A daemon without a working upstream repeats its request even if it lacks no item.
+    fn is_item_exchange(&self, message: &Control) -> bool {
+        match (message, self.replica.get_upstream()) {
+            (Control::ItemRequest(request), Some(upstream)) => has_next_item(&upstream.replicated, request.cursor),
+            _ => matches!(message, Control::ItemChunk(_)),
+        }
+    }
+
     pub fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
         let is_contact_silent = self.is_contact_silent(context);
-        if matches!(message, Control::ItemRequest(_) | Control::ItemChunk(_)) {
+        if self.is_item_exchange(&message) {
             self.replacement_survey.exchanged_at = context.now;
         }
         // The members of a working ring without a quorum send no `Reattach`.

@@ -48,7 +48,7 @@ pub(crate) struct ReplacementSurvey {
     available_at: Time,
     /// When the daemons that have not paused leave the generation, at the latest.
     expires_at: Time,
-    /// When another daemon last requested or supplied an item.
+    /// When another daemon last supplied an item, or requested one that this daemon has.
     pub exchanged_at: Time,
 }
 

@@ -540,6 +540,20 @@ fn daemon_of_a_replaced_generation_completes_a_transfer_of_large_items() {
     assert_catch_up_precedes_notice(1_000_000, [(1, 9 * SECOND), (0, 9 * SECOND)]);
 }
 
+/// Bug 1301.
+#[test]
+fn two_daemons_of_a_replaced_generation_do_not_wait_for_each_other() {
+    let mut simulation = Simulation::form_cluster(build_parameters(5));
+    simulation.run_for(SECOND);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0, 1]));
+    simulation.cluster.restart_daemons(&[2, 3, 4]);
+    simulation.run_for(11 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.wait_until("the new generation has every host", 4 * SECOND, |cluster| {
+        cluster.get_status(2).active_daemon_count == 5
+    });
+}
+
 /// Stops host 2, and then heals `fault`, which has kept host 0 out of the generation of hosts 1 and 2.
 fn assert_quorum_is_restored(mut simulation: Simulation, fault: FaultId) {
     simulation.run_for(3 * SECOND);
