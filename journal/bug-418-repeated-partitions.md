@@ -25,7 +25,8 @@ Nor does a ring that could run without the hosts of another generation, which ca
 **Cost.** One bit for each daemon in the token, once per round. The first sends of a new generation can wait for up to two more rounds on a slow ring.
 The argument assumes that a daemon does not restart with a lower `suspicion_timeout`, lose its lease file, and get restored, all within that gap.
 
-**What remains.** A daemon that was absent for longer, as in two consecutive partitions, still waits. Ending that wait once a quorum of other daemons has echoed a later round was not tried.
+**What remains.** A daemon that was absent for longer, as in two consecutive partitions, still waits.
+A further attempt ended that wait once a quorum of other daemons had echoed a round that began after the resumption. It gained nothing, and was not kept: with 8 seeds, the longest wait was 0.8 to 2.5 s instead of 0.9 to 3.2 s, and under 1 s with 3 seeds instead of 4.
 Even without any wait, 2 of 15 runs exceeded 1 s, because a minority that has most of the ring stops the ordering.
 
 **Test.** `failover::daemons_that_return_from_a_short_partition_count_for_quorum_at_once` shows the exemption. `snapshots::daemon_restored_after_a_short_absence_does_not_count_for_both` shows two ordering generations without rule 1.
