@@ -19,3 +19,6 @@ A random step between ids would only make a reuse less likely. It was not built,
 
 **Tests.** `generation_continuity::daemon_that_is_restored_to_before_its_admission_ends_its_connections`, `daemon_that_is_restored_into_a_later_generation_ends_its_connections` and `restored_daemon_reuses_no_connection_id_if_a_clock_shows_the_gap`.
 The expected failure `restored_daemon_reuses_no_connection_id_if_every_clock_omits_the_gap` is the last test without a gap.
+
+**Script runs.** Since the fix of 681, `connect` waits for the admission, so the script cannot finish its set-up. A copy connects and sends on a thread instead. It still shows the duplicate on 1f108d6, and held in 3 of 3 runs with the fixes.
+So did its second case, in which an admitted daemon is cut off with a queued send at the snapshot. That case holds on 1f108d6 too.

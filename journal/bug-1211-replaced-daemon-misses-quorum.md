@@ -37,3 +37,5 @@ If a host of G is silent and was not witnessed in H, A [waits for it](bug-1210-r
 - `daemon_of_a_later_generation_restores_no_quorum_of_the_replaced_one` has a working ring in both generations.
 - `replies_from_a_replaced_generation_end_no_later_one`, `reply_of_a_restored_daemon_ends_no_later_generation` and `cluster_identity::daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generation` check the opposite error. Each fails without the checks that concern it.
 - `daemon_of_a_replaced_generation_restores_the_quorum_beside_a_host_that_it_has_not_witnessed` is the expected failure.
+
+**Script runs.** It held in 3 of 3.

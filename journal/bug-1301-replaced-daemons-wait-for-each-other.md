@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `generation_continuity::two_daemons_of_a_replaced_generation_do_not_wait_for_each_other` fails without the fix.
+
+**Script runs.** It held in 3 of 3.

@@ -6,12 +6,13 @@
 
 **Cause.** The cluster adopted the list at once, with a bare majority of it. After the crash, no majority could [witness the admissions](bug-101-replaced-generation-revives.md).
 
-**Fix.** A daemon marks its proposal as deferred while an added host is not active, and the quorum tolerates a failure only under the old list. The sequencer adopts no list while an active daemon's proposal is deferred.
+**Fix.** A daemon marks its proposal as deferred while an added host is not active, and the quorum tolerates fewer failures under the new list. The sequencer adopts no list while an active daemon's proposal is deferred.
 The mark ends at most 10 s after every active daemon has the list. It cannot let two parts order, because it only delays the adoption.
 
 | Rejected option | Reason |
 | --- | --- |
 | Wait for the added hosts without a limit | 1f108d6 documents the adoption without them. A script that starts them only after `ordercast wait` would fail, as would `maintenance::hosts_are_retired_and_added_by_reload` |
+| Wait only if the new list would tolerate no failure | That was the first version. The script still failed with the loss of a rack of 4, during the replacement of 7 of 21 hosts |
 | Hold the proposal back instead of marking it | `wait` would succeed on a host that has missed its reload |
 | Let a majority of the old list witness the added hosts | The crashed host and the added ones can be a majority of the new list, and may have ordered in a generation of their own |
 

@@ -70,20 +70,17 @@ impl Deferral {
     }
 }
 
-/// Whether an added host is not active, and the quorum tolerates a failure under the cluster's list but not under `hosts`.
-/// After such a failure, no majority could witness the admission of that host.
+/// Whether an added host is not active, and the quorum tolerates fewer failures under `hosts` than under the cluster's list.
+/// After a loss of the quorum, no majority could witness the admission of that host.
 fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> bool {
     let iterate_daemons = || delivery.groups.iterate_daemons();
     let iterate_active_hosts =
         || iterate_daemons().filter(|&(name, is_suspended)| !is_suspended && hosts.contains(name));
-    let tolerates_failure = |list: &HostList, count: usize| list.is_majority(count.saturating_sub(1));
+    let count_spare_hosts = |list: &HostList, count: usize| count.saturating_sub(list.len() / 2 + 1);
+    let admitted_count = iterate_daemons().filter(|(name, _)| delivery.hosts.contains(name)).count();
     let added_count = config.hosts.iter().filter(|host| !delivery.hosts.contains(&host.name)).count();
     iterate_active_hosts().filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
-        && !tolerates_failure(hosts, iterate_active_hosts().count())
-        && tolerates_failure(
-            &delivery.hosts,
-            iterate_daemons().filter(|(name, _)| delivery.hosts.contains(name)).count(),
-        )
+        && count_spare_hosts(hosts, iterate_active_hosts().count()) < count_spare_hosts(&delivery.hosts, admitted_count)
 }
 
 #[derive(Clone, Default)]

@@ -494,16 +494,16 @@ fn voter_wait_covers_an_added_host_that_starts_after_the_adoption() {
     assert!(own_wait_ms > 1000 && other_wait_ms + 50 >= own_wait_ms, "d0 waits {other_wait_ms} of {own_wait_ms} ms");
 }
 
-/// Three hosts reload a list of `host_count`, and one crashes after `crash_delay`. The added hosts start one second later.
-fn assert_crash_before_start_disconnects_nobody(host_count: usize, crash_delay: Duration) {
-    let mut simulation = form_partial_cluster(build_parameters(host_count), 3);
+/// The hosts reload a longer list, and their largest minority crashes after `crash_delay`. The added ones start 1 s later.
+fn assert_crash_before_start_disconnects_nobody([previous_count, host_count]: [usize; 2], crash_delay: Duration) {
+    let mut simulation = form_partial_cluster(build_parameters(host_count), previous_count);
     let client = simulation.cluster.connect_client(0, "client").unwrap();
-    let (previous_hosts, hosts) = (list_hosts(0..3), list_hosts(0..host_count));
+    let (previous_hosts, hosts) = (list_hosts(0..previous_count), list_hosts(0..host_count));
     hosts.iter().for_each(|&host| simulation.cluster.change_hosts(host, &hosts, &previous_hosts).unwrap());
     simulation.run_for(crash_delay);
-    simulation.cluster.inject_fault(Fault::Crash(vec![2]));
+    simulation.cluster.inject_fault(Fault::Crash(list_hosts(previous_count / 2 + 1..previous_count)));
     simulation.run_for(SECOND);
-    (3..host_count).for_each(|host| simulation.cluster.start_daemon(host));
+    (previous_count..host_count).for_each(|host| simulation.cluster.start_daemon(host));
     simulation.run_for(3 * SECOND);
     assert_eq!(simulation.cluster.get_status(0).configured_daemon_count, host_count);
     simulation.run_for(8 * SECOND);
@@ -514,8 +514,8 @@ fn assert_crash_before_start_disconnects_nobody(host_count: usize, crash_delay: 
 /// Bug 1322.
 #[test]
 fn crash_between_a_reload_and_the_start_of_the_added_hosts_disconnects_nobody() {
-    for host_count in [4, 5] {
-        assert_crash_before_start_disconnects_nobody(host_count, 9 * SECOND);
+    for host_counts in [[3, 4], [3, 5], [5, 6]] {
+        assert_crash_before_start_disconnects_nobody(host_counts, 9 * SECOND);
     }
 }
 
@@ -523,5 +523,5 @@ fn crash_between_a_reload_and_the_start_of_the_added_hosts_disconnects_nobody() 
 #[test]
 #[should_panic(expected = "the client was disconnected")]
 fn crash_before_a_late_start_of_the_added_host_disconnects_nobody() {
-    assert_crash_before_start_disconnects_nobody(4, 12 * SECOND);
+    assert_crash_before_start_disconnects_nobody([3, 4], 12 * SECOND);
 }
