@@ -10,9 +10,10 @@ use crate::support::{MILLISECOND, RequestCounter, SECOND, build_ring_parameters}
 /// Each of 36 daemons keeps a backlog of messages to a dense group, and a rotation takes about 6 ms. With
 /// `has_plain_senders`, the ring members' clients send to another group instead.
 /// Returns the longest time in which no message of one backlog was ordered.
-fn measure_dense_stall(has_plain_senders: bool, count_requests: RequestCounter) -> Duration {
+fn measure_dense_stall(seed_offset: u64, has_plain_senders: bool, count_requests: RequestCounter) -> Duration {
     const BACKLOG_COUNT: usize = 300;
     let mut parameters = build_ring_parameters(36, 3);
+    parameters.seed += seed_offset;
     parameters.network.delay = 2 * MILLISECOND;
     let mut simulation = Simulation::form_cluster(parameters);
     let cluster = &mut simulation.cluster;
@@ -50,14 +51,14 @@ fn measure_dense_stall(has_plain_senders: bool, count_requests: RequestCounter) 
 
 #[test]
 fn one_quantum_does_not_use_the_whole_allowance_for_dense_groups() {
-    let stall = measure_dense_stall(false, Cluster::count_unordered_requests);
+    let stall = measure_dense_stall(0, false, Cluster::count_unordered_requests);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
 }
 
 /// The same daemon then has the last turn of each visit.
 #[test]
 fn plain_sender_does_not_starve_senders_to_a_dense_group() {
-    let stall = measure_dense_stall(true, Cluster::count_unordered_requests);
+    let stall = measure_dense_stall(0, true, Cluster::count_unordered_requests);
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was ordered for {stall:?}");
 }
 
@@ -65,10 +66,15 @@ fn plain_sender_does_not_starve_senders_to_a_dense_group() {
 #[test]
 #[should_panic(expected = "no message of one daemon was confirmed")]
 fn senders_to_a_dense_group_get_regular_confirmations() {
-    let [first, second] =
-        [false, true].map(|has_plain_senders| measure_dense_stall(has_plain_senders, Cluster::get_unconfirmed_count));
-    let stall = first.max(second);
-    assert!(stall < 60 * MILLISECOND, "a stall of {stall:?} exceeds that of the bug");
+    let mut stalls = [0, 1, 2].map(|seed_offset| {
+        let measure_stall =
+            |has_plain_senders| measure_dense_stall(seed_offset, has_plain_senders, Cluster::get_unconfirmed_count);
+        measure_stall(false).max(measure_stall(true))
+    });
+    stalls.sort();
+    // About one seed in eight has a stall of 70 ms.
+    let [_, median_stall, stall] = stalls;
+    assert!(median_stall < 60 * MILLISECOND && stall < 80 * MILLISECOND, "{stalls:?} exceed the stalls of the bug");
     assert!(stall < 40 * MILLISECOND, "no message of one daemon was confirmed for {stall:?}");
 }
 
