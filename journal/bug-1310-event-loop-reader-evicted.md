@@ -8,7 +8,7 @@
 
 **Fix.** If the next event is taken at least 20 ms after a skipped wait, receives wait for refills until those waits add up to a quarter of that delay, or 100 ms. That covers both kinds of descriptors, tokio and the reconnecting connections.
 
-**Rejected on paper.** A wait in every receive would block loops that keep up. A larger socket buffer, as in [1111](bug-1111-old-socket-pollers-evicted.md), depends on `net.core.wmem_max`, and a `flush` would have to read all of it (bug 971).
+**Rejected on paper.** A wait in every receive would block loops that keep up. A larger socket buffer, as in [1111](bug-1111-earlier-pollers-evicted.md), depends on `net.core.wmem_max`, and a `flush` would have to read all of it (bug 971).
 
 **Cost.** After a late iteration or a late refill, a receive can block its loop or tokio thread, by up to 20 ms for each refill.
 

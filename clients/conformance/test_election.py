@@ -260,6 +260,45 @@ def test_shorter_lease_waits_for_a_leader_of_an_earlier_generation(start_cluster
     assert leader.run_command("get_fencing_token", name="dispatch") is None
 
 
+def claim_other_elections(holder, election_count, lease_ms):
+    for index in range(election_count):
+        holder.join(f"{index}#election")
+        holder.send(f"{index}#election", struct.pack("<QI", 1, lease_ms))
+    holder.send("other", b"", service=ordercast.Service.SAFE)
+    holder.flush(TIMEOUT)
+
+
+@pytest.mark.parametrize(
+    "is_reboot",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308"))],
+)
+def test_lease_outlasts_a_generation_beside_many_elections_with_longer_ones(start_cluster, is_reboot):
+    cluster = start_cluster()
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        holder.join(GROUP)
+        holder.send(GROUP, struct.pack("<QI", 1, 3_000_000))
+        claim_other_elections(holder, 200, 3_600_000)
+        cluster.kill_daemon(0)
+    if is_reboot:
+        cluster.delete_token_file(0)
+    cluster.restart_daemon(0)
+    cluster.wait_until_formed()
+    assert any(is_lease_repeated(cluster.socket_paths[0], lease_ms) for lease_ms in (3_000_000, 3_600_000))
+
+
+@pytest.mark.parametrize(
+    "election_count",
+    [63, pytest.param(64, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370"))],
+)
+def test_leases_of_other_elections_delay_no_claim_in_the_next_generation(start_cluster, election_count):
+    cluster = start_cluster()
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        claim_other_elections(holder, election_count, 3_600_000)
+        cluster.restart_daemon(0)
+    cluster.wait_until_formed()
+    assert not is_lease_repeated(cluster.socket_paths[0], 3_600_000)
+
+
 def test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_holder_has_left(start_cluster):
     cluster = start_cluster(2, "removal_timeout_ms = 2000")
     with ordercast.connect(cluster.socket_paths[0]) as holder:

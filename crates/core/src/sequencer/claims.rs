@@ -16,7 +16,7 @@ use crate::routing::decode_message_body;
 /// The year 4253 in microseconds. Above it a token rises only in small steps, so no message can exhaust the tokens.
 const MAX_CLOCK_TOKEN: u64 = 1 << 56;
 /// A request for admission carries the table, and should fit one datagram.
-pub(super) const MAX_ENTRY_COUNT: usize = 8;
+const MAX_ENTRY_COUNT: usize = 8;
 
 pub(super) type GroupDigest = [u8; 4];
 

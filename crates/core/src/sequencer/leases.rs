@@ -15,7 +15,7 @@ use ordercast_wire::request::Service;
 use serde::{Deserialize, Serialize};
 
 use super::Sequencer;
-use super::claims::{GroupDigest, MAX_ENTRY_COUNT, compute_group_digest};
+use super::claims::{GroupDigest, compute_group_digest};
 use super::groups::ConnectionKey;
 use crate::daemon_set::Slot;
 use crate::item::ClusterItem;
@@ -23,8 +23,13 @@ use crate::member_list::locate_members;
 use crate::routing::decode_message_body;
 
 const MAX_REMOVED_LEASE_COUNT: usize = 4096;
+/// A request for admission carries this many leases of up to 11 bytes each, and should fit one datagram.
+const MAX_ENTRY_COUNT: usize = 64;
+/// The key of a lease that applies to every election, because a full table has omitted its own.
+const WILDCARD_DIGEST: GroupDigest = [0; 4];
 
-/// The longest lease of each election, in descending order, for up to [`MAX_ENTRY_COUNT`] elections.
+/// The longest lease of each election, in descending order, for up to [`MAX_ENTRY_COUNT`] elections. In a full table, the
+/// last one is an upper bound for all other elections.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LongestLeases(Vec<(Duration, GroupDigest)>);
 
@@ -38,7 +43,7 @@ impl LongestLeases {
     }
 
     fn add_lease(&mut self, digest: GroupDigest, lease: Duration) {
-        if Some(lease) > self.find_lease(digest) {
+        if Some(&(lease, digest)) > self.0.get(MAX_ENTRY_COUNT - 1) && Some(lease) > self.find_lease(digest) {
             self.0.retain(|entry| entry.1 != digest);
             self.0.insert(self.0.partition_point(|&entry| entry > (lease, digest)), (lease, digest));
             self.0.truncate(MAX_ENTRY_COUNT);
@@ -66,7 +71,7 @@ impl ClaimedLeases {
             self.add_removed_lease(digest, lease);
         }
         leases.retain(|&key, _| !is_selected(key));
-        let longest_lease = leases.values().copied().max().max(self.find_longest_removed_lease(group));
+        let longest_lease = leases.values().copied().max().max(self.find_longest_removed_lease(digest));
         if !leases.is_empty() {
             self.member_leases.insert(group.into(), leases);
         }
@@ -92,14 +97,27 @@ impl ClaimedLeases {
         for &(lease, digest) in &leases.0 {
             self.add_removed_lease(digest, lease);
         }
+        if let Some(&(lease, _)) = leases.0.get(MAX_ENTRY_COUNT - 1) {
+            self.add_removed_lease(WILDCARD_DIGEST, lease);
+        }
     }
 
     fn add_removed_lease(&mut self, digest: GroupDigest, lease: Duration) {
-        if self.removed_leases.len() < MAX_REMOVED_LEASE_COUNT || self.removed_leases.contains_key(&(digest, lease)) {
-            self.removal_count += 1;
-            self.removed_leases.insert((digest, lease), self.removal_count);
-            self.longest_leases.add_lease(digest, lease);
+        self.removal_count += 1;
+        self.removed_leases.insert((digest, lease), self.removal_count);
+        self.longest_leases.add_lease(digest, lease);
+        if self.removed_leases.len() > MAX_REMOVED_LEASE_COUNT {
+            self.merge_removed_leases();
         }
+    }
+
+    /// Replaces the removed leases up to the median with one wildcard entry.
+    fn merge_removed_leases(&mut self) {
+        let mut leases = Vec::from_iter(self.removed_leases.keys().map(|&(_, lease)| lease));
+        let median_lease = *leases.select_nth_unstable(MAX_REMOVED_LEASE_COUNT / 2).1;
+        self.removed_leases.retain(|&(_, lease), _| lease > median_lease);
+        self.removed_leases.insert((WILDCARD_DIGEST, median_lease), self.removal_count);
+        self.rebuild_longest_leases();
     }
 
     fn rebuild_longest_leases(&mut self) {
@@ -111,8 +129,7 @@ impl ClaimedLeases {
         }
     }
 
-    fn find_longest_removed_lease(&self, group: &str) -> Option<Duration> {
-        let digest = compute_group_digest(group);
+    fn find_longest_removed_lease(&self, digest: GroupDigest) -> Option<Duration> {
         let mut entries = self.removed_leases.range((digest, Duration::ZERO)..(digest, Duration::MAX));
         entries.next_back().map(|(&(_, lease), _)| lease)
     }
@@ -132,7 +149,8 @@ impl Sequencer {
         if !self.connections.get(&key).is_some_and(|groups| groups.contains(name)) {
             return;
         }
-        let removed_lease = self.safe.leases.find_longest_removed_lease(name);
+        let find_lease = |digest| self.safe.leases.find_longest_removed_lease(digest);
+        let removed_lease = find_lease(compute_group_digest(name)).max(find_lease(WILDCARD_DIGEST));
         let leases = self.safe.leases.member_leases.entry(name.into()).or_default();
         if leases.contains_key(&key) {
             return;
@@ -183,7 +201,8 @@ mod tests {
         }
         remove_candidate(&mut leases, "c", 9, ViewCause::Disconnect);
         leases.expire_leases(4, Duration::from_secs(2));
-        let longest_leases = ["a", "b", "c"].map(|group| leases.find_longest_removed_lease(group));
+        let longest_leases =
+            ["a", "b", "c"].map(|group| leases.find_longest_removed_lease(compute_group_digest(group)));
         assert_eq!(longest_leases, [Some(9), Some(2), None].map(|lease_s| lease_s.map(Duration::from_secs)));
     }
 
@@ -204,7 +223,8 @@ mod tests {
             }
             let mut expected_entries = Vec::from_iter(groups.iter().filter_map(|group| {
                 let member_lease = leases.member_leases.get(&**group).and_then(|leases| leases.values().copied().max());
-                Some((member_lease.max(leases.find_longest_removed_lease(group))?, compute_group_digest(group)))
+                let digest = compute_group_digest(group);
+                Some((member_lease.max(leases.find_longest_removed_lease(digest))?, digest))
             }));
             expected_entries.sort_by(|left, right| right.cmp(left));
             expected_entries.truncate(MAX_ENTRY_COUNT);
@@ -213,11 +233,26 @@ mod tests {
     }
 
     #[test]
-    fn removed_leases_have_a_bound() {
-        let mut leases = ClaimedLeases::default();
-        for index in 0..=MAX_REMOVED_LEASE_COUNT {
-            remove_candidate(&mut leases, &index.to_string(), 1, ViewCause::SlowReader);
+    fn full_tables_cover_every_removed_lease_for_two_more_generations() {
+        for election_count in [MAX_ENTRY_COUNT - 1, 3 * MAX_ENTRY_COUNT, 3 * MAX_REMOVED_LEASE_COUNT] {
+            let elections = Vec::from_iter((0..election_count as u64).map(|index| (index.to_string(), 1 + index % 9)));
+            let mut leases = ClaimedLeases::default();
+            for (group, lease_s) in &elections {
+                remove_candidate(&mut leases, group, *lease_s, ViewCause::SlowReader);
+                assert!(leases.removed_leases.len() <= MAX_REMOVED_LEASE_COUNT);
+            }
+            for capacity in [MAX_REMOVED_LEASE_COUNT, MAX_ENTRY_COUNT, MAX_ENTRY_COUNT] {
+                let wildcard_lease = leases.find_longest_removed_lease(WILDCARD_DIGEST);
+                assert_eq!(wildcard_lease.is_some(), election_count >= capacity);
+                for (group, lease_s) in &elections {
+                    let lease = leases.find_longest_removed_lease(compute_group_digest(group)).max(wildcard_lease);
+                    assert!(lease >= Some(Duration::from_secs(*lease_s)), "group = {group}, lease = {lease:?}");
+                }
+                let stated_leases = std::mem::take(&mut leases).longest_leases;
+                leases.inherit_leases(&stated_leases);
+            }
+            leases.expire_leases(leases.removal_count, Duration::from_secs(9));
+            assert!(leases.removed_leases.is_empty() && leases.longest_leases.0.is_empty());
         }
-        assert_eq!(leases.removed_leases.len(), MAX_REMOVED_LEASE_COUNT);
     }
 }
