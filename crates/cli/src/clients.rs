@@ -65,7 +65,7 @@ struct ReaderRow {
 
 fn run_cluster_clients(args: &ReportArgs) -> anyhow::Result<()> {
     let mut rows = Vec::new();
-    for (daemon, report) in collect_reports(&args.daemon, Topic::SlowReaders)? {
+    for (daemon, report) in collect_reports(&args.daemon, Topic::SlowReaders, &mut Default::default())? {
         let Report::SlowReaders(clients) = report else { continue };
         rows.extend(clients.into_iter().map(|client| ReaderRow { daemon: daemon.clone(), client }));
     }

@@ -1,6 +1,6 @@
 //! `ordercast groups --cluster`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::Duration;
@@ -65,9 +65,13 @@ fn sort_rows(rows: &mut [GroupRow]) {
     rows.sort_by(|left, right| right.messages_per_second.total_cmp(&left.messages_per_second));
 }
 
-fn count_members(daemon: &SocketArgs, rows: &mut [GroupRow]) -> anyhow::Result<()> {
+fn count_members(
+    daemon: &SocketArgs,
+    rows: &mut [GroupRow],
+    omitted_names: &mut BTreeSet<String>,
+) -> anyhow::Result<()> {
     let names = rows.iter().map(|row| row.name.clone()).collect();
-    for (daemon, report) in collect_reports(daemon, Topic::MemberCounts(names))? {
+    for (daemon, report) in collect_reports(daemon, Topic::MemberCounts(names), omitted_names)? {
         let Report::MemberCounts(counts) = report else { continue };
         for (row, count) in rows.iter_mut().zip(counts).filter(|(_, count)| *count > 0) {
             row.member_count += count;
@@ -93,16 +97,16 @@ pub fn run_cluster_groups(args: &ReportArgs, interval: Duration) -> anyhow::Resu
     let id = RandomState::new().hash_one(std::process::id());
     args.daemon.query_survey(Topic::BeginTraffic { interval, id })?;
     thread::sleep(interval + 2 * TRAFFIC_MARGIN);
-    let entries = args.daemon.query_survey(Topic::TrafficById(id))?.into_iter();
-    let (reports, omitted): (Vec<_>, Vec<_>) = (entries.filter_map(|entry| Some((entry.name, entry.result.ok()?))))
-        .partition(|(_, report)| matches!(report, Report::Traffic(_)));
+    let mut omitted_names = BTreeSet::new();
+    let reports = collect_reports(&args.daemon, Topic::TrafficById(id), &mut omitted_names)?.into_iter();
+    let (reports, omitted): (Vec<_>, Vec<_>) = reports.partition(|(_, report)| matches!(report, Report::Traffic(_)));
     ensure!(!reports.is_empty(), "too many other measurements are running; try again later");
     if !omitted.is_empty() {
         let names = join_names(omitted.iter().map(|(name, _)| name));
         write_diagnostic(format!("ordercast: the report omits the rates on {names}: not measured"));
     }
     let mut rows = select_groups(reports);
-    count_members(&args.daemon, &mut rows)?;
+    count_members(&args.daemon, &mut rows, &mut omitted_names)?;
     sort_rows(&mut rows);
     if args.json {
         return write_json(&rows);

@@ -1,6 +1,6 @@
 //! `ordercast hosts`, and what the other cluster-wide reports share with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use ordercast_daemon::admin::{DaemonSummary, Report, SurveyEntry, SurveyError, Topic};
@@ -100,9 +100,15 @@ pub fn list_outcomes(entries: &[SurveyEntry]) -> Vec<(String, String)> {
 }
 
 /// Returns each answering daemon's name and report, and names the others on standard error.
-pub fn collect_reports(daemon: &SocketArgs, topic: Topic) -> anyhow::Result<Vec<(String, Report)>> {
-    let (answers, failures): (Vec<_>, _) =
+/// `omitted_names` has the daemons that an earlier call has named.
+pub fn collect_reports(
+    daemon: &SocketArgs,
+    topic: Topic,
+    omitted_names: &mut BTreeSet<String>,
+) -> anyhow::Result<Vec<(String, Report)>> {
+    let (answers, mut failures): (Vec<_>, _) =
         daemon.query_survey(topic)?.into_iter().partition(|entry| entry.result.is_ok());
+    failures.retain(|entry| omitted_names.insert(entry.name.clone()));
     for (outcome, names) in list_outcomes(&failures) {
         write_diagnostic(format!("ordercast: the report omits {names}: {outcome}"));
     }

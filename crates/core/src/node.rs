@@ -464,7 +464,7 @@ impl Node {
             _ if self.lifecycle.stop.is_some() => State::Stopping,
             Phase::Participating(participant) if participant.is_admitted() => match () {
                 _ if !self.lifecycle.is_available => State::NoQuorum,
-                _ if participant.delivery.is_suspended => State::Suspended,
+                _ if participant.is_suspended() => State::Suspended,
                 _ => State::Active,
             },
             _ => State::Searching,

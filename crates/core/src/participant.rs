@@ -132,6 +132,11 @@ impl Participant {
         self.uplink.is_some()
     }
 
+    /// The item that suspends this daemon can wait behind a backlog, so the upstream's headers state it too.
+    pub fn is_suspended(&self) -> bool {
+        self.delivery.is_suspended || self.is_reported_suspended
+    }
+
     /// Whether the stream has stated a quorum, and the upstream knows of no later loss of it.
     pub fn has_quorum(&self) -> bool {
         self.delivery.has_quorum() && self.uplink.as_ref().is_some_and(|uplink| !uplink.is_quorum_lost)
@@ -597,7 +602,7 @@ impl Participant {
         let is_stalled = self.uplink.as_ref().is_some_and(|uplink| {
             uplink.receiver.estimate_gap_age(context) > context.get_duration(Timeouts::MAX_STREAM_GAP_AGE)
         });
-        let is_suspended = self.delivery.is_suspended || self.is_reported_suspended;
+        let is_suspended = self.is_suspended();
         let is_transferring = self.uplink.as_ref().is_some_and(|uplink| uplink.is_transferring_slowly(context));
         let is_uploading = self.record_stall.is_upload_advancing(context);
         // An upstream holds its acknowledgement while a batch is arriving, and a move would repeat seconds of a slow upload.

@@ -40,6 +40,8 @@ pub(crate) struct Stop {
     handover: Option<(u64, Time)>,
     /// The last request for the removal, and when to repeat it.
     removal_request: Option<(RemovalRequest, Time)>,
+    /// Whether any such request was submitted. Otherwise the cluster can have removed this daemon only as failed.
+    has_requested_removal: bool,
     /// Since when the daemon waits only for its removal.
     requested_at: Option<Time>,
     /// Since when the stream states [`StopStage::Departing`], or the end of the generation.
@@ -69,6 +71,7 @@ impl Stop {
             suspension_count: 0,
             handover: None,
             removal_request: None,
+            has_requested_removal: false,
             requested_at: None,
             departing_since: None,
             has_ended_clients: false,
@@ -118,7 +121,7 @@ impl Stop {
         let Some(request) = request else { return };
         let (last_request, request_at) = self.removal_request.get_or_insert((request, context.now));
         if context.check_interval(request_at, context.get_duration(Timeouts::REMOVAL_REQUEST_INTERVAL)) {
-            *last_request = request;
+            (*last_request, self.has_requested_removal) = (request, true);
             clients.submit_stop(request);
             context.wake_now();
         }
@@ -172,7 +175,9 @@ impl Lifecycle {
         if matches!(self.phase, Phase::Stopped) || !self.advance_stop(context) {
             return;
         }
+        let has_requested_removal = self.stop.as_ref().is_some_and(|stop| stop.has_requested_removal);
         let reason = match self.get_participant() {
+            Some(participant) if participant.is_removed && !has_requested_removal => NoticeReason::DaemonRemoved,
             Some(participant) if participant.delivery.has_failed => NoticeReason::DaemonRemoved,
             _ if self.clients.count_unconfirmed_requests() == 0 => NoticeReason::DaemonStopped,
             Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,

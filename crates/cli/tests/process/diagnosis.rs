@@ -1,11 +1,16 @@
 //! Reports that name another host: `hosts`, `--cluster`, and `status` on a daemon that is not active.
 
 use std::fs;
+use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
+use std::os::unix::net::UnixListener;
 
 use nix::sys::signal::Signal;
+use ordercast::wire::handshake::Answer;
 use ordercast::{ConnectOptions, Connection, Service};
-use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule, query_daemon};
+use ordercast_daemon::admin::{
+    Direction, PeerFilter, Query, Reply, Report, ShaperRule, SurveyEntry, SurveyError, query_daemon,
+};
 use ordercast_daemon::config::HostEntry;
 use ordercast_daemon::generate_key;
 use serde_json::{Value, json};
@@ -297,4 +302,28 @@ fn hosts_does_not_report_a_previous_machine_at_the_address_of_its_replacement() 
     });
     cluster.restart_daemon(0).unwrap();
     wait_for_line(&cluster, 0, &["status"], "unreachable: daemon-2, daemon-3");
+}
+
+#[test]
+fn group_report_names_a_daemon_that_misses_only_the_survey_of_the_rates() {
+    let directory = tempfile::tempdir().unwrap();
+    let socket_path = directory.path().join("daemon.sock");
+    let listener = UnixListener::bind(&socket_path).unwrap();
+    let _daemon = std::thread::spawn(move || {
+        let reports = [Report::BeginTraffic, Report::Traffic(Default::default()), Report::MemberCounts(Vec::new())];
+        reports.map(|report| {
+            let entries = ["running", "paused"].map(|name| {
+                let is_silent = name == "paused" && matches!(report, Report::Traffic(_));
+                let result = if is_silent { Err(SurveyError::Unreachable) } else { Ok(report.clone()) };
+                SurveyEntry { name: name.to_owned(), address: None, result }
+            });
+            let (mut stream, _) = listener.accept().unwrap();
+            let body = serde_json::to_vec(&Reply::Survey(entries.into())).unwrap();
+            stream.write_all(&Answer::Reply(&body).encode()).unwrap();
+            stream
+        })
+    });
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_ordercast"));
+    let output = command.args(["groups", "--cluster", "--socket"]).arg(socket_path).output().unwrap();
+    assert_eq!(String::from_utf8(output.stderr).unwrap(), "ordercast: the report omits paused: unreachable\n");
 }

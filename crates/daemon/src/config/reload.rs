@@ -44,8 +44,12 @@ impl ConfigSource {
 }
 
 impl Config {
-    /// Refuses a name that `next` newly gives to two machines. A start must accept it, because stored files can have one.
+    /// Refuses a name that `next` newly gives to two machines, and new names that the cluster could never adopt.
+    /// A start must accept both, because stored files can have them.
     pub(crate) fn check_replaced_names(&self, next: &Config) -> anyhow::Result<()> {
+        if let (None, Some(description)) = (self.describe_renamed_hosts(), next.describe_renamed_hosts()) {
+            bail!(description);
+        }
         for name in &next.replaced_names {
             if self.get_endpoints(name) != next.get_endpoints(name) {
                 bail!(describe_replaced_name(name));

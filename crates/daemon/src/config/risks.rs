@@ -8,6 +8,20 @@ use super::Config;
 const MIN_REMOVAL_TIMEOUT_FACTOR: u64 = 20;
 
 impl Config {
+    /// An address has one daemon. Returns a description if `hosts` and `previous_hosts` thus cannot both have a majority.
+    pub(super) fn describe_renamed_hosts(&self) -> Option<String> {
+        let (hosts, previous_hosts) = (&self.node.hosts, &self.node.previous_hosts);
+        let names: BTreeMap<_, _> = hosts.iter().filter_map(|host| Some((host.address?, &host.name))).collect();
+        let pairs = previous_hosts.iter().filter_map(|host| Some((&host.name, *names.get(&host.address?)?)));
+        let spare_count = [hosts, previous_hosts].map(|list| list.len().saturating_sub(1) / 2).iter().sum();
+        let (previous_name, name) = pairs.filter(|(previous_name, name)| previous_name != name).nth(spare_count)?;
+        Some(format!(
+            "hosts and previous_hosts cannot both have a majority, because too many addresses have two names, such as \
+             {name:?} and {previous_name:?}; keep each host's name, as in {{ name = {previous_name:?}, address = ... }}, \
+             or change fewer hosts at a time"
+        ))
+    }
+
     /// Returns one sentence for each risk.
     pub fn list_risks(&self) -> Vec<String> {
         let (file, host_count) = (&self.file, self.file.hosts.len());
@@ -24,6 +38,7 @@ impl Config {
         } else if host_count > 1 && self.node.settings.commit_copies == 1 {
             risks.push("commit_copies = 1: the crash of any ring member disconnects every client".to_owned());
         }
+        risks.extend(self.describe_renamed_hosts());
         if host_count == 2 {
             risks.push("hosts has 2 entries, so the failure of either stops the cluster".to_owned());
         }

@@ -298,3 +298,26 @@ fn half_of_the_ring_in_one_failure_domain_is_a_risk() {
         assert_eq!(Fixture::new().load_text(&text).unwrap().list_risks().len(), expected_count, "{text}");
     }
 }
+
+#[test]
+fn reload_refuses_new_names_that_leave_no_majority_of_both_lists() {
+    let fixture = Fixture::new();
+    let format_list = |renamed_count| {
+        let format_entry = |index| {
+            let prefix = if index > 3 - renamed_count { "new" } else { "old" };
+            format!("{{ name = '{prefix}{index}', address = '203.0.113.{index}' }}")
+        };
+        [1, 2, 3].map(format_entry).join(", ")
+    };
+    let [initial, partial, complete] = [0, 2, 3].map(|renamed_count| {
+        let (hosts, previous_hosts) = (format_list(renamed_count), format_list(0));
+        let name = if renamed_count == 0 { "old3" } else { "new3" };
+        let text = format!(
+            "name = '{name}'\nkey_file = 'cluster.key'\nhosts = [{hosts}]\nprevious_hosts = [{previous_hosts}]"
+        );
+        fixture.load_text(&text).unwrap()
+    });
+    initial.check_replaced_names(&partial).unwrap();
+    let message = initial.check_replaced_names(&complete).unwrap_err().to_string();
+    assert!(message.contains("keep each host's name") && complete.list_risks().contains(&message), "{message}");
+}

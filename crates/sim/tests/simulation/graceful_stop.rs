@@ -205,6 +205,20 @@ fn daemon_that_is_removed_during_its_stop_reports_the_removal() {
 }
 
 #[test]
+fn removed_daemon_without_requests_does_not_report_a_complete_stop() {
+    let mut members = Members::connect_clients(build_backlog_parameters());
+    let host = members.leaves[0];
+    members.stop_daemons(&[host]);
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![host]));
+    members.simulation.run_for(SECOND);
+    members.send_messages(members.ring[0], 10, 100);
+    members.simulation.run_for(3 * SECOND);
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&[host], SECOND);
+    assert_eq!(members.finish_run(&[host]).0, [End::Notice(NoticeReason::DaemonRemoved)]);
+}
+
+#[test]
 fn stop_before_the_first_quorum_orders_the_accepted_sends() {
     let mut simulation = Simulation::new(build_parameters(3));
     simulation.cluster.start_daemon(0);

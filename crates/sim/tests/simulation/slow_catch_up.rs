@@ -74,6 +74,30 @@ fn leaf_with_a_slow_uplink_resumes() {
     }
 }
 
+#[test]
+fn leaf_reports_a_suspension_that_waits_behind_its_backlog() {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(HOST_COUNT, 3));
+    let cluster = &mut simulation.cluster;
+    let [member, leaf] = [cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]];
+    let [sender, reader] = [member, leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+    cluster.join_group(reader, "g0");
+    simulation.run_for(2 * SECOND);
+    let limit = Impairment::RateLimit { kilobits_per_second: 10_000, queue_bytes: 64 << 10 };
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, limit);
+    simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    let mut suspended_step_count = 0;
+    for _ in 0..100 {
+        (0..60).for_each(|_| _ = simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 16_000));
+        simulation.run_for(50 * MILLISECOND);
+        let is_suspended = simulation.cluster.get_status(member).active_daemon_count < HOST_COUNT;
+        suspended_step_count = if is_suspended { suspended_step_count + 1 } else { 0 };
+        if suspended_step_count == 6 {
+            return assert_eq!(simulation.cluster.get_status(leaf).state, ordercast_core::status::State::Suspended);
+        }
+    }
+    panic!("the leaf was not suspended");
+}
+
 /// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
 /// Returns the sender and one reader.
 fn start_slow_delivery(
