@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 
-use crate::config::{Config, LOOKUP_TIMEOUT};
+use crate::config::{Config, LOOKUP_TIMEOUT, is_name_certain};
 use crate::ip_version::has_admitted_peer;
 
 /// The second load begins after this time, and its lookups have this timeout.
@@ -35,9 +35,13 @@ pub fn load_early_config(
         return result;
     }
     // Without a further thread, the complete load still ends.
-    _ = spawn_load(EARLY_LOOKUP_TIMEOUT, |result| result.as_ref().is_ok_and(has_admitted_peer));
+    _ = spawn_load(EARLY_LOOKUP_TIMEOUT, |result| result.as_ref().is_ok_and(can_start_early));
     drop(spawn_load);
     receiver.recv()?
+}
+
+fn can_start_early(config: &Config) -> bool {
+    is_name_certain(&config.file, &config.node.name) && has_admitted_peer(config)
 }
 
 #[cfg(test)]
@@ -86,13 +90,15 @@ mod tests {
 
     #[test]
     fn start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup() {
-        let (config, _daemons, _directory) = start_peers(2);
+        let (mut config, _daemons, _directory) = start_peers(2);
         let started_at = Instant::now();
         while !has_admitted_peer(&config) {
             assert!(started_at.elapsed() < LOOKUP_TIMEOUT, "the peers have founded no cluster");
             thread::sleep(Duration::from_millis(50));
         }
-        assert!(is_start_early(config, LOOKUP_TIMEOUT), "the start has waited for the slow lookup");
+        assert!(is_start_early(config.clone(), LOOKUP_TIMEOUT), "the start has waited for the slow lookup");
+        config.file.name = None;
+        assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
     }
 
     #[test]

@@ -65,10 +65,16 @@ impl HostSample {
         Self::select_entries(hosts, MAX_SAMPLE_COUNT)
     }
 
+    /// Unresolved hosts fill the capacity that the others leave.
     pub fn select_entries(hosts: &[Host], max_count: usize) -> Self {
-        let hosts: Vec<_> = hosts.iter().filter(|host| host.address.is_some()).collect();
+        let (hosts, unresolved_hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|host| host.address.is_some());
         let sample_count = hosts.len().min(max_count);
-        Self((0..sample_count).map(|index| compute_entry_digest(hosts[index * hosts.len() / sample_count])).collect())
+        let selected_hosts = (0..sample_count).map(|index| hosts[index * hosts.len() / sample_count]);
+        Self(selected_hosts.chain(unresolved_hosts).take(max_count).map(compute_entry_digest).collect())
+    }
+
+    fn iterate_resolved_entries(&self) -> impl Iterator<Item = EntryDigest> + Clone {
+        self.0.iter().copied().filter(|entry| entry.address != compute_short_digest(""))
     }
 }
 
@@ -79,10 +85,10 @@ impl Fingerprint {
         Self { entries, host_count: hosts.len(), hosts_digest: HostList::new(hosts).digest, results: BTreeMap::new() }
     }
 
-    /// Returns how many entries of `sample` this daemon lists, and how many it may list once it has resolved every name.
+    /// Returns how many resolved entries of `sample` this daemon lists, and how many it may list once it has resolved every name.
     fn count_common_entries(&self, sample: &HostSample) -> (usize, usize) {
         let (is_listed, address) = (|entry| self.entries.binary_search(&entry).is_ok(), compute_short_digest(""));
-        let entries = sample.0.iter().copied();
+        let entries = sample.iterate_resolved_entries();
         let possible_entries =
             entries.clone().filter(|&entry| is_listed(entry) || is_listed(EntryDigest { address, ..entry }));
         (entries.filter(|&entry| is_listed(entry)).count(), possible_entries.count())
@@ -90,12 +96,16 @@ impl Fingerprint {
 
     pub fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
         let (common_count, possible_count) = self.count_common_entries(sample);
+        let resolved_count = sample.iterate_resolved_entries().count();
+        let has_name = |entry: &&EntryDigest| self.entries.binary_search_by_key(&entry.name, |own| own.name).is_ok();
         // One common entry can be a reused address, unless neither list has another.
-        let is_sufficient = |count: usize| count > sample.0.len() / 2 && count >= self.host_count.min(2);
+        let is_sufficient = |count: usize| count > resolved_count / 2 && count >= self.host_count.min(2);
         match () {
+            // No lookup of the applicant can then give it a majority.
+            _ if sample.0.iter().filter(has_name).count() <= sample.0.len() / 2 => Membership::OtherCluster,
             _ if is_sufficient(common_count) => Membership::SameCluster,
             _ if is_sufficient(possible_count) => Membership::Unknown,
-            _ if has_same_names && possible_count == sample.0.len() => Membership::Unknown,
+            _ if has_same_names && possible_count == resolved_count => Membership::Unknown,
             _ => Membership::OtherCluster,
         }
     }
@@ -118,7 +128,7 @@ impl Fingerprint {
         }
         let is_decisive = has_all_hosts
             || sample.0.len() < MAX_SAMPLE_COUNT
-            || (has_same_names && self.count_common_entries(sample).1 == sample.0.len())
+            || (has_same_names && self.count_common_entries(sample).1 == sample.iterate_resolved_entries().count())
             // Such a build is refused in any case, and may not know the request.
             || !applicant.proposal.supported_versions.contains(context.config.settings.protocol_version);
         let stored_result = self.results.get(&key).filter(|&&(_, expires_at)| expires_at > context.now);
@@ -158,6 +168,16 @@ mod tests {
             let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
             let is_same_cluster = fingerprint.compare_entries(&sample, false) == Membership::SameCluster;
             assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {applicant_indexes:?}");
+        }
+    }
+
+    #[test]
+    fn unresolved_names_that_the_cluster_lacks_count_against_the_applicant() {
+        let fingerprint = Fingerprint::new(&build_hosts(0..5, 0), &[]);
+        for (indexes, expected) in [(2..7, Membership::SameCluster), (3..8, Membership::OtherCluster)] {
+            let mut hosts = build_hosts(indexes, 0);
+            hosts[2..].iter_mut().for_each(|host| host.address = None);
+            assert_eq!(fingerprint.compare_entries(&HostSample::new(&hosts), false), expected);
         }
     }
 

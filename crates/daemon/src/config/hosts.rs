@@ -341,6 +341,13 @@ fn find_identity_in_version(
     Ok(identity)
 }
 
+/// Whether the daemon has `name` by its file or by this machine's host name, so that no other lookup can change it.
+pub(crate) fn is_name_certain(file: &ConfigFile, name: &str) -> bool {
+    file.name.is_some()
+        || file.address.is_some()
+        || read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(name))
+}
+
 fn check_name(name: &str) -> anyhow::Result<()> {
     ensure!(
         (1..=MAX_DAEMON_NAME_BYTES).contains(&name.len())
