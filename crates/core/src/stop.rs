@@ -36,6 +36,9 @@ pub(crate) struct Stop {
     last_stop: Option<(usize, Time)>,
     /// `StopState::suspension_count` at the end of that wait.
     suspension_count: u64,
+    /// The last `StopState::running_count`, and the time of the first state plus [`Timeouts::MAX_SIGNAL_GAP`] for each
+    /// later stop.
+    signal_series: Option<(usize, Time)>,
     /// The last result of [`Participant::get_handover_progress`], and since when it has been that.
     handover: Option<(u64, Time)>,
     /// The last request for the removal, and when to repeat it.
@@ -69,6 +72,7 @@ impl Stop {
             progress: None,
             last_stop: None,
             suspension_count: 0,
+            signal_series: None,
             handover: None,
             removal_request: None,
             has_requested_removal: false,
@@ -156,10 +160,14 @@ impl Stop {
             (self.last_stop, self.suspension_count) = (None, state.suspension_count);
         }
         let (_, last_stop_at) = *self.last_stop.get_or_insert((state.running_count, context.now));
+        let max_gap = context.get_duration(Timeouts::MAX_SIGNAL_GAP);
+        let (last_count, series_end) = self.signal_series.get_or_insert((state.running_count, context.now));
+        let stop_count = std::mem::replace(last_count, state.running_count).saturating_sub(state.running_count);
+        *series_end = *series_end + stop_count as u32 * max_gap;
         let delay = match (state.ends_quorum, state.is_minority) {
             (false, _) => {
-                // Each unreachable daemon can have had the next signal.
-                let unreported_time = state.unreachable_count * context.get_duration(Timeouts::MAX_SIGNAL_GAP);
+                // Each unreachable daemon can have had one signal, which explains this gap or an earlier one.
+                let unreported_time = (state.unreachable_count * max_gap).saturating_sub(last_stop_at - *series_end);
                 context.get_duration(Timeouts::MIN_STOP_WAIT) + unreported_time.min(context.get_absence_limit())
             }
             // The quorum depends on suspended daemons, which return or are removed within this time.

@@ -686,6 +686,20 @@ fn first_daemon_of_a_cluster_stop_waits_for_daemons_that_are_cut_off_after_its_s
     }
 }
 
+/// Bug 1402. Three crashed daemons explain one gap of 500 ms between two reports, but no series of those.
+#[test]
+fn crashed_daemons_extend_the_wait_for_further_signals_only_once() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(13, 3)));
+    let leaves = members.leaves.clone();
+    members.simulation.cluster.inject_fault(Fault::Crash(leaves[3..6].to_vec()));
+    for &leaf in &leaves[..3] {
+        members.stop_daemons(&[leaf]);
+        members.simulation.run_for(500 * MILLISECOND);
+    }
+    assert!(members.simulation.cluster.get_node(leaves[0]).is_none(), "the first daemon has not exited");
+    members.assert_lossless_stop(&leaves[..1]);
+}
+
 /// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.
 #[test]
 fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
