@@ -15,6 +15,7 @@ use crate::backlog_file::{BacklogFile, SocketReader};
 use crate::error::Ending;
 use crate::fork::ProcessSocket;
 use crate::liveness::Liveness;
+use crate::refill::RefillPolicy;
 use crate::socket::{SocketChannel, is_writable, poll_socket};
 use crate::views::Views;
 use crate::{Error, RawDescriptors, Refusal, Result, Transport};
@@ -35,6 +36,7 @@ pub struct Channel {
     stream: ProcessSocket,
     /// The events that follow those of a shared-memory queue.
     backlog_file: BacklogFile,
+    queue_refill_policy: RefillPolicy,
     liveness: Liveness,
     next_hangup_check_at: Instant,
     /// An ending that the library detected. The events that arrived before it remain readable.
@@ -75,6 +77,7 @@ impl Channel {
             carrier,
             stream,
             backlog_file: BacklogFile::Absent,
+            queue_refill_policy: RefillPolicy::default(),
             liveness,
             next_hangup_check_at: Instant::now(),
             ending: None,
@@ -145,10 +148,15 @@ impl Channel {
         Err(ending.into())
     }
 
-    /// See [`SocketChannel::wait_for_refill`]. A queue in shared memory can hold the whole receive limit.
+    /// See [`SocketChannel::wait_for_refill`]. A queue needs refills once the daemon is short of memory.
     pub fn wait_for_refill(&mut self, has_event_loop: bool) -> bool {
         match &mut self.carrier {
-            Carrier::SharedMemory(_) => false,
+            Carrier::SharedMemory(memory) => {
+                memory.is_refill_due()
+                    && self
+                        .queue_refill_policy
+                        .wait_for_refill(has_event_loop, |timeout| memory.wait_for_refill(timeout))
+            }
             Carrier::Socket(socket) => socket.wait_for_refill(&self.stream, has_event_loop),
         }
     }
@@ -157,7 +165,10 @@ impl Channel {
     #[inline]
     pub fn take_event(&mut self, views: Option<&mut Views>, connection_id: u64) -> Result<EventRef<'_>> {
         let frame = match &mut self.carrier {
-            Carrier::SharedMemory(memory) => memory.take_frame().map_err(Ending::InvalidQueue),
+            Carrier::SharedMemory(memory) => {
+                self.queue_refill_policy.record_taken_event();
+                memory.take_frame().map_err(Ending::InvalidQueue)
+            }
             Carrier::Socket(socket) => Ok(socket.take_frame()),
         };
         if let Ok(Ok(SendDenial { send_index, group })) = frame.map(SendDenial::decode) {

@@ -30,6 +30,7 @@ mod liveness;
 mod options;
 mod poller;
 mod reconnecting;
+mod refill;
 #[cfg(feature = "tokio")]
 mod registration;
 mod socket;

@@ -21,6 +21,7 @@ use crate::backlog_file::{BacklogFile, SocketReader};
 use crate::error::Ending;
 use crate::liveness::Liveness;
 use crate::poller::convert_duration;
+use crate::refill::RefillPolicy;
 use crate::{Error, NoticeReason, Refusal, Result};
 
 const READ_BYTES: usize = 64 << 10;
@@ -32,9 +33,6 @@ const CREDIT_READ_INTERVAL: Duration = Duration::from_millis(1);
 /// replaces the taken ones this often. With more frequent reads, the buffer of a fast application would not shrink.
 const PROGRESS_READ_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
-/// How long a receive that has emptied the socket waits for frames that the daemon has announced.
-const REFILL_TIMEOUT: Duration = Duration::from_millis(20);
-const MAX_WAIT_BUDGET: Duration = Duration::from_millis(100);
 
 /// Returns whether `stream` has one of `flags`, a hang-up or an error within `timeout`. A signal ends the wait early.
 pub fn poll_socket(stream: &UnixStream, flags: PollFlags, timeout: Duration) -> bool {
@@ -80,10 +78,7 @@ pub struct SocketChannel {
     has_backlog: bool,
     /// Whether the daemon has more bytes, and no wait for those has begun since the last read.
     is_refill_due: bool,
-    /// When a receive in an event loop first returned instead of that wait, until the next event is taken.
-    refill_skipped_at: Option<Instant>,
-    /// For how long such receives wait nevertheless. A loop that returns late would get one socket buffer per iteration.
-    wait_budget: Duration,
+    refill_policy: RefillPolicy,
     /// Signals the events that a call other than a receive has taken out of the socket.
     pub wakeup: Wakeup,
     pub credit: Credit,
@@ -110,8 +105,7 @@ impl SocketChannel {
             read_at: Instant::now(),
             has_backlog: false,
             is_refill_due: false,
-            refill_skipped_at: None,
-            wait_budget: Duration::ZERO,
+            refill_policy: RefillPolicy::default(),
             wakeup: Wakeup::new()?,
             credit: Credit::default(),
             ending: None,
@@ -138,27 +132,16 @@ impl SocketChannel {
 
     /// Returns whether the daemon has announced more bytes, and has then written some within [`REFILL_TIMEOUT`].
     pub fn wait_for_refill(&mut self, stream: &UnixStream, has_event_loop: bool) -> bool {
-        if !self.is_refill_due {
-            return false;
-        }
-        let start = Instant::now();
-        if has_event_loop && self.wait_budget.is_zero() {
-            self.refill_skipped_at.get_or_insert(start);
-            return false;
-        }
-        self.is_refill_due = false;
-        let is_refilled = poll_socket(stream, PollFlags::IN, REFILL_TIMEOUT);
-        self.wait_budget = self.wait_budget.saturating_sub(start.elapsed());
-        is_refilled
+        self.is_refill_due
+            && self.refill_policy.wait_for_refill(has_event_loop, |timeout| {
+                self.is_refill_due = false;
+                poll_socket(stream, PollFlags::IN, timeout)
+            })
     }
 
     /// Returns the next event frame. [`SocketChannel::poll_frame`] must have returned true.
     pub fn take_frame(&mut self) -> &[u8] {
-        if let Some(delay) = self.refill_skipped_at.take().map(|time| time.elapsed())
-            && delay >= REFILL_TIMEOUT
-        {
-            self.wait_budget = (delay / 4).min(MAX_WAIT_BUDGET);
-        }
+        self.refill_policy.record_taken_event();
         let frame_bytes = peek_frame_size(self.events.get_bytes()).expect("a frame is available");
         self.taken_bytes += frame_bytes;
         self.events.consume(frame_bytes)
@@ -315,6 +298,7 @@ mod tests {
     use ordercast_wire::frame::write_frame;
 
     use super::*;
+    use crate::refill::{MAX_WAIT_BUDGET, REFILL_TIMEOUT};
 
     /// Also returns the client's and the daemon's end of a socket.
     fn create_channel() -> (SocketChannel, UnixStream, UnixStream) {
@@ -380,14 +364,14 @@ mod tests {
             channel.wait_for_refill(&stream, true)
         };
         assert!(!run_receive(&mut channel));
-        *channel.refill_skipped_at.as_mut().unwrap() -= Duration::from_secs(1);
+        *channel.refill_policy.refill_skipped_at.as_mut().unwrap() -= Duration::from_secs(1);
         assert!(run_receive(&mut channel));
         assert!(channel.poll_frame(&stream));
         for _ in 0..MAX_WAIT_BUDGET.as_millis() / REFILL_TIMEOUT.as_millis() {
             channel.is_refill_due = true;
             assert!(!channel.wait_for_refill(&stream, true));
         }
-        assert_eq!(channel.wait_budget, Duration::ZERO);
+        assert_eq!(channel.refill_policy.wait_budget, Duration::ZERO);
     }
 
     #[test]

@@ -3,6 +3,8 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use ordercast_wire::DecodeError;
 use ordercast_wire::event::NoticeReason;
@@ -12,6 +14,8 @@ use crate::fragments::EventReceiver;
 use crate::queue::{QueueError, QueueReader, QueueWriter};
 use crate::status::StatusReader;
 use crate::{DESCRIPTOR_COUNT, Wakeup, word};
+
+const MIN_REFILL_CHECK_INTERVAL: Duration = Duration::from_micros(50);
 
 /// The queues, wake-up descriptors and status page of one connection.
 #[derive(Debug)]
@@ -23,6 +27,8 @@ pub struct ClientChannel {
     request_wakeup: Wakeup,
     /// The total cost of the queued requests.
     sent_bytes: u64,
+    /// The event queue's read count at the last wait for a refill.
+    waited_read_bytes: Option<u64>,
 }
 
 impl ClientChannel {
@@ -36,6 +42,7 @@ impl ClientChannel {
             event_wakeup: event_wakeup.into(),
             request_wakeup: request_wakeup.into(),
             sent_bytes: 0,
+            waited_read_bytes: None,
         })
     }
 
@@ -76,6 +83,28 @@ impl ClientChannel {
     #[inline]
     pub fn poll_frame(&mut self) -> bool {
         self.events.poll_frame()
+    }
+
+    /// Whether the daemon has more frames, and no wait for those has begun since the last read.
+    #[inline]
+    pub fn is_refill_due(&self) -> bool {
+        let queue = &self.events.queue;
+        queue.get_word(word::HAS_BACKLOG).load(SeqCst) != 0 && self.waited_read_bytes != Some(queue.get_read_bytes())
+    }
+
+    /// Returns whether the queue has a frame or fragment within `timeout`.
+    ///
+    /// It sleeps between checks, because a wait for the wake-up needs an epoll descriptor, and would consume its edges.
+    #[cold]
+    pub fn wait_for_refill(&mut self, timeout: Duration) -> bool {
+        self.waited_read_bytes = Some(self.events.queue.get_read_bytes());
+        let start = Instant::now();
+        while !self.events.queue.poll_frame() {
+            let elapsed_time = start.elapsed();
+            let Some(remaining_time) = timeout.checked_sub(elapsed_time) else { return false };
+            thread::sleep(MIN_REFILL_CHECK_INTERVAL.max(elapsed_time / 2).min(remaining_time));
+        }
+        true
     }
 
     /// Reads `backlog_file` until an event frame is available, and returns whether one is. The queue must have ended.

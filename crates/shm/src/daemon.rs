@@ -66,6 +66,11 @@ impl EventSender {
         self.queue.get_word(word::DENIED_SEND_COUNT).store(denied_send_count, SeqCst);
     }
 
+    /// Lets a client that has emptied its queue know whether more frames follow at once.
+    pub fn report_backlog(&mut self, has_backlog: bool) {
+        self.queue.get_word(word::HAS_BACKLOG).store(has_backlog.into(), SeqCst);
+    }
+
     /// Publishes the pushed frames and then the notice. Both outlive the daemon, in the client's mapping.
     pub fn send_notice(&mut self, reason: NoticeReason) {
         // Only a client that corrupted its header can make this fail.

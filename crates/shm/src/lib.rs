@@ -33,6 +33,8 @@ mod word {
     pub const ACCEPTS_FRAGMENTS: usize = FIRST_FREE_WORD + 1;
     /// Event queue, written by the daemon before it confirms them: number of denied sends.
     pub const DENIED_SEND_COUNT: usize = FIRST_FREE_WORD + 2;
+    /// Event queue, written by the daemon: not zero while it has frames for which the queue has lacked space.
+    pub const HAS_BACKLOG: usize = FIRST_FREE_WORD + 3;
     /// Request queue, written by the daemon: total cost of the ordered requests.
     pub const CONFIRMED_BYTES: usize = FIRST_FREE_WORD;
     /// Request queue: if not zero, the daemon clears it and signals once `CONFIRMED_BYTES` reaches it.

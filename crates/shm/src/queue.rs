@@ -332,6 +332,11 @@ impl QueueReader {
         self.written_bytes.wrapping_sub(self.read_bytes).min(self.mapping.get_capacity() as u64) as usize
     }
 
+    /// Returns the total size of the frames that were returned so far.
+    pub(crate) fn get_read_bytes(&self) -> u64 {
+        self.read_bytes
+    }
+
     /// Returns the size that the next frame states. [`QueueReader::poll_frame`] must have returned true.
     pub fn peek_frame_size(&mut self) -> Result<usize, QueueError> {
         let offset = self.locate_header()?;

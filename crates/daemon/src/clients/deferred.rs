@@ -43,6 +43,17 @@ impl Connection {
         let has_emptied_queue = self.sharing_limit_bytes > SHARING_UNREAD_BYTES;
         if has_emptied_queue { limits.get_max_extended_bytes() } else { limits.get_max_queue_bytes() }
     }
+
+    /// A reader that polls would otherwise get only one queue's worth for each poll, however little the budget leaves it.
+    /// One that empties its queue within the first retries needs no report.
+    fn report_queue_backlog(&mut self) {
+        let has_backlog = self.deferred.get_byte_count() > 0;
+        if let Output::Queue(events) = &mut self.output
+            && (!has_backlog || (self.deferred.is_blocked() && self.retry_interval == MAX_RETRY_INTERVAL))
+        {
+            events.report_backlog(has_backlog);
+        }
+    }
 }
 
 impl Clients {
@@ -182,6 +193,7 @@ impl Clients {
             self.handle_queue_error(key, error);
         }
         self.flush_connection(key);
+        self.connections[key].report_queue_backlog();
         self.check_receive_budget();
         copied_bytes
     }

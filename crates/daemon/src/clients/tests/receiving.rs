@@ -64,6 +64,25 @@ fn polling_socket_reader_waits_for_a_refill_whenever_the_daemon_has_more() {
     }
 }
 
+#[test]
+fn polling_queue_reader_waits_for_a_refill_if_other_queues_have_the_budget() {
+    for payload_bytes in [1000, MIB / 4] {
+        let mut fixture = create_fixture(8 * MIB, 512 * MIB);
+        fixture.clients.receive_charge.kernel_bytes += fixture.clients.options.limits.get_max_extended_bytes();
+        let mut readers = [fixture.connect_polling_reader(Transport::SharedMemory)];
+        fixture.deliver_messages(&mut readers, payload_bytes, MIB / 2);
+        (0..10).for_each(|_| fixture.run_iterations(Duration::from_millis(2)));
+        let [reader] = &mut readers;
+        while reader.received_count < reader.delivered_count {
+            let start = Instant::now();
+            reader.receive_messages(u64::MAX).unwrap();
+            let has_waited = start.elapsed() >= Duration::from_millis(20);
+            assert!(has_waited || reader.received_count == reader.delivered_count, "the poll has ended without a wait");
+            fixture.run_iterations(Duration::from_millis(2));
+        }
+    }
+}
+
 /// The kernel takes a short write entirely or not at all.
 #[test]
 fn polling_socket_reader_waits_for_a_refill_if_its_socket_has_filled_at_the_end_of_a_frame() {
