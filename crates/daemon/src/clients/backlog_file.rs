@@ -26,7 +26,8 @@ pub fn create_file(write_contents: impl FnOnce(&mut BufWriter<File>) -> io::Resu
 
 /// Writes one of the first `bytes` with each copy of the descriptor, and returns how many it has written.
 pub fn send_descriptor(stream: &UnixStream, file: &File, bytes: &[u8]) -> usize {
-    let control = [ControlMessage::ScmRights(&[file.as_raw_fd()])];
+    let descriptors = [file.as_raw_fd()];
+    let control = [ControlMessage::ScmRights(&descriptors)];
     let send_byte = |byte: &&[u8]| {
         sendmsg::<()>(stream.as_raw_fd(), &[IoSlice::new(byte)], &control, MsgFlags::MSG_NOSIGNAL, None).is_ok()
     };
