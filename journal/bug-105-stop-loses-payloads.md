@@ -16,3 +16,5 @@ Each script held in 3 of 3 runs on bf408e7 and again on b316056, two of them aft
 - `graceful_stop_loses_payloads` also kills the sender's daemon, whose copies would hide the bug.
 - `stopping_followers_lose_payloads` has 44 daemons. With its original 42, the 20 stops and the pause leave no majority, so the stopping daemons now wait for the paused one.
   The script resumes that only after their exit, which came after its removal. Its set-up thus failed in 4 of 4 runs.
+  Its replacement resumes the leaf after their exit, or after 8 s. With 42 and with 44 daemons, it held in 3 of 3 runs on bd1c5568, and was broken in one run on 1f108d6.
+  In one earlier run with 44 daemons, on saturated cores and with a debug build, the followers had not exited within that pause.

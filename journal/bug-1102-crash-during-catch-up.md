@@ -15,4 +15,4 @@ It echoes the lease rounds and [answers the confirmation rounds](bug-113-omitted
 
 **Tests.** `slow_catch_up::daemon_that_catches_up_keeps_the_quorum_after_the_crash_of_another` fails without the fix. `daemon_whose_catch_up_stalls_keeps_no_quorum` requires the notice.
 
-**Script runs.** It held once each with its defaults, with SIGTERM, with a slow downlink, and with that on 20 hosts. With SIGTERM, the stopping daemon had not left the ring after 32 s.
+**Script runs.** It held once each with its defaults, with SIGTERM, with a slow downlink, and with that on 20 hosts. With SIGTERM, the stopping daemon had not left the ring after 32 s, which was bug [1340](bug-1340-minority-stop-waits-for-catch-up.md).

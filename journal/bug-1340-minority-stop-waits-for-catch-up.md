@@ -15,3 +15,5 @@ The stop thus counted as one that ends the quorum, and [waited for every daemon'
 
 **Test.** `graceful_stop::stop_of_a_minority_does_not_wait_for_a_long_catch_up` fails without the fix.
 Its first version allowed that pause only 1 s after the exit, which is below one lease, and had passed by the timing of the exit.
+
+**Script runs.** In one run, the daemon left the ring about 3 s after its signal.
