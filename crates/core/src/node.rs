@@ -566,6 +566,11 @@ impl Node {
         })
     }
 
+    /// Returns `None` unless this daemon waits for a handover of payloads. The value changes while that advances.
+    pub fn get_handover_progress(&self) -> Option<u64> {
+        self.lifecycle.get_participant()?.get_handover_progress()
+    }
+
     /// Whether the present incarnation has sent the message with the payload `id`.
     pub fn is_origin(&self, id: PayloadId) -> bool {
         self.lifecycle.get_participant().is_some_and(|participant| participant.identity.incarnation == id.incarnation)

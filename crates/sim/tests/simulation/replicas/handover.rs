@@ -1,5 +1,6 @@
 //! Stops, retirements and replacements of holders. The sender's daemon crashes first, so that only replicas have copies.
 
+use ordercast_core::Node;
 use ordercast_core::status::Role;
 use ordercast_sim::{Cluster, Fault, FaultId, Filter, HostIndex, LinkCapacity, LinkRule, Simulation};
 use ordercast_wire::request::Service;
@@ -43,6 +44,16 @@ impl Backlog {
     fn wait_until_exited(&mut self, hosts: &[HostIndex]) -> std::time::Duration {
         let has_exited = |cluster: &Cluster| hosts.iter().all(|&host| cluster.get_node(host).is_none());
         self.cluster.simulation.wait_until("the hosts have exited", 30 * SECOND, has_exited)
+    }
+
+    /// Asserts that each of `hosts` waits for the handover. A majority also waits for the recipient's acknowledgement of the
+    /// stop, so the delivery alone does not show that.
+    #[track_caller]
+    fn list_handover_progress(&self, hosts: &[HostIndex]) -> Vec<u64> {
+        Vec::from_iter(hosts.iter().map(|&host| {
+            let progress = self.cluster.simulation.cluster.get_node(host).and_then(Node::get_handover_progress);
+            progress.unwrap_or_else(|| panic!("d{host} does not wait for the handover"))
+        }))
     }
 
     /// Starts `hosts` once `stop` has ended all of them, and asserts the delivery.
@@ -133,7 +144,9 @@ fn restart_together(mut backlog: Backlog, hosts: Vec<HostIndex>) {
     let capacity = LinkCapacity { bytes_per_microsecond: 5, transmit_queue_bytes: 256 << 10 };
     backlog.cluster.inject_fault(Fault::SlowLink(backlog.payload_hosts.clone(), capacity));
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.clone()));
-    backlog.cluster.run_for(3 * SECOND);
+    backlog.cluster.run_for(SECOND);
+    backlog.list_handover_progress(&hosts);
+    backlog.cluster.run_for(2 * SECOND);
     backlog.cluster.heal_fault(backlog.pause);
     backlog.restart_after_exit(&hosts, stop);
 }
@@ -210,7 +223,10 @@ fn restart_during_catch_up(mut backlog: Backlog, hosts: &[HostIndex], pause_dura
     let stop = backlog.cluster.inject_fault(Fault::Stop(hosts.to_vec()));
     backlog.cluster.run_for(pause_duration);
     backlog.cluster.heal_fault(backlog.pause);
-    let wait = backlog.wait_until_exited(hosts);
+    let initial_progress = backlog.list_handover_progress(hosts);
+    backlog.cluster.run_for(3 * SECOND);
+    assert_ne!(backlog.list_handover_progress(hosts), initial_progress, "the catch-up does not count as progress");
+    let wait = 3 * SECOND + backlog.wait_until_exited(hosts);
     backlog.restart_after_exit(hosts, stop);
     assert!(wait > 13 * SECOND, "the catch-up is too short for this test: wait = {wait:?}");
 }
