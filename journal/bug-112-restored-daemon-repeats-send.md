@@ -14,6 +14,7 @@ A later generation has no record of the first one, so a restore into it still re
 
 **What remains.** An id is still reused if every clock omits the gap. The process then has the state and the input that the lost past had, and gives the same answer. Only a round trip to the cluster for each connection would differ, and a daemon without a quorum could then accept none.
 A random step between ids would only make a reuse less likely. It was not built, because it widens every daemon's range of ids, and two ranges must not overlap.
+By calculation, steps of up to 2^16 would leave one reuse in 30,000. With 400 daemons of 10^8 connections each, they would raise the chance of an overlap from 10^-6 to about 3%, without any restore.
 
 **Cost.** One id in each admission and in each remembered removal, and one more read of the wall clock in each iteration with requests.
 

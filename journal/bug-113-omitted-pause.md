@@ -37,7 +37,7 @@ The cost arises only in that state: two datagrams for each waiting leaf and roun
 
 ## What remains
 
-The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery.
+The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery. The proof above excludes only a fix without that round, and one with it was not attempted.
 
 The `stateright` model has no generations, so it does not cover rounds.
 
