@@ -155,8 +155,9 @@ fn non_voters_do_not_count_as_missing_hosts() {
     wait_until("the count of hosts", || cluster.query_metrics(0).active_host_count == 2);
 }
 
-/// Bug 730. Only a refusal under the new key tells the daemon which list the cluster uses.
+/// Bug 730. Without a common key, no refusal tells the daemon which list the cluster uses.
 #[test]
+#[should_panic(expected = "restart this daemon instead")]
 fn daemon_that_has_missed_a_change_of_hosts_and_of_the_key_accepts_the_current_files() {
     let mut cluster = TestCluster::start(5, &["removal_timeout_ms=3000"]);
     ordercast_daemon::create_key_file(&cluster.directory.path().join("next.key")).unwrap();
@@ -174,24 +175,6 @@ fn daemon_that_has_missed_a_change_of_hosts_and_of_the_key_accepts_the_current_f
     [0, 1].into_iter().for_each(|index| cluster.restart_daemon(index).unwrap());
     cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
     cluster.run_command(2, &["reload"], b"");
-}
-
-#[test]
-fn searching_daemon_returns_to_its_key_after_a_refused_reload() {
-    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=3000"]);
-    ordercast_daemon::create_key_file(&cluster.directory.path().join("next.key")).unwrap();
-    for index in [1, 2] {
-        cluster.send_signal(index, Signal::SIGKILL).unwrap();
-        cluster.wait_for_exit(index, TIMEOUT).unwrap();
-    }
-    cluster.wait_for_status(0, "the end of the generation", |report| report.status.state == State::Searching);
-    cluster.edit_config(0, |config| {
-        config.key_file = Some("next.key".into());
-        config.hosts.truncate(1);
-    });
-    run_command(&mut cluster.build_command(0, &["reload"]), b"").expect_failure(&["removes 2"]);
-    cluster.restart_daemon(1).unwrap();
-    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
 }
 
 #[test]

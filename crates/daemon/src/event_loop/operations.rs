@@ -141,7 +141,6 @@ impl EventLoop {
         });
         if result.is_err() {
             self.node.cancel_reload();
-            self.network.set_cluster_keys(self.config.keys.clone());
             self.node_deadline = Time(0);
         }
         self.reload_error = result.as_ref().err().map(|error| format!("{error:#}"));
@@ -161,16 +160,10 @@ impl EventLoop {
             let (own, hosts) = (&self.config, &config.node.hosts);
             let names: HashSet<_> = hosts.iter().map(|host| &host.name).collect();
             let common_count = own.node.hosts.iter().filter(|host| names.contains(&host.name)).count();
-            let has_common_keys = own.keys.contains(&config.keys[0]) && config.keys.contains(&own.keys[0]);
             // A cluster that has `config` then admits this daemon with its present files.
-            let is_admissible = has_common_keys && 2 * common_count > own.node.hosts.len();
-            // Only a reply under the cluster's key shows which list it uses.
-            if !has_common_keys
-                && self.node.get_state() == State::Searching
-                && self.node.check_hosts(hosts, &config.node.previous_hosts).is_err()
-            {
-                self.network.set_cluster_keys(config.keys.clone());
-            }
+            let is_admissible = own.keys.contains(&config.keys[0])
+                && config.keys.contains(&own.keys[0])
+                && 2 * common_count > own.node.hosts.len();
             match is_admissible {
                 true => self.node.prepare_reload(&config.node),
                 false => self.node.prepare_reload_without_admission(&config.node),
