@@ -8,4 +8,4 @@
 
 **Fix.** The commit is reverted. No probe can tell the two apart, and 1082 disconnects no client of a running daemon.
 
-**Test.** The process test `network_changes::restarted_majority_waits_for_a_host_behind_a_reject_rule`, which needs nftables.
+**Test.** The process test `network_changes::restarted_majority_waits_for_a_host_behind_a_reject_rule`, which needs nftables. It fails on 91c0d2c.

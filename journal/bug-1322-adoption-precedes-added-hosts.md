@@ -21,3 +21,5 @@ The mark ends at most 10 s after every active daemon has the list. It cannot let
 **Cost.** `wait` takes 10 s longer if it precedes the start of such a host. One byte in the proposal, in protocol version 7.
 
 **Tests.** `host_changes::crash_between_a_reload_and_the_start_of_the_added_hosts_disconnects_nobody` fails without the fix. `crash_before_a_late_start_of_the_added_host_disconnects_nobody` is the expected failure.
+
+**Script runs.** Each of its three cases held in 3 of 3. The fix caused [1412](bug-1412-deferral-counts-crashed-hosts.md) and [1413](bug-1413-starts-postpone-adoption.md).

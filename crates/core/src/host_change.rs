@@ -26,6 +26,8 @@ pub(crate) struct HostListRecord {
     pub hosts: HostList,
     /// Whether the cluster must not adopt the list yet. See [`needs_added_hosts`].
     pub is_deferred: Suffix<bool>,
+    /// Whether the origin has waited for [`MAX_ADOPTION_DELAY`]. That overrides the deferrals of later daemons.
+    pub is_overdue: Suffix<bool>,
 }
 
 /// Why [`Node::set_hosts`](crate::Node::set_hosts) refuses a list: it and a list in use can have disjoint majorities.
@@ -65,22 +67,27 @@ impl Deferral {
         if matches!(&quorum.host_list_users[..], [users] if users.hosts_digest == hosts.digest) {
             self.agreed_at.get_or_insert(context.now);
         }
-        self.agreed_at.is_some_and(|time| context.now - time >= MAX_ADOPTION_DELAY)
-            || !needs_added_hosts(context.config, hosts, delivery)
+        self.has_expired(context.now) || !needs_added_hosts(context.config, hosts, delivery)
+    }
+
+    fn has_expired(&self, now: Time) -> bool {
+        self.agreed_at.is_some_and(|time| now - time >= MAX_ADOPTION_DELAY)
     }
 }
 
 /// Whether an added host is not active, and the quorum tolerates fewer failures under `hosts` than under the cluster's list.
 /// After a loss of the quorum, no majority could witness the admission of that host.
 fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> bool {
-    let iterate_daemons = || delivery.groups.iterate_daemons();
-    let iterate_active_hosts =
-        || iterate_daemons().filter(|&(name, is_suspended)| !is_suspended && hosts.contains(name));
-    let count_spare_hosts = |list: &HostList, count: usize| count.saturating_sub(list.len() / 2 + 1);
-    let admitted_count = iterate_daemons().filter(|(name, _)| delivery.hosts.contains(name)).count();
+    let iterate_active_hosts = |list| {
+        delivery
+            .groups
+            .iterate_daemons()
+            .filter(move |&(name, is_suspended)| !is_suspended && HostList::contains(list, name))
+    };
+    let count_spare_hosts = |list| iterate_active_hosts(list).count() as isize - (list.len() / 2 + 1) as isize;
     let added_count = config.hosts.iter().filter(|host| !delivery.hosts.contains(&host.name)).count();
-    iterate_active_hosts().filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
-        && count_spare_hosts(hosts, iterate_active_hosts().count()) < count_spare_hosts(&delivery.hosts, admitted_count)
+    iterate_active_hosts(hosts).filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
+        && count_spare_hosts(hosts) < count_spare_hosts(&delivery.hosts)
 }
 
 #[derive(Clone, Default)]
@@ -158,8 +165,11 @@ impl HostChange {
         let proposal = Proposal { incarnation, own_digest, cluster_digest };
         let previous = self.proposal.replace(proposal).filter(|previous| previous.incarnation == incarnation);
         let stated_digest = previous.map_or(identity.hosts_digest, |previous| previous.own_digest);
+        let mut is_overdue = Suffix(false);
         let is_record_due = if previous == Some(proposal) {
-            self.deferral.take_if(|deferral| deferral.poll_end(context, hosts, delivery, quorum)).is_some()
+            let ended = self.deferral.take_if(|deferral| deferral.poll_end(context, hosts, delivery, quorum));
+            is_overdue.0 = ended.is_some_and(|deferral| deferral.has_expired(context.now));
+            ended.is_some()
         } else {
             let is_deferred = own_digest != cluster_digest && needs_added_hosts(context.config, hosts, delivery);
             self.deferral = is_deferred.then(Deferral::default);
@@ -167,7 +177,7 @@ impl HostChange {
         };
         if is_record_due {
             let (mut body, is_deferred) = (Vec::new(), Suffix(self.deferral.is_some()));
-            append_encoded(&mut body, &HostListRecord { hosts: hosts.clone(), is_deferred });
+            append_encoded(&mut body, &HostListRecord { hosts: hosts.clone(), is_deferred, is_overdue });
             clients.origin.push_record(RecordType::HostList, &[&body]);
             context.wake_now();
         }

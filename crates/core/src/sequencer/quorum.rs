@@ -103,7 +103,8 @@ impl Sequencer {
     fn find_agreed_hosts(&self) -> Option<HostList> {
         let iterate_records = || self.iterate_voting_daemons().filter_map(|daemon| daemon.proposed_hosts.as_ref());
         let hosts = &iterate_records().next()?.hosts;
-        if iterate_records().any(|record| record.is_deferred.0) {
+        if iterate_records().any(|record| record.is_deferred.0) && !iterate_records().any(|record| record.is_overdue.0)
+        {
             return None;
         }
         let is_unanimous = self.iterate_voting_daemons().all(|daemon| daemon.identity.hosts_digest == hosts.digest);

@@ -525,3 +525,24 @@ fn crash_between_a_reload_and_the_start_of_the_added_hosts_disconnects_nobody() 
 fn crash_before_a_late_start_of_the_added_host_disconnects_nobody() {
     assert_crash_before_start_disconnects_nobody([3, 4], 12 * SECOND);
 }
+
+/// Bug 1412.
+#[test]
+fn list_without_the_crashed_hosts_is_adopted_at_once() {
+    let mut simulation = form_partial_cluster(build_parameters(8), 7);
+    simulation.cluster.inject_fault(Fault::Crash(list_hosts(4..7)));
+    simulation.run_for(2 * SECOND);
+    (0..4).for_each(|host| simulation.cluster.change_hosts(host, &[0, 1, 2, 3, 7], &list_hosts(0..7)).unwrap());
+    simulation.wait_until("the cluster adopts the list", SECOND, |cluster| cluster.get_status(0).is_host_list_current);
+}
+
+/// Bug 1413.
+#[test]
+fn restart_does_not_extend_the_wait_for_an_added_host() {
+    let mut simulation = form_partial_cluster(build_parameters(4), 3);
+    (0..3).for_each(|host| simulation.cluster.set_host_list(host, &list_hosts(0..4)));
+    simulation.run_for(7 * SECOND);
+    simulation.cluster.restart_daemons(&[2]);
+    simulation
+        .wait_until("the cluster adopts the list", 5 * SECOND, |cluster| cluster.get_status(0).is_host_list_current);
+}
