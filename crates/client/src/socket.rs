@@ -374,6 +374,20 @@ mod tests {
         assert_eq!(channel.refill_policy.wait_budget, Duration::ZERO);
     }
 
+    /// Bug 1423.
+    #[test]
+    #[should_panic(expected = "the iteration ends at the empty socket")]
+    fn first_late_iteration_of_an_event_loop_waits_for_a_refill() {
+        let (mut channel, stream, mut daemon_stream) = create_channel();
+        let mut frame = Vec::new();
+        ControlFrame::Backlog(true).write(&mut frame);
+        daemon_stream.write_all(&frame).unwrap();
+        channel.read_at -= Duration::from_secs(1);
+        assert!(!channel.poll_frame(&stream));
+        daemon_stream.write_all(&frame).unwrap();
+        assert!(channel.wait_for_refill(&stream, true), "the iteration ends at the empty socket");
+    }
+
     #[test]
     fn no_frame_follows_an_incomplete_one() {
         let (mut channel, stream, mut daemon_stream) = create_channel();

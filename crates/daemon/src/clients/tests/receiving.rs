@@ -323,6 +323,22 @@ fn catch_up_evicts_no_fast_socket_reader_whose_limit_is_below_the_socket_buffer(
     }
 }
 
+/// Bug 1422.
+#[test]
+#[should_panic(expected = "the stalled reader has twice its limit")]
+fn stalled_reader_is_evicted_at_its_limit_during_a_long_suspension() {
+    let mut fixture = create_fixture(MIB, 512 * MIB);
+    let daemon = fixture.clients.options.daemon_name.clone();
+    report_suspension(&mut fixture, &daemon);
+    (0..35).for_each(|_| fixture.run_iterations(SECOND));
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    for _ in 0..55 {
+        fixture.deliver_messages(&mut readers, 40_000, 40_000);
+        fixture.run_iterations(SECOND / 5);
+    }
+    assert!(!fixture.is_connected(&readers[0]), "the stalled reader has twice its limit");
+}
+
 #[test]
 fn reader_that_connects_after_a_catch_up_is_evicted_at_its_limit() {
     let mut fixture = create_fixture(MIB, 512 * MIB);
