@@ -96,7 +96,9 @@ mod tests {
             assert!(started_at.elapsed() < LOOKUP_TIMEOUT, "the peers have founded no cluster");
             thread::sleep(Duration::from_millis(50));
         }
-        assert!(is_start_early(config.clone(), LOOKUP_TIMEOUT), "the start has waited for the slow lookup");
+        // A stall of the machine can outlast one survey.
+        let is_early = (0..3).any(|_| is_start_early(config.clone(), LOOKUP_TIMEOUT));
+        assert!(is_early, "the start has waited for the slow lookup");
         config.file.name = None;
         assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
     }

@@ -244,9 +244,10 @@ fn restarted_majority_waits_for_a_host_behind_a_reject_rule() {
         daemon.wait_for_exit().expect_success();
     }
     let table = "table ip faults { chain input { type filter hook input priority 0; udp dport 4813 reject; }; }";
-    if !cluster.run_script(&format!("ip netns exec h1 nft '{table}' || echo failed")).is_empty() {
+    if !cluster.run_script("ip netns exec h1 nft list ruleset >/dev/null || echo failed").is_empty() {
         return eprintln!("skipped a test that needs nftables");
     }
+    assert_eq!(cluster.run_script(&format!("ip netns exec h1 nft '{table}' || echo failed")), "");
     (2..=3).for_each(|host| cluster.start_daemon(host));
     wait_until("the socket of h2", || cluster.run_command(2, &["status"]).stdout.contains("h2"));
     cluster.run_command(2, &["wait", "--timeout", "4s"]).expect_failure(&["searching"]);

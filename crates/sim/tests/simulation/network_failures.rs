@@ -54,11 +54,11 @@ fn delay_entries(host_counts: &[usize]) {
             3 * SECOND,
         );
         let retransmission_count = count_entry_retransmissions(&loaded.simulation) - formation_count;
-        assert!(retransmission_count < 20_000, "{retransmission_count} retransmissions for 600 messages");
         let outcome = loaded.finish_run();
         outcome.assert_only_affected(&[member]);
         outcome.assert_no_disconnect();
         outcome.assert_max_wait(&[member], SECOND);
+        assert!(retransmission_count < 20_000, "{retransmission_count} retransmissions for 600 messages");
     }
 }
 
