@@ -200,8 +200,11 @@ impl Planner {
                     .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
             }
         }
-        let is_retired =
-            |peer: &Peer| sequencer.find_slot(peer.incarnation).is_some_and(|slot| retired.contains(&slot));
+        let is_retired = |peer: &Peer| {
+            sequencer
+                .find_slot(peer.incarnation)
+                .is_some_and(|slot| retired.contains(&slot) || sequencer.stops.must_leave_ring(slot))
+        };
         let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
         let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
             find_daemon(peer)

@@ -700,6 +700,25 @@ fn crashed_daemons_extend_the_wait_for_further_signals_only_once() {
     members.assert_lossless_stop(&leaves[..1]);
 }
 
+/// Bugs 1420 and 1421. The other members' removal ends the quorum, so the late member's request is never ordered.
+#[test]
+fn member_with_a_late_request_leaves_the_ring_with_the_stopping_majority() {
+    let mut members = Members::connect_clients(build_parameters(5));
+    let (running_host, hosts) = (members.ring[4], members.ring[..4].to_vec());
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    members.simulation.run_for(SECOND);
+    // Its timers omit most of this pause.
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![hosts[3]]));
+    members.simulation.run_for(70 * MILLISECOND);
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&hosts, 5 * SECOND);
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    let is_open = members.simulation.cluster.is_open(members.clients[running_host]);
+    assert!(is_open, "the running daemon's client was disconnected");
+    members.finish_run(&[]);
+}
+
 /// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.
 #[test]
 fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
