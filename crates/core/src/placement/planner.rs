@@ -235,7 +235,9 @@ impl Planner {
             && (!self.had_slow_member || sequencer.replicas.followers.is_empty())
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
-        let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
+        // The removal of stopping leaves can end the quorum before any transfer has begun.
+        let needs_successor = members.is_empty() && sequencer.stops.is_handing_over_ring();
+        let can_promote = (sequencer.has_quorum || needs_successor) && !is_recovering && !sequencer.is_exporting();
         let candidates =
             if can_promote { self.select_learners(context, ring, sequencer, &members, faulty) } else { Vec::new() };
         let is_follower = |peer: &Peer| {

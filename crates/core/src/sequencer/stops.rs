@@ -88,11 +88,15 @@ impl Stops {
         self.state.is_some_and(|(state, _)| state.ends_quorum)
     }
 
+    /// Whether the removals that end the quorum have begun, and a running daemon can take over the ring.
+    pub fn is_handing_over_ring(&self) -> bool {
+        self.state.is_some_and(|(state, _)| state.stage == StopStage::Departing && state.has_waiting_ring)
+    }
+
     /// Whether the daemon in `slot` must leave the ring to the running daemons without asking for its removal. Another
     /// removal can end the quorum, after which its request is never ordered.
     pub fn must_leave_ring(&self, slot: Slot) -> bool {
-        self.is_stopping(slot)
-            && self.state.is_some_and(|(state, _)| state.stage == StopStage::Departing && state.has_waiting_ring)
+        self.is_stopping(slot) && self.is_handing_over_ring()
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {

@@ -738,3 +738,16 @@ fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
     let is_open = members.simulation.cluster.is_open(members.clients[leaves[0]]);
     assert!(is_open, "the paused daemon's client was disconnected");
 }
+
+/// Bug 1341. The removal of the leaves ends the quorum, without which the leader promotes nobody.
+#[test]
+fn majority_hands_the_ring_to_a_leaf_after_the_loss_of_the_quorum() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(9, 3)));
+    let (leaf, hosts) = (members.leaves[0], [&members.ring[..], &members.leaves[1..]].concat());
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    members.wait_for_exits(&hosts, 6 * SECOND);
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    assert!(members.simulation.cluster.is_open(members.clients[leaf]), "the leaf's client was disconnected");
+    members.finish_run(&[]);
+}
