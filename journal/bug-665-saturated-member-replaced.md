@@ -13,6 +13,9 @@ The allowance of 25 ms ignored the queue that all replicas had, and was below th
 
 **Left open.** Some seeds of `bursts::burst_replaces_no_member_with_any_seed` still replace a member. No client is disconnected. This is part of bug 419.
 
+**Failed attempt.** In each of the 6 of 80 seeds that do, the median replica's delay is just below the tolerated 5 ms, so it does not count as a queue, and the allowance does not apply.
+Counting half of the tolerated delay fixed all 80 seeds. But `full_links::promotion_avoids_the_failure_domain_of_a_slow_member` then exceeded its 7 s, so the change was not kept.
+
 **Cost.** During an overload, a member that lacks CPU time but keeps its rate is replaced up to 2 s later.
 
 **Test.** The test above, unchanged.
