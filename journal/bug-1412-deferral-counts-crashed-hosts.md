@@ -9,3 +9,5 @@
 **Fix.** Only active hosts count for both lists. Their surplus over a majority can be negative, so the suspension of a host of both lists changes nothing.
 
 **Test.** `host_changes::list_without_the_crashed_hosts_is_adopted_at_once`.
+
+**Script runs.** It held in 3 of 3.

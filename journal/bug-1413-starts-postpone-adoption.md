@@ -9,3 +9,5 @@
 **Fix.** The first daemon whose 10 s expire states that in its proposal, which overrides the others. That adds one byte in protocol version 7.
 
 **Test.** `host_changes::restart_does_not_extend_the_wait_for_an_added_host`.
+
+**Script runs.** It held in 3 of 3.

@@ -19,8 +19,13 @@ Leaving early cannot let two generations order: for the lease and the continuity
 
 **Rejected.** Leaving at the proof in every case would cut short the [exchange of committed items](bug-109-survivors-differ.md) with a survivor that returns within `removal_timeout`.
 
-**What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s. Closing the first would need a round trip to a majority for each hello.
+**What remains.** A client gets the notice if it connects before the proof, which takes about 0.2 s after the pause. So does one whose hello has waited for 9 s.
+For the second, an earlier exit [loses flushed messages](bug-1210-replaced-daemon-abandons-catch-up.md), and a longer hold would exceed the libraries' default timeout.
 [1211](bug-1211-replaced-daemon-misses-quorum.md) covers a daemon that is still away when the new generation loses its quorum.
+
+**Attempt at the first.** After a pause of 0.5 s, the daemon held hellos until it heard its ring, for at most 0.5 s. A contact in the first 50 ms did not count, because its datagram may have been queued.
+A client that had connected during the pause was then served, in the simulator and on real daemons. After an ordinary pause, a hello waited under 0.2 s.
+It was not kept: it affects every `connect` after every long pause, and neither an independent test nor the clients' suites had run on it.
 
 **Cost.** Only while two generations exist: up to 128 queries in 100 ms from each daemon without a working ring.
 
@@ -30,4 +35,4 @@ Leaving early cannot let two generations order: for the lease and the continuity
 - `daemon_of_a_replaced_generation_holds_hellos_while_it_waits_for_a_silent_host` also fails without the fix. `daemon_with_a_slow_cpu_leaves_a_replaced_generation_in_time` was not run without it.
 - `daemon_that_is_restored_into_a_later_generation_ends_its_connections` requires the notice within 1 s. a006c47 had allowed 11 s.
 - `replies_from_a_replaced_generation_end_no_later_one` has answers from an outdated minority.
-- `client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation` is the expected failure of the remainder.
+- `client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation` and `hello_outlasts_the_wait_of_a_replaced_daemon_for_a_silent_host` are the expected failures of the remainder.

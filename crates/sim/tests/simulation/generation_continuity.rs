@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::status::{Event, State};
-use ordercast_core::{Node, Time};
+use ordercast_core::{MAX_BIND_WAIT, Node, Time};
 use ordercast_sim::{Cluster, ConnectionIndex, Fault, FaultId, HostIndex, Parameters, Simulation, WorkloadParameters};
 use ordercast_wire::request::Service;
 
@@ -452,6 +452,22 @@ fn daemon_whose_generation_was_replaced_at_the_start_of_its_pause_serves_a_new_c
 #[should_panic(expected = "the new client was disconnected")]
 fn client_that_connects_at_the_end_of_the_pause_outlasts_the_replaced_generation() {
     assert_new_client_is_served(replace_generation(0, Fault::Pause, 5 * SECOND, false), Duration::ZERO);
+}
+
+/// Bug 417. The silent host could still supply items.
+#[test]
+#[should_panic(expected = "timed out waiting until the daemon can bind connections")]
+fn hello_outlasts_the_wait_of_a_replaced_daemon_for_a_silent_host() {
+    let mut parameters = build_parameters(5);
+    parameters.settings.removal_timeout = 20 * SECOND;
+    let mut simulation = Simulation::form_cluster(parameters);
+    let pause = simulation.cluster.inject_fault(Fault::Pause(vec![0]));
+    simulation.cluster.inject_fault(Fault::Crash(vec![1]));
+    simulation.cluster.restart_daemons(&[2, 3, 4]);
+    simulation.run_for(4 * SECOND);
+    simulation.cluster.heal_fault(pause);
+    simulation.run_for(700 * MILLISECOND);
+    simulation.wait_until("the daemon can bind connections", MAX_BIND_WAIT, |cluster| cluster.can_bind_connections(0));
 }
 
 /// The silent host could still have or need items.
