@@ -48,7 +48,7 @@ Their datagrams showed two more causes.
 | The leaf moved every 0.2 s, and each upstream queued 64 KiB, which take 0.5 s | A new upstream waits for the leaf's answer. See [1304](bug-1304-burst-keeps-leaf-at-faulty-upstream.md) |
 | Once the window fitted one burst, the link stopped counting as slow, and the next move restarted the message | During a suspension, each burst renews a known slow link |
 
-Nine runs with queues of 64 to 512 kB then held, in 22 to 28 s. The two tests `large_messages_pass_a_shaper_of_1_mbit_s_…` were an expected failure, and fail without either fix.
+Nine runs with queues of 64 to 512 kB then held, in 22 to 28 s. The two tests `large_messages_pass_a_shaper_of_1_mbit_s_…` were an expected failure, and fail without either fix. The script held in its one run at 1 Mbit/s, with small messages.
 
 **Rejected.** Letting duplicates renew the state held too, but an upstream that cannot hear the leaf sends duplicates indefinitely. Counting only requested duplicates had no effect.
 

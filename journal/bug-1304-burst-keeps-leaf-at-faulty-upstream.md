@@ -13,4 +13,6 @@ A suspended leaf was not moved for 25 × `suspicion_timeout` after a burst. In t
 
 Each test fails without its fix.
 
+**Script runs.** Both scripts held in 3 of 3 runs. The leaf left its upstream after 3.7 s in the first, and the longest waits seen in the second were about 4 s.
+
 **Cost.** A catch-up after a move starts one round trip, and up to 10 ms, later.

@@ -19,6 +19,6 @@ The first guess had been that the detector of slow replicas removed the leader. 
 | The slower growth | 1,265 | 13.5 s |
 | All three | 513 | 13.8 s |
 
-**Test.** That test now also limits the bytes that the leader's queue drops. The 560 seeds were not repeated.
+**Test.** That test now also limits the bytes that the leader's queue drops to 5 MB. Without the fix it drops 107 MB. The 560 seeds were not repeated.
 
 **Cost.** After an overflow, a transfer needs 23 round trips instead of 2 to double its window.
