@@ -254,7 +254,7 @@ impl Ring {
         if !header.is_repair
             && let Some(awaited_since) = self.log.take_awaited_since(seq).filter(|&since| since < now)
         {
-            self.repair.arrival_delay.record_sample(now - awaited_since);
+            self.repair.record_arrival(context, now - awaited_since);
         }
         self.handle_progress(now, header.hop.get(), header.commit_seq.get());
         self.log.expect_entries(now, seq);

@@ -10,6 +10,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::datagram::RingMessage;
 use crate::delay_estimator::{DelayEstimator, RequestMargin};
+use crate::timeouts::Timeouts;
 
 /// Entries after `aru` that are examined for gaps.
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
@@ -35,6 +36,18 @@ pub(crate) struct Repair {
     pub(super) peak_entry_bytes: usize,
     /// No request is repeated before this.
     retry_at: Time,
+    /// Until then, first transmissions are arriving through a long queue, which also holds the entries after them.
+    queueing_until: Time,
+}
+
+impl Repair {
+    /// Notes that a first transmission has arrived `delay` after its entry became known.
+    pub(super) fn record_arrival(&mut self, context: &Context, delay: Duration) {
+        self.arrival_delay.record_sample(delay);
+        if delay > context.get_duration(Timeouts::LONG_QUEUE_DELAY) {
+            self.queueing_until = context.now + context.get_max_retry_interval();
+        }
+    }
 }
 
 /// Spreads a learner's requests over the members, because one full link cannot repair what all of them drop. The leader
@@ -86,6 +99,9 @@ impl Ring {
         let mut learner_bytes = 0;
         let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
         for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
+            if seq > self.last_entry.0 && !context.check_deadline(self.repair.queueing_until) {
+                break;
+            }
             if self.is_learner {
                 if learner_bytes >= LEARNER_REQUEST_BYTES_PER_HOLDER * (members.len() - 1).max(1) {
                     break;

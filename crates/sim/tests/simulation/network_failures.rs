@@ -29,7 +29,6 @@ fn entries_that_arrive_900_ms_after_the_token_cause_bounded_repair() {
 
 /// Bug 1186.
 #[test]
-#[should_panic(expected = "retransmissions for 600 messages")]
 fn late_entries_on_a_flat_ring_of_400_cause_bounded_repair() {
     delay_entries(&[400]);
 }
