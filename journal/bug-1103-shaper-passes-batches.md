@@ -50,6 +50,10 @@ Their datagrams showed two more causes.
 
 Nine runs with queues of 64 to 512 kB then held, in 22 to 28 s. The two tests `large_messages_pass_a_shaper_of_1_mbit_s_…` were an expected failure, and fail without either fix. The script held in its one run at 1 Mbit/s, with small messages.
 
+That was incomplete for the queue of 64 kB. Its test failed after an unrelated change of timing, and so did 6 of 12 seeds. Such a queue drops whole batches, so no batch continued after a burst, and the link was never detected.
+Any new data now shows the spacing, if data was outstanding after a burst of 32 KiB. All 12 seeds then held, and the test runs three that had failed.
+With 16 KiB they held too, but `leaf_that_receives_the_same_bytes_from_each_upstream_is_removed` failed again.
+
 **Rejected.** Letting duplicates renew the state held too, but an upstream that cannot hear the leaf sends duplicates indefinitely. Counting only requested duplicates had no effect.
 
-**Cost.** If such a link becomes fast during a catch-up, it counts as slow until 5 s after the resumption.
+**Cost.** If such a link becomes fast during a catch-up, it counts as slow until 5 s after the resumption. So can a suspended leaf's link with loss and a long round trip, or with an outage just after a burst.

@@ -20,6 +20,8 @@ const LONG_TAIL_WEIGHT: u32 = MIN_RUN_WEIGHT / 2;
 const MAX_SPACED_SURPLUS: u32 = 8;
 /// A *burst* is a series of one batch's segments that are not spaced, and have at least this size.
 const MIN_BURST_BYTES: u64 = 16 << 10;
+/// Heavy random loss hardly ever leaves a burst of this size.
+const MIN_LONG_BURST_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct SlowLinkDetector {
@@ -32,7 +34,7 @@ pub(super) struct SlowLinkDetector {
     spaced_surplus: u32,
     /// When the last new segment arrived, and the size of the series that it ends.
     last_series: (Time, u64),
-    /// Whether the last new segment continues a burst, and is spaced from it as a whole.
+    /// Whether the last new segment is spaced from a whole burst, after which data was outstanding.
     pub is_burst_spaced: bool,
 }
 
@@ -75,7 +77,10 @@ impl SlowLinkDetector {
     fn update_burst(&mut self, now: Time, byte_count: u64, continues_batch: bool) {
         let (arrived_at, series_bytes) = self.last_series;
         let interval_bytes = MAX_BYTES_PER_MICROSECOND * (now - arrived_at).as_micros() as u64;
-        self.is_burst_spaced = continues_batch && (MIN_BURST_BYTES..interval_bytes).contains(&series_bytes);
+        // A short queue drops whole batches, so the data after a burst can be a retransmission or a later batch.
+        let follows_long_burst = self.waiting_since.is_some() && series_bytes >= MIN_LONG_BURST_BYTES;
+        self.is_burst_spaced =
+            (continues_batch || follows_long_burst) && (MIN_BURST_BYTES..interval_bytes).contains(&series_bytes);
         let continues_series = continues_batch && interval_bytes <= byte_count;
         self.last_series = (now, byte_count + if continues_series { series_bytes } else { 0 });
     }

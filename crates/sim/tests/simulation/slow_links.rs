@@ -495,7 +495,7 @@ fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_long_queue() {
 #[test]
 fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_short_queue() {
     let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 64_000 };
-    assert_burst_passes_limit(3, limit, true, 60 * SECOND);
+    [2, 3, 7].into_iter().for_each(|seed| assert_burst_passes_limit(seed, limit, true, 60 * SECOND));
 }
 
 /// Bug 1304. During a catch-up, the leaf's datagrams to its second upstream are lost.
