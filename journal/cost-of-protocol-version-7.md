@@ -68,3 +68,17 @@ In the last pair, the only one of that series without a refused send, the daemon
 | Safe p99 with followers | Overloaded, 709, 190 | 930, 1,204, 272 |
 
 Without followers, one run of each build refused 0.3% of its sends. The overloaded run refused 26%. Only the third pair is comparable: its daemons used 20.2 and 21.3 cores. Memory was not recorded.
+
+## With the fixes up to 640301f
+
+1f108d6 and 640301f ran alternately with `--set duration_s=15`. No run had a violation or a refused send.
+
+| Figure | 1f108d6 | 640301f |
+| --- | --- | --- |
+| Agreed p99 | 43.0, 19.8, 11.0 | 29.8, 20.5, 16.8 |
+| Safe p99 | 93.2, 37.1, 20.7 | 56.6, 38.4, 31.0 |
+| Its steal time, in cores | 4.6, 1.6, 0.0 | 1.9, 0.2, 0.0 |
+| Agreed p99 with followers | 62.2, 45.1, 31.2 | 87.0, 75.8, 60.9 |
+| Safe p99 with followers | 160.8, 102.4, 69.1 | 159.7, 143.4, 114.7 |
+
+In the third pair, which had no steal time, the agreed p99 rose by 52% without followers and by 95% with them. Memory was not recorded.
