@@ -16,6 +16,6 @@ Holding back only the founding was rejected without a trial: the IP version and 
 
 **Cost.** With slow DNS, a start looks up each name twice. A cold start still waits 15 s for a name that times out, but has no clients to lose.
 
-**Limit.** A daemon that only its local address identifies still waits, because of [1400](bug-1400-early-start-selects-a-retired-name.md).
+**Limit.** A daemon that only its local address identifies still waits, because of [1400](bug-1400-early-start-selects-a-retired-name.md). `restart_without_a_name_does_not_wait_for_a_slow_lookup` is an expected failure, and passes with `name` in the file.
 
 **Tests.** `start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup` fails without the second load, and `cold_start_waits_for_a_slow_lookup` fails if that load is used unconditionally. All three scripts hold in 3 of 3 runs.

@@ -1,5 +1,7 @@
 //! DNS records, addresses and path MTUs that change while the daemons run.
 
+use std::path::Path;
+
 use nix::sys::signal::Signal;
 use ordercast::{Connection, Error, Service};
 
@@ -23,6 +25,25 @@ fn daemons_start_and_reload_while_a_name_does_not_resolve() {
     cluster.start_daemon(3);
     cluster.wait_for_daemons(&[3, 1]);
     cluster.assert_delivery(3, 1);
+}
+
+/// Bug 1129. Only its local address identifies h1.
+#[test]
+#[should_panic(expected = "bug 1129")]
+fn restart_without_a_name_does_not_wait_for_a_slow_lookup() {
+    let cluster = RoutedCluster::start("").filter(|_| Path::new("/etc/resolv.conf").is_file());
+    let mut cluster = cluster.expect("skipped the test of bug 1129, which needs namespaces and /etc/resolv.conf");
+    cluster.run_script(
+        "ip route add blackhole 10.0.9.9
+        printf 'nameserver 10.0.9.9\\noptions timeout:30 attempts:1\\n' > /run/resolv.conf
+        echo 'hosts: files dns' > /run/nsswitch.conf
+        mount --bind /run/resolv.conf /etc/resolv.conf
+        mount --bind /run/nsswitch.conf /etc/nsswitch.conf",
+    );
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n");
+    cluster.start_daemon(1);
+    let outcome = cluster.run_command(1, &["wait", "--timeout", "10s"]);
+    assert!(outcome.status.success(), "bug 1129: the start has waited for the lookup of h3: {}", outcome.stderr);
 }
 
 #[test]
