@@ -171,6 +171,8 @@ pub(crate) enum ClusterItem {
     /// A quorum of hosts, by their indexes in the host list. Each has consumed an item that follows the first quorum and
     /// the admissions of all of them.
     WitnessedHosts(DaemonSet),
+    /// After an admission that has replaced the daemon's label with that of its previous incarnation.
+    InheritedFailureDomain(String),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -505,9 +505,10 @@ impl Node {
         let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
         let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
         let replica_names = members.iter().chain(followers).map(|(name, _)| name);
+        let inherited_label = delivery.and_then(|delivery| delivery.inherited_failure_domain.as_ref());
         Status {
             name: self.config.name.clone(),
-            failure_domain: self.config.failure_domain.clone(),
+            failure_domain: inherited_label.unwrap_or(&self.config.failure_domain).clone(),
             role: self.get_role(),
             state: self.get_state(),
             generation: participant.map(|participant| participant.generation),

@@ -146,7 +146,10 @@ impl Lifecycle {
             return participant.poll_timeout_raise(context, proposal);
         }
         let is_step_due = exchange.step_at.take_if(|step_at| context.check_deadline(*step_at)).is_some();
-        let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain;
+        let inherited_label = &mut participant.delivery.inherited_failure_domain;
+        let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain
+            || (inherited_label.is_some() && context.config.has_own_entry());
+        inherited_label.take_if(|_| is_domain_changed);
         if exchange.sent_proposal != proposal || exchange.needs_record || is_step_due || is_domain_changed {
             let failure_domain = is_domain_changed.then(|| context.config.failure_domain.clone());
             participant.identity.failure_domain.clone_from(&context.config.failure_domain);

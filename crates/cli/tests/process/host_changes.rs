@@ -234,15 +234,30 @@ fn retirement_does_not_replace_the_label_of_an_entry_with_the_default() {
     assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
 }
 
-/// Bug 1029.
-#[test]
-#[should_panic(expected = "the restarted host has no label")]
-fn status_has_the_failure_domain_of_a_host_that_restarts_during_its_retirement() {
+fn restart_labelled_host_during_its_retirement() -> TestCluster {
     let mut cluster = begin_retirement_of_labelled_host(None);
     cluster.stop_daemon(3);
     cluster.restart_daemon(3).unwrap();
     cluster.wait_for_status(3, "the admission", |report| report.status.state == State::Active);
+    cluster
+}
+
+#[test]
+fn status_has_the_failure_domain_of_a_host_that_restarts_during_its_retirement() {
+    let cluster = restart_labelled_host_during_its_retirement();
     assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a", "the restarted host has no label");
+    cluster.run_command(3, &["reload"], b"");
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a", "the reload has deleted the label");
+}
+
+#[test]
+fn restored_entry_without_a_label_replaces_the_inherited_one() {
+    let cluster = restart_labelled_host_during_its_retirement();
+    assert_eq!(cluster.query_status(3).unwrap().status.failure_domain, "rack-a");
+    let hosts = cluster.read_config(0).hosts;
+    cluster.edit_config(3, |config| (config.hosts, config.address) = (hosts, None));
+    cluster.run_command(3, &["reload"], b"");
+    cluster.wait_for_status(3, "the entry's label", |report| report.status.failure_domain.is_empty());
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub(crate) struct Delivery {
     /// See [`AdmissionState::presence_position`](crate::item::AdmissionState::presence_position).
     pub presence_position: Option<u64>,
     pub witnessed_hosts: WitnessedHosts,
+    /// See [`ClusterItem::InheritedFailureDomain`]. It applies until the daemon reports another label.
+    pub inherited_failure_domain: Option<String>,
     /// When an item has stated that the generation has ended.
     pub ended_at: Option<Time>,
     /// Present while `has_seen_quorum` waits for a new generation's ring to tolerate a failure.
@@ -349,6 +351,7 @@ impl Delivery {
     fn handle_cluster_item(&mut self, context: &mut Context, clients: &mut Clients, item: ClusterItem) {
         match item {
             ClusterItem::Admission(state) => self.presence_position = Some(state.presence_position),
+            ClusterItem::InheritedFailureDomain(label) => self.inherited_failure_domain = Some(label),
             ClusterItem::WitnessedHosts(indexes) => {
                 self.witnessed_hosts.add_hosts(&self.hosts, &context.config.name, &indexes)
             }

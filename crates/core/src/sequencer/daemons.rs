@@ -182,8 +182,12 @@ impl Sequencer {
         let has_current_list = identity.hosts_digest == self.hosts.digest;
         let removal = self.removals.iter().rfind(|removal| removal.name == identity.name);
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
-        if let Some(removal) = removal.filter(|_| !identity.has_own_entry && self.hosts.contains(&identity.name)) {
-            identity.failure_domain.clone_from(&removal.failure_domain);
+        let inherited_label = removal
+            .filter(|_| !identity.has_own_entry && self.hosts.contains(&identity.name))
+            .map(|removal| removal.failure_domain.clone())
+            .filter(|label| *label != identity.failure_domain);
+        if let Some(label) = &inherited_label {
+            identity.failure_domain.clone_from(label);
         }
         // Such a restart with another list is equivalent to a reload.
         let inherits_check = removal
@@ -220,6 +224,9 @@ impl Sequencer {
         self.begin_stream(slot);
         self.report_predecessor(slot);
         self.send_settings(slot);
+        if let Some(label) = inherited_label {
+            self.emit_cluster_item(ClusterItem::InheritedFailureDomain(label), Some(slot));
+        }
         if !has_current_list {
             self.emit_cluster_item(ClusterItem::Hosts(self.hosts.clone()), Some(slot));
         }
