@@ -49,6 +49,8 @@ pub(crate) struct Stop {
     requested_at: Option<Time>,
     /// Since when the stream states [`StopStage::Departing`], or the end of the generation.
     departing_since: Option<Time>,
+    /// Since when this daemon is drained and has no peer.
+    alone_since: Option<Time>,
     /// Whether the clients have had their notices before the removal.
     has_ended_clients: bool,
 }
@@ -78,6 +80,7 @@ impl Stop {
             has_requested_removal: false,
             requested_at: None,
             departing_since: None,
+            alone_since: None,
             has_ended_clients: false,
         }
     }
@@ -217,8 +220,16 @@ impl Lifecycle {
         // The exit of a member is a failure for its ring, which matters only if the generation continues.
         let replacement_progress_at =
             participant.replica.get_replacement_progress_time().filter(|_| state.is_none_or(|state| state.is_minority));
-        if has_lost_quorum || (is_drained && !has_peers) {
+        if has_lost_quorum {
             return true;
+        }
+        stop.alone_since = (is_drained && !has_peers).then(|| stop.alone_since.unwrap_or(context.now));
+        if let Some(alone_since) = stop.alone_since {
+            // Former members wait for the reply to their `RotationQuery`, and cannot tell this exit from a pause.
+            let has_former_members =
+                participant.replica.get_member().is_some_and(|member| !member.ring.config.retired.is_empty());
+            return !has_former_members
+                || context.check_deadline(alone_since + context.get_duration(Timeouts::LAST_ITEM_WAIT));
         }
         // A majority that restarts restores the quorum, so the running daemons need their ring meanwhile.
         let running_count = state.map_or(0, |state| state.running_count);

@@ -751,3 +751,19 @@ fn majority_hands_the_ring_to_a_leaf_after_the_loss_of_the_quorum() {
     assert!(members.simulation.cluster.is_open(members.clients[leaf]), "the leaf's client was disconnected");
     members.finish_run(&[]);
 }
+
+/// Bug 1431. The late signals cover the time from before the first removal until the former members' exit.
+#[test]
+fn late_signal_to_the_successor_does_not_delay_the_exit_of_former_members() {
+    for ring_size in [3, 5] {
+        for delay_ms in (2190..2270).step_by(10) {
+            let mut members = Members::connect_clients(build_ring_parameters(5, ring_size));
+            let hosts = [&members.ring[..], &members.leaves].concat();
+            members.stop_daemons(&hosts[..4]);
+            members.simulation.run_for(delay_ms * MILLISECOND);
+            members.stop_daemons(&hosts[4..]);
+            members.wait_for_exits(&hosts, SECOND);
+            members.assert_lossless_stop(&hosts);
+        }
+    }
+}
