@@ -14,7 +14,7 @@
 **Rejected.** A shorter wait would discard the backlogs of earlier libraries. A wait with open connections need not end, because other hosts keep sending.
 
 **Limit.** A backlog that begins between the request for the removal and the removal is still awaited afterwards. That takes milliseconds, or as long as the transfer to a member's successor.
-If no host of a majority starts before all have exited, a stalled reader still delays those starts beyond `removal_timeout`, and the running hosts' clients get `no_quorum`. Neither limit has a test.
+If no host of a majority starts before all have exited, a stalled reader still delays those starts beyond `removal_timeout`, and the running hosts' clients get `no_quorum`. The process test `stops::majority_with_a_stalled_reader_restores_the_quorum_if_it_starts_after_the_last_exit` shows that, as an expected failure. The first limit has no test.
 
 **Cost.** With such a client, a majority's stop without a restart can take `removal_timeout` longer. Protocol version 7 has one more item, and its stop record one more byte.
 

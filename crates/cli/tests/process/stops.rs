@@ -97,6 +97,26 @@ fn daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves() {
     assert!(cluster.wait_for_exit(1, TIMEOUT).unwrap().success());
 }
 
+/// Bug 1320. The removal of d2 and d3 ends the quorum, and d1 waits 10 s for its reader, which exceeds `removal_timeout`.
+#[test]
+#[should_panic(expected = "the running daemon's client was disconnected")]
+fn majority_with_a_stalled_reader_restores_the_quorum_if_it_starts_after_the_last_exit() {
+    let mut cluster = TestCluster::start(4, &["removal_timeout_ms=5000"]);
+    let _stalled_reader = connect_member(&cluster, 1, Transport::Socket);
+    let mut sender = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    for _ in 0..250 {
+        sender.send_blocking(Service::Safe, &["g"], &[0; 64 << 10], Some(TIMEOUT)).unwrap();
+    }
+    sender.flush(Some(TIMEOUT)).unwrap();
+    (1..4).for_each(|index| cluster.send_signal(index, Signal::SIGTERM).unwrap());
+    (1..4).for_each(|index| _ = cluster.wait_for_exit(index, TIMEOUT).unwrap());
+    (1..4).for_each(|index| cluster.restart_daemon(index).unwrap());
+    let result = sender.send(Service::Safe, &["g"], b"text").and_then(|_| sender.flush(Some(TIMEOUT)));
+    let is_disconnected = matches!(result, Err(Error::Disconnected(NoticeReason::NoQuorum)));
+    assert!(!is_disconnected, "the running daemon's client was disconnected");
+    result.unwrap();
+}
+
 #[test]
 fn stop_extends_the_timeout_of_systemd() {
     let mut cluster = TestCluster::start(3, &[]);

@@ -767,3 +767,18 @@ fn late_signal_to_the_successor_does_not_delay_the_exit_of_former_members() {
         }
     }
 }
+
+/// Bug 1540. The witness of the remaining ring of two is a process that has exited.
+#[test]
+#[should_panic(expected = "the running daemon's client was disconnected")]
+fn ring_of_two_tolerates_a_crash_during_the_restart_of_a_majority() {
+    let mut members = Members::connect_clients(build_parameters(5));
+    let (hosts, crashed_host, running_host) = (members.ring[..3].to_vec(), members.ring[3], members.ring[4]);
+    let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+    members.wait_for_exits(&hosts, 5 * SECOND);
+    members.simulation.cluster.inject_fault(Fault::Crash(vec![crashed_host]));
+    members.simulation.cluster.heal_fault(stop);
+    members.simulation.run_for(11 * SECOND);
+    let is_open = members.simulation.cluster.is_open(members.clients[running_host]);
+    assert!(is_open, "the running daemon's client was disconnected");
+}
