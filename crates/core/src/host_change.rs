@@ -77,6 +77,7 @@ impl Deferral {
 
 /// Whether an added host is not active, and the quorum tolerates fewer failures under `hosts` than under the cluster's list.
 /// After a loss of the quorum, no majority could witness the admission of that host.
+/// If it tolerates equally many, the cluster's list is still better as long as a suspended retiring host can resume.
 fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> bool {
     let iterate_active_hosts = |list| {
         delivery
@@ -86,8 +87,12 @@ fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> 
     };
     let count_spare_hosts = |list| iterate_active_hosts(list).count() as isize - (list.len() / 2 + 1) as isize;
     let added_count = config.hosts.iter().filter(|host| !delivery.hosts.contains(&host.name)).count();
+    let has_suspended_retiring_host = || {
+        (delivery.groups.iterate_daemons())
+            .any(|(name, is_suspended)| is_suspended && delivery.hosts.contains(name) && !hosts.contains(name))
+    };
     iterate_active_hosts(hosts).filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
-        && count_spare_hosts(hosts) < count_spare_hosts(&delivery.hosts)
+        && count_spare_hosts(hosts) < count_spare_hosts(&delivery.hosts) + isize::from(has_suspended_retiring_host())
 }
 
 #[derive(Clone, Default)]

@@ -546,3 +546,46 @@ fn restart_does_not_extend_the_wait_for_an_added_host() {
     simulation
         .wait_until("the cluster adopts the list", 5 * SECOND, |cluster| cluster.get_status(0).is_host_list_current);
 }
+
+/// Bug 1430. Host 3 replaces host 2, whose pause begins after the reloads or includes them.
+#[test]
+fn pause_of_a_retiring_host_does_not_end_the_wait_for_an_added_host() {
+    for is_paused_at_reload in [false, true] {
+        let mut simulation = form_partial_cluster(build_parameters(4), 3);
+        let client = simulation.cluster.connect_client(0, "client").unwrap();
+        let reload_hosts = |cluster: &mut Cluster| {
+            (0..4).for_each(|host| cluster.change_hosts(host, &[0, 1, 3], &[0, 1, 2]).unwrap());
+        };
+        if !is_paused_at_reload {
+            reload_hosts(&mut simulation.cluster);
+        }
+        simulation.run_for(SECOND);
+        let pause = simulation.cluster.inject_fault(Fault::Pause(vec![2]));
+        simulation.wait_until("d2 is suspended", SECOND, |cluster| cluster.get_status(0).active_daemon_count == 2);
+        if is_paused_at_reload {
+            reload_hosts(&mut simulation.cluster);
+        }
+        simulation.run_for(500 * MILLISECOND);
+        simulation.cluster.heal_fault(pause);
+        simulation.run_for(3 * SECOND);
+        simulation.cluster.inject_fault(Fault::Crash(vec![1]));
+        simulation.run_for(SECOND);
+        simulation.cluster.start_daemon(3);
+        simulation.run_for(11 * SECOND);
+        assert!(simulation.cluster.is_open(client), "disconnected with is_paused_at_reload = {is_paused_at_reload}");
+        wait_for_adoption(&mut simulation, &[0, 3], 3);
+        simulation.finish_run();
+    }
+}
+
+/// Bugs 1412 and 1430. The crashed hosts are still suspended at the adoption.
+#[test]
+fn crash_of_the_retiring_hosts_ends_the_wait_for_an_added_host() {
+    let mut simulation = form_partial_cluster(build_parameters(8), 7);
+    (0..7).for_each(|host| simulation.cluster.change_hosts(host, &[0, 1, 2, 3, 7], &list_hosts(0..7)).unwrap());
+    simulation.run_for(SECOND);
+    assert!(!simulation.cluster.get_status(0).is_host_list_current);
+    simulation.cluster.inject_fault(Fault::Crash(list_hosts(4..7)));
+    simulation
+        .wait_until("the cluster adopts the list", 2 * SECOND, |cluster| cluster.get_status(0).is_host_list_current);
+}
