@@ -133,7 +133,7 @@ pub struct Refusal {
 impl fmt::Display for RefusalReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::OtherCluster => "hosts lists another cluster, because most names or addresses differ",
+            Self::OtherCluster => "hosts lists another cluster, because most names or addresses differ, or one of the two daemons has not resolved them yet",
             Self::OtherSettings => "a setting that must be equal on all daemons differs",
             Self::DuplicateName => "two running daemons have the same name",
             Self::DuplicateAddress => "two running daemons have the same address",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ordercast_core::Host;
-use ordercast_core::status::{Event, RefusalReason, State};
+use ordercast_core::status::{Event, Refusal, RefusalReason, State};
 use ordercast_sim::{Cluster, Fault, HostIndex, Parameters, Simulation, get_host_name};
 
 use crate::support::{MILLISECOND, SECOND, build_parameters};
@@ -328,4 +328,71 @@ fn daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generat
     simulation.run_for(5 * SECOND);
     assert_eq!(simulation.cluster.get_status(2).state, State::Active);
     assert_eq!(simulation.cluster.get_status(0).generation, generation);
+}
+
+/// Bug 1401. The clusters have the same names, and share two addresses. Host 0 has resolved only those.
+#[test]
+#[should_panic(expected = "d0 has joined the other cluster")]
+fn daemon_with_unresolved_addresses_does_not_join_a_cluster_with_the_same_names() {
+    let mut simulation = build_simulation(8, 5, 0);
+    configure_cluster(&mut simulation.cluster, &[1, 5, 6, 7], &[0, 1, 5, 6, 7], &HOSTS);
+    start_daemons(&mut simulation, &[1, 5, 6, 7]);
+    wait_for_cluster(&mut simulation, &[1, 5, 6, 7], 2 * SECOND);
+    simulation.cluster.get_config_mut(0).hosts[2..].iter_mut().for_each(|host| host.address = None);
+    simulation.cluster.start_daemon(0);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(count_admissions(&simulation.cluster, 0), 0, "d0 has joined the other cluster");
+}
+
+/// Bug 1323. Each host restarts under a new name, with the old names in `previous_hosts`. A reload refuses that file.
+#[test]
+#[should_panic(expected = "timed out waiting until [0, 1, 2] form a cluster")]
+fn cluster_forms_after_restarts_with_new_names_at_the_same_addresses() {
+    let mut simulation = build_simulation(6, 3, 0);
+    simulation.start_cluster(3);
+    for host in 0..3 {
+        let config = simulation.cluster.get_config_mut(host);
+        config.previous_hosts = config.hosts.clone();
+        configure_cluster(&mut simulation.cluster, &[host], &[0, 1, 2], &[3, 4, 5]);
+        simulation.cluster.restart_daemons(&[host]);
+        simulation.run_for(3 * SECOND);
+    }
+    wait_for_cluster(&mut simulation, &[0, 1, 2], 30 * SECOND);
+}
+
+/// Host 3 starts before the other hosts' reloads. For 2 s, either it or the sole ring member has no address for the two leaves.
+/// Returns the refusals of host 3 at that time, and asserts that the lookups end them.
+fn add_host_during_slow_lookups(is_applicant_unresolved: bool) -> Vec<Refusal> {
+    let mut parameters = Parameters { configured_host_count: 3, ..build_parameters(4) };
+    (parameters.settings.ring_size, parameters.settings.commit_copies) = (1, 1);
+    let mut simulation = Simulation::new(parameters);
+    simulation.start_cluster(3);
+    simulation.cluster.set_host_list(3, &[0, 1, 2, 3]);
+    let member = simulation.cluster.list_ring_members()[0];
+    let host = if is_applicant_unresolved { 3 } else { member };
+    let resolved_hosts = simulation.cluster.get_config_mut(host).hosts.clone();
+    let mut hosts = resolved_hosts.clone();
+    (0..3).filter(|&index| index != member).for_each(|index| hosts[index].address = None);
+    simulation.cluster.reload_hosts(host, hosts).unwrap();
+    simulation.cluster.start_daemon(3);
+    simulation.run_for(2 * SECOND);
+    let refusals = simulation.cluster.get_status(3).refusals;
+    simulation.cluster.reload_hosts(host, resolved_hosts).unwrap();
+    wait_for_cluster(&mut simulation, &[0, 1, 2, 3], 2 * SECOND);
+    assert!(simulation.cluster.get_status(3).refusals.is_empty(), "a refusal has outlasted the admission");
+    refusals
+}
+
+/// Bug 1550.
+#[test]
+#[should_panic(expected = "reason: OtherCluster")]
+fn added_host_with_unresolved_names_is_not_refused() {
+    assert_eq!(add_host_during_slow_lookups(true), []);
+}
+
+/// Bug 1550.
+#[test]
+#[should_panic(expected = "reason: OtherCluster")]
+fn ring_member_with_unresolved_names_does_not_refuse_an_added_host() {
+    assert_eq!(add_host_during_slow_lookups(false), []);
 }
