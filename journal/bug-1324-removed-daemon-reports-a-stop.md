@@ -1,4 +1,4 @@
-# 1324: a removed daemon gave `daemon_stopped`
+# 1324: a removed daemon gave `daemon_stopped` (partly open)
 
 **Found by** an independent test of the operator's tools (a model), with the script `removed_daemon_reports_complete_stop`.
 
@@ -9,5 +9,9 @@
 **Fix.** A removal before the daemon's first request for it gives `daemon_removed`. The exit status stays 0 unless requests were discarded.
 
 **Limit.** A daemon that never learns of its removal, or fails after that request, still gives `daemon_stopped` after a gap-free prefix.
+The notice's promise holds, because every accepted request has a position. Without contact, the daemon cannot distinguish this from the end of its cluster, and any other notice would cost that case's clients their backlog files.
 
-**Test.** `graceful_stop::removed_daemon_without_requests_does_not_report_a_complete_stop`.
+A request that only [ends the connections](bug-1320-slow-reader-fails-restart.md) counts as such a request too. On real daemons, a leaf that was cut off before either kind, and paused until its removal, gave `daemon_stopped`.
+That is unchanged: both are sent at the same stage, and the sequencer grants the first kind as a removal once the quorum no longer needs the daemon. Not counting it would report such a stop as a failure.
+
+**Test.** `graceful_stop::removed_daemon_without_requests_does_not_report_a_complete_stop`. The limit's expected failures are `open_bugs::daemon_that_never_learns_of_its_removal_does_not_give_daemon_stopped` and `daemon_that_fails_after_its_removal_request_does_not_give_daemon_stopped`.

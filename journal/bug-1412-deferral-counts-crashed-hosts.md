@@ -6,8 +6,8 @@
 
 **Cause.** Suspended hosts counted for the old list, so that a brief suspension would not end the wait.
 
-**Fix.** Only active hosts count for both lists. Their surplus over a majority can be negative, so the suspension of a host of both lists changes nothing.
+**Fix.** Only active hosts count for both lists. Their surplus over a majority can be negative, so the suspension of a host of both lists changes nothing. That of a retiring host caused [1430](bug-1430-pause-ends-a-deferral.md).
 
-**Test.** `host_changes::list_without_the_crashed_hosts_is_adopted_at_once`.
+**Test.** `host_changes::list_without_the_crashed_hosts_is_adopted_at_once`. With the sources of 10e3af8 reverted, it times out waiting for the adoption.
 
 **Script runs.** It held in 3 of 3.

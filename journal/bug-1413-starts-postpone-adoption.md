@@ -8,6 +8,6 @@
 
 **Fix.** The first daemon whose 10 s expire states that in its proposal, which overrides the others. That adds one byte in protocol version 7.
 
-**Test.** `host_changes::restart_does_not_extend_the_wait_for_an_added_host`.
+**Test.** `host_changes::restart_does_not_extend_the_wait_for_an_added_host`. With the sources of 10e3af8 reverted, it times out waiting for the adoption.
 
 **Script runs.** It held in 3 of 3.
