@@ -71,6 +71,10 @@ pub trait Output {
     /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
     fn report_send_delay(&mut self, _daemon_name: &str, _is_delayed: bool) {}
 
+    /// Called for each datagram of the stream while this daemon is suspended. `is_low` states that the stream had no
+    /// delayed items when the datagram was sent. The last items of a catch-up can follow that by 0.5 s.
+    fn report_stream_lag(&mut self, _now: Time, _is_low: bool) {}
+
     /// Whether the caller holds events that a client has no space for, and that would delay its exit after a stop.
     fn has_client_backlog(&self) -> bool {
         false

@@ -19,6 +19,7 @@ use crate::host_list::HostList;
 use crate::item_recovery::{ItemRecovery, has_next_item};
 use crate::placement::CheckMessage;
 use crate::replica::Replica;
+use crate::rollback::Watermark;
 use crate::sequencer::Sequencer;
 use crate::status::{Event, ReformationReason};
 use crate::submission::Clients;
@@ -32,6 +33,8 @@ const CONTACT_CANDIDATE_COUNT: usize = 3;
 const MAX_ORDINARY_REQUEST_COUNT: u32 = 10;
 /// The limit of `Participant::other_generations`.
 const MAX_OTHER_GENERATION_COUNT: usize = 64;
+/// The items behind an older gap of the stream count as delayed, whatever lag the upstream states.
+const MAX_LOW_LAG_GAP_AGE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Participant {
     pub generation: u64,
@@ -236,6 +239,11 @@ impl Participant {
             return Ok(());
         }
         (self.heard_at, self.is_reported_suspended) = (context.now, header.watermark.is_suspended != 0);
+        if self.is_reported_suspended {
+            let is_low = header.watermark.is_suspended == Watermark::SUSPENDED_WITH_LOW_LAG
+                && uplink.receiver.estimate_gap_age(context) < MAX_LOW_LAG_GAP_AGE;
+            context.output.report_stream_lag(context.get_real_time(), is_low);
+        }
         self.record_stall.record_watermark(header.watermark.next_origin_seq.get());
         uplink.handle_datagram(context, header, body)
     }

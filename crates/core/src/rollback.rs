@@ -16,11 +16,14 @@ pub(crate) struct Watermark {
     /// The `origin_seq` that the sequencer expects, and the checksum of the records before it.
     pub next_origin_seq: U64,
     pub origin_checksum: U32,
-    /// 1 while the daemon is suspended. The item that says so can wait for acknowledgements that never arrive.
+    /// Not 0 while the daemon is suspended. The item that says so can wait for acknowledgements that never arrive.
     pub is_suspended: u8,
 }
 
 impl Watermark {
+    /// The value of `is_suspended`, instead of 1, while the daemon has consumed all but its most recent items.
+    pub const SUSPENDED_WITH_LOW_LAG: u8 = 2;
+
     #[inline]
     pub fn raise_consumed_position(&mut self, position: u64) {
         self.consumed_position = self.consumed_position.get().max(position).into();

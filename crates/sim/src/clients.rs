@@ -58,6 +58,8 @@ pub(crate) struct Clients {
     pub overflowed: Vec<ConnectionIndex>,
     /// By recipient and origin, the last value of `Output::report_send_delay`.
     pub send_delay_reports: BTreeMap<[HostIndex; 2], bool>,
+    /// By host, the last value of `Output::report_stream_lag`.
+    pub stream_lag_reports: BTreeMap<HostIndex, bool>,
     /// By host and `ClientKey`. Keys are reused as soon as the node's interface permits.
     keys: Vec<Vec<Option<ConnectionIndex>>>,
     /// By host, the generation that it was last admitted to.
@@ -78,6 +80,7 @@ impl Clients {
             safe_payloads: SafePayloads::default(),
             overflowed: Vec::new(),
             send_delay_reports: BTreeMap::new(),
+            stream_lag_reports: BTreeMap::new(),
             keys: vec![Vec::new(); parameters.host_count],
             generations: vec![0; parameters.host_count],
             ordering_intervals: (!parameters.allows_lease_violation).then(OrderingIntervals::default),

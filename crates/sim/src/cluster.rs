@@ -130,6 +130,11 @@ impl Cluster {
         self.clients.send_delay_reports.get(&[host, origin]) == Some(&true)
     }
 
+    /// Whether the last datagram that `host` has received during a suspension has stated a low lag.
+    pub fn is_low_lag_reported(&self, host: HostIndex) -> bool {
+        self.clients.stream_lag_reports.get(&host) == Some(&true)
+    }
+
     /// Returns the configuration that the host's next process starts with.
     pub fn get_config_mut(&mut self, host: HostIndex) -> &mut Config {
         &mut self.hosts[host].config

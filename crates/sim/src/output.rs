@@ -80,6 +80,10 @@ impl Output for HostOutput<'_> {
         self.clients.send_delay_reports.insert([self.host, parse_host_name(daemon_name)], is_delayed);
     }
 
+    fn report_stream_lag(&mut self, _: Time, is_low: bool) {
+        self.clients.stream_lag_reports.insert(self.host, is_low);
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.receive_notice(self.now, self.host, client, reason);
     }

@@ -29,6 +29,9 @@ const MAX_PREFETCHED_ITEM_COUNT: usize = 8192;
 /// A daemon that takes its items at this rate, 200 Mbit/s, is not late however many there are.
 const MIN_BYTES_PER_MICROSECOND: u64 = 25;
 
+/// See [`DaemonStream::has_low_lag`]. It does not scale with `suspicion_timeout`, because the receive limits do not.
+const MAX_LOW_LAG: Duration = Duration::from_millis(500);
+
 /// See [`DaemonStream::is_awaiting_first_answer`].
 const MAX_UNANSWERED_BYTES: usize = 8 << 10;
 
@@ -251,13 +254,20 @@ impl DaemonStream {
         now - self.progress_at.max(self.blocked_at)
     }
 
+    fn get_oldest_item_time(&self, now: Time) -> Time {
+        let oldest_checkpoint = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at);
+        self.backlog.map_or(oldest_checkpoint, |backlog| backlog.since.min(oldest_checkpoint))
+    }
+
     /// The age of the oldest item that the daemon has not acknowledged.
     pub fn get_lag(&self, now: Time) -> Duration {
-        let oldest_checkpoint = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at);
-        now - self
-            .backlog
-            .map_or(oldest_checkpoint, |backlog| backlog.since.min(oldest_checkpoint))
-            .max(self.timers_started_at)
+        now - self.get_oldest_item_time(now).max(self.timers_started_at)
+    }
+
+    /// Whether no unacknowledged item is older than `MAX_LOW_LAG`. The items that precede this stream count from its
+    /// opening, and those of a backlog that has ended count from their checkpoints.
+    pub(super) fn has_low_lag(&self, now: Time) -> bool {
+        now - self.opened_at > MAX_LOW_LAG && now - self.get_oldest_item_time(now) <= MAX_LOW_LAG
     }
 
     /// Returns the longest time that an item has been overdue since the last call. A wait for a payload does not count.

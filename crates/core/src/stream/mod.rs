@@ -17,6 +17,7 @@ use crate::descriptor::{PayloadId, PayloadRef};
 use crate::founder_load::compute_timer_factor;
 use crate::item::Item;
 use crate::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
+use crate::rollback::Watermark;
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
 use crate::timeouts::Timeouts;
 pub(crate) use archive::Archive;
@@ -167,6 +168,9 @@ impl Streams {
             stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
             stream.update_acked_position(context.now, sequencer.position);
             sequencer.get_daemon(stream.attachment.slot).update_watermark(&mut stream.channel.watermark);
+            if stream.channel.watermark.is_suspended != 0 && stream.has_low_lag(context.now) {
+                stream.channel.watermark.is_suspended = Watermark::SUSPENDED_WITH_LOW_LAG;
+            }
         }
     }
 

@@ -27,6 +27,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(500);
 const MIN_SUSPENDED_PAUSE: Duration = Duration::from_millis(50);
 /// A fault explains a stall that starts up to this long after it.
 const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
+/// A suspended daemon's catch-up ends once the reports of a low lag have lasted this long, without a gap of `MIN_STALL`.
+const MIN_LOW_LAG_DURATION: Duration = Duration::from_secs(1);
 /// A daemon whose stream lags by this many times `suspicion_timeout` has been suspended.
 const MAX_ACTIVE_LAG_FACTOR: u32 = 10;
 /// A fault explains a stall or a growing backlog for at most this many times `removal_timeout`. A late leaf can stay
@@ -41,9 +43,10 @@ const USUAL_READ_AHEAD_BYTES: usize = ENLARGED_BUFFER_BYTES + (128 << 10);
 
 /// Decides whether the stream is delivering events that a fault has delayed.
 ///
-/// That is so from the daemon's suspension to its resumption, and for the sends of an origin that reports a delay. But
-/// the first delayed events precede that suspension or report. A stall of the deliveries that coincides with a fault is
-/// therefore followed by a short catch-up. Any other stall means that the senders were idle.
+/// That is so from the daemon's suspension to its resumption, except while a long suspension has a low lag, and for the
+/// sends of an origin that reports a delay. But the first delayed events precede that suspension or report. A stall of the
+/// deliveries that coincides with a fault is therefore followed by a short catch-up. Any other stall means that the senders
+/// were idle.
 #[derive(Default)]
 pub struct CatchUp {
     pub is_active: bool,
@@ -52,6 +55,10 @@ pub struct CatchUp {
     is_suspended: bool,
     /// Until then, that suspension explains the growth of any backlog.
     suspended_until: Time,
+    /// The time of the last `Output::report_stream_lag`.
+    lag_reported_at: Time,
+    /// The last time at which the stream can have had a high lag.
+    lagged_at: Time,
     /// When this daemon was last paused or suspended.
     own_fault_at: Option<Time>,
     /// Until then, the last fault explains a reported delay.
@@ -159,7 +166,8 @@ impl CatchUp {
         if has_fault(self.stall.start) {
             self.active_until = self.active_until.max(self.stall.end);
         }
-        self.is_active = self.is_suspended
+        let may_lag = now - self.lag_reported_at >= MIN_STALL || now - self.lagged_at < MIN_LOW_LAG_DURATION;
+        self.is_active = (self.is_suspended && (may_lag || now < self.suspended_until))
             || now < self.active_until
             || (now - self.delivered_at >= MIN_STALL && has_fault(self.delivered_at));
     }
@@ -181,6 +189,14 @@ impl Clients {
         }
     }
 
+    /// Implements `Output::report_stream_lag`.
+    pub fn report_stream_lag(&mut self, now: Time, is_low: bool) {
+        let previous_time = std::mem::replace(&mut self.catch_up.lag_reported_at, now);
+        if !is_low || now - previous_time >= MIN_STALL {
+            self.catch_up.lagged_at = now;
+        }
+    }
+
     /// Precedes each `Node::poll_output`. `deadline` is when the event loop was due to run.
     pub fn update_catch_up(&mut self, now: Time, deadline: Time, state: State) {
         self.now = now;
@@ -198,6 +214,9 @@ impl Clients {
             catch_up.record_fault(now, removal_timeout);
         }
         let has_short_pause = catch_up.is_suspended && now - deadline.max(previous_time) >= MIN_SUSPENDED_PAUSE;
+        if has_short_pause {
+            catch_up.lagged_at = now;
+        }
         if was_paused || has_short_pause || now < catch_up.suspended_until {
             catch_up.own_fault_at = Some(now);
         }

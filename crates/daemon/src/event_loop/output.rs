@@ -64,6 +64,10 @@ impl Output for NodeOutput<'_> {
         self.clients.report_send_delay(daemon_name, is_delayed);
     }
 
+    fn report_stream_lag(&mut self, now: Time, is_low: bool) {
+        self.clients.report_stream_lag(now, is_low);
+    }
+
     fn has_client_backlog(&self) -> bool {
         self.clients.has_event_backlog()
     }

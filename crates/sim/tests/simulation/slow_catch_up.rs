@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::{Event, Role};
+use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{
     ConnectionIndex, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
     WorkloadParameters,
@@ -214,4 +214,34 @@ fn leaf_that_crashes_during_a_loss_of_the_quorum_is_not_resumed() {
     simulation.run_for(SECOND);
     simulation.cluster.heal_fault(pause);
     simulation.wait_until("the client has a notice", 7 * SECOND, |cluster| !cluster.is_open(client));
+}
+
+/// Returns in how many of the next `sample_count` intervals of 100 ms the first leaf has a report of a low lag.
+fn count_low_lag_samples(loaded: &mut LoadedCluster, sample_count: usize) -> usize {
+    let take_sample = |_: &usize| {
+        loaded.simulation.run_for(100 * MILLISECOND);
+        assert_eq!(loaded.simulation.cluster.get_status(loaded.leaves[0]).state, State::Suspended);
+        loaded.simulation.cluster.is_low_lag_reported(loaded.leaves[0])
+    };
+    (0..sample_count).filter(take_sample).count()
+}
+
+#[test]
+fn suspended_leaf_learns_whether_its_stream_has_delayed_items() {
+    for seed in 0..2 {
+        let mut loaded = start_with_backlog(seed, MILLISECOND, build_small_workload());
+        let delay = Impairment::Delay { probability: 1.0, min: 150 * MILLISECOND, max: 150 * MILLISECOND };
+        let fault = impair_first_leaf(&loaded, delay);
+        loaded.simulation.cluster.inject_fault(fault);
+        loaded.simulation.run_for(5 * SECOND);
+        // The leaf moves to another upstream about every 4 s, which delays its items.
+        let low_lag_count = count_low_lag_samples(&mut loaded, 80);
+        assert!(low_lag_count >= 40, "low_lag_count = {low_lag_count}");
+        let rate_limit = Impairment::RateLimit { kilobits_per_second: 100, queue_bytes: 4 << 10 };
+        let fault = impair_first_leaf(&loaded, rate_limit);
+        loaded.simulation.cluster.inject_fault(fault);
+        loaded.simulation.run_for(2 * SECOND);
+        assert_eq!(count_low_lag_samples(&mut loaded, 50), 0);
+        loaded.finish_run();
+    }
 }

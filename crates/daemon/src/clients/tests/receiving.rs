@@ -262,6 +262,30 @@ fn polling_socket_reader_without_backlog_frames_takes_more_than_the_largest_buff
     }
 }
 
+/// Each poll ends at the empty queue, as in the Rust library of 1f108d6. Other queues have `other_bytes` of the budget.
+fn poll_queue_without_refills(other_bytes: usize) {
+    let mut fixture = create_fixture(2 * MIB, 512 * MIB);
+    fixture.clients.receive_charge.kernel_bytes += other_bytes;
+    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    for _ in 0..20 {
+        fixture.deliver_messages(&mut readers, 1000, MIB);
+        readers[0].receive_messages(u64::MAX).unwrap();
+        fixture.run_iterations(SECOND);
+    }
+}
+
+#[test]
+fn polling_queue_reader_without_refills_stays_connected_if_the_budget_has_space() {
+    poll_queue_without_refills(0);
+}
+
+/// The open part of bug 1313.
+#[test]
+#[should_panic(expected = "Disconnected(SlowReader)")]
+fn polling_queue_reader_without_refills_stays_connected_if_other_queues_have_the_budget() {
+    poll_queue_without_refills(ClientLimits::default().get_max_extended_bytes());
+}
+
 fn report_suspension(fixture: &mut Fixture, daemon: &str) {
     fixture
         .clients
@@ -323,20 +347,86 @@ fn catch_up_evicts_no_fast_socket_reader_whose_limit_is_below_the_socket_buffer(
     }
 }
 
-/// Bug 1422.
-#[test]
-#[should_panic(expected = "the stalled reader has twice its limit")]
-fn stalled_reader_is_evicted_at_its_limit_during_a_long_suspension() {
+/// Runs for `duration`, with a datagram of the stream every 100 ms.
+fn run_with_lag_reports(fixture: &mut Fixture, duration: Duration, is_low: bool) {
+    for _ in 0..duration.as_millis() / 100 {
+        fixture.clients.report_stream_lag(fixture.now, is_low);
+        fixture.run_iterations(SECOND / 10);
+    }
+}
+
+/// Returns a new reader of a daemon that has been suspended for 35 s.
+fn connect_during_long_suspension(transport: Transport, is_lag_low: bool) -> (Fixture, Vec<Reader>) {
     let mut fixture = create_fixture(MIB, 512 * MIB);
     let daemon = fixture.clients.options.daemon_name.clone();
     report_suspension(&mut fixture, &daemon);
-    (0..35).for_each(|_| fixture.run_iterations(SECOND));
-    let mut readers = fixture.connect_readers(Transport::SharedMemory, 1);
+    run_with_lag_reports(&mut fixture, 35 * SECOND, is_lag_low);
+    let readers = fixture.connect_readers(transport, 1);
+    (fixture, readers)
+}
+
+fn stall_reader_during_long_suspension(transport: Transport, is_lag_low: bool) {
+    let (mut fixture, mut readers) = connect_during_long_suspension(transport, is_lag_low);
     for _ in 0..55 {
         fixture.deliver_messages(&mut readers, 40_000, 40_000);
-        fixture.run_iterations(SECOND / 5);
+        run_with_lag_reports(&mut fixture, SECOND / 5, is_lag_low);
     }
-    assert!(!fixture.is_connected(&readers[0]), "the stalled reader has twice its limit");
+    assert!(!fixture.is_connected(&readers[0]), "{transport}: the stalled reader has twice its limit");
+}
+
+#[test]
+fn stalled_reader_is_evicted_at_its_limit_during_a_long_suspension() {
+    TRANSPORTS.into_iter().for_each(|transport| stall_reader_during_long_suspension(transport, true));
+}
+
+/// The open part of bug 1422.
+#[test]
+#[should_panic(expected = "the stalled reader has twice its limit")]
+fn stalled_reader_is_evicted_at_its_limit_during_a_steady_high_lag() {
+    stall_reader_during_long_suspension(Transport::SharedMemory, false);
+}
+
+#[test]
+fn burst_after_a_low_lag_is_a_catch_up_only_after_a_sign_of_a_delay() {
+    let delays: [fn(&mut Fixture); 4] = [
+        |_| (),
+        |fixture| run_with_lag_reports(fixture, SECOND / 10, false),
+        |fixture| fixture.run_iterations(SECOND / 5),
+        |fixture| {
+            let deadline = std::mem::replace(&mut fixture.now, fixture.clients.now + SECOND / 10);
+            fixture.clients.update_catch_up(fixture.now, deadline, State::Suspended);
+        },
+    ];
+    for (index, cause_delay) in delays.into_iter().enumerate() {
+        for (low_lag_ms, is_catch_up) in [(0, index > 0), (800, index > 0), (1100, false)] {
+            for transport in TRANSPORTS {
+                let (mut fixture, mut readers) = connect_during_long_suspension(transport, true);
+                cause_delay(&mut fixture);
+                run_with_lag_reports(&mut fixture, Duration::from_millis(low_lag_ms), true);
+                fixture.deliver_messages(&mut readers, 40_000, 4 * MIB);
+                assert_eq!(
+                    fixture.is_connected(&readers[0]),
+                    is_catch_up,
+                    "{transport}, delay {index}, {low_lag_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+/// The group has 400 kB/s, and the reader takes 600 kB/s.
+#[test]
+fn fast_reader_keeps_its_allowance_when_a_high_lag_ends_without_a_resumption() {
+    for transport in TRANSPORTS {
+        let (mut fixture, mut readers) = connect_during_long_suspension(transport, false);
+        fixture.deliver_messages(&mut readers, 40_000, 4 * MIB);
+        for _ in 0..150 {
+            fixture.deliver_messages(&mut readers, 40_000, 80_000);
+            run_with_lag_reports(&mut fixture, SECOND / 5, true);
+            readers[0].receive_messages(3).unwrap();
+        }
+        assert_eq!(readers[0].received_count, readers[0].delivered_count, "transport = {transport}");
+    }
 }
 
 #[test]
