@@ -12,5 +12,6 @@ A smaller share of the budget for stalled queues was rejected on paper, because 
 **Cost.** `try_receive` can now wait for 20 ms with shared memory too. That wait sleeps between checks, which can add half of its duration. No benchmark was run.
 
 **Limit.** The library of 1f108d6 ignores the word, and can still be evicted, as in [1111](bug-1111-earlier-pollers-evicted.md).
+`polling_queue_reader_without_refills_stays_connected_if_other_queues_have_the_budget` is an expected failure, and the same reader stays connected if the budget has space.
 
 **Test.** `polling_queue_reader_waits_for_a_refill_if_other_queues_have_the_budget` fails without the fix. The script held in 2 of 2 runs, and once each with five hung readers of 64 MiB and with the small budget. Beside one of those runs, the daemon without the fix had 44 evictions.

@@ -9,6 +9,6 @@
 **Fix.** The exemption lasts until the resumption or the next admission. The growth rule of [1080](bug-1080-reported-delay-keeps-slow-reader.md), which did not exist when that bound was chosen, disconnects the slow readers.
 Renewing the bound at each pause was rejected on paper, because it does not cover the run without pauses.
 
-**Cost.** On a daemon that stays suspended, a slow reader stays above its limit for at least 30 s. `receive_budget_bytes` still applies.
+**Cost.** On a daemon that stays suspended, a slow reader stays above its limit for at least 30 s. `receive_budget_bytes` still applies. [1422](bug-1422-suspended-leaf-keeps-slow-reader.md) has since limited that to a stream with a lag.
 
 **Test.** `catch_up_after_a_long_suspension_evicts_only_slow_readers` fails without the fix. Both variants of the script held in 2 of 2 runs.
