@@ -27,6 +27,15 @@ fn daemons_start_and_reload_while_a_name_does_not_resolve() {
     cluster.assert_delivery(3, 1);
 }
 
+/// Bug 1521.
+#[test]
+fn reload_refuses_names_that_are_rewritten_as_addresses_while_none_resolves() {
+    let Some(cluster) = RoutedCluster::start("") else { return };
+    cluster.publish_records("");
+    cluster.replace_hosts(&["10.0.1.2", "10.0.2.2", "10.0.3.2"]);
+    cluster.run_command(1, &["reload"]).expect_failure(&["keep each host's name"]);
+}
+
 /// Bug 1129. Only its local address identifies h1.
 #[test]
 #[should_panic(expected = "bug 1129")]

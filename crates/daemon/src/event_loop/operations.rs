@@ -174,6 +174,7 @@ impl EventLoop {
     }
 
     fn adopt_config(&mut self, mut config: Config) -> anyhow::Result<()> {
+        self.keep_known_addresses(&mut config);
         self.config.check_replaced_names(&config)?;
         self.check_reload(&config.node)?;
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
@@ -181,7 +182,6 @@ impl EventLoop {
             config.node.failure_domain = self.node.get_status().failure_domain;
         }
         if !config.file.hosts.is_empty() {
-            self.keep_known_addresses(&mut config);
             self.node.set_hosts(config.node.hosts.clone(), config.node.previous_hosts.clone())?;
             config.log_warnings();
             self.config.node.hosts = std::mem::take(&mut config.node.hosts);

@@ -91,6 +91,13 @@ impl RoutedCluster {
         fs::write(&path, format!("{}\n{settings}", fs::read_to_string(&path).unwrap())).unwrap();
     }
 
+    /// Renames `hosts` to `previous_hosts` in the file of all hosts, and adds `hosts` with `addresses`.
+    pub fn replace_hosts(&self, addresses: &[&str]) {
+        let path = self.directory.path().join("ordercast.toml");
+        let replacement = format!("\nhosts = {addresses:?}\nprevious_hosts =");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("\nhosts =", &replacement)).unwrap();
+    }
+
     /// Gives `host` the address `10.0.HOST.LAST_OCTET`, without a change of its DNS record.
     pub fn change_address(&self, host: usize, last_octet: u8) {
         self.run_script(&format!(
