@@ -328,7 +328,7 @@ fn find_identity_in_version(
         let retired = retired.filter(|(entry, _)| entries.iter().all(|other| other.name != entry.name));
         let (all_entries, written_entries): (Vec<_>, Vec<_>) = entries.iter().zip(&file.hosts).chain(retired).unzip();
         let addresses: Vec<_> = all_entries.iter().map(|entry| entry.select_address(select_own)).collect();
-        let index = find_own_index(&all_entries, entries.len(), &addresses, own_name)?;
+        let index = find_own_index(&all_entries, entries.len(), previous_entries, &addresses, own_name)?;
         let (entry, failure_domain) = (all_entries[index], written_entries[index].failure_domain.as_ref());
         build_identity(file, entry.name, entry.select_address(select_own)?, failure_domain)?
     };
@@ -369,6 +369,7 @@ fn get_first_label(name: &str) -> String {
 fn find_own_index(
     entries: &[&Entry],
     listed_count: usize,
+    previous_entries: &[Entry],
     addresses: &[anyhow::Result<SocketAddr>],
     own_name: Option<&str>,
 ) -> anyhow::Result<usize> {
@@ -391,12 +392,17 @@ fn find_own_index(
     // A replacement can have the address of the host that it retires.
     let is_listed = |address: &SocketAddr| addresses[..listed_count].iter().flatten().any(|listed| listed == address);
     local_indexes.retain(|&index| index < listed_count || !addresses[index].as_ref().is_ok_and(is_listed));
-    let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
+    let mut unresolved_indexes = (0..entries.len()).filter(|index| addresses[*index].is_err() && has_host_name(index));
+    let unresolved_index = unresolved_indexes.clone().next();
+    let added_index =
+        unresolved_indexes.find(|&index| previous_entries.iter().all(|each| each.name != entries[index].name));
     let first_index = addresses.iter().position(Result::is_ok);
     let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
     let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name, has_address: first_index.is_some() });
     match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
-        ([index], ..) => Ok(*index),
+        ([index], ..) if *index < listed_count => Ok(*index),
+        // An unresolved added entry can be the replacement, at the same address.
+        ([index], ..) => Ok(added_index.unwrap_or(*index)),
         // The caller reports why it has no address. An outdated record of another host must not select that host.
         (_, Some(index), _) => Ok(index),
         (.., [index]) => Ok(*index),
@@ -463,6 +469,32 @@ mod tests {
         let both_records = &["192.0.2.2", "2001:db8::2"][..];
         assert!(select_own_address([&["2001:db8::1"], both_records, &["192.0.2.3"]]).unwrap().is_ipv6());
         assert!(select_own_address([&["2001:db8::1"], &["192.0.2.2"], &["192.0.2.3"]]).is_err());
+    }
+
+    /// Bug 1520. Every name has this machine's host name as its first label, and only `retired` has resolved to it.
+    #[test]
+    fn retired_name_is_not_selected_while_an_added_one_with_the_host_name_is_unresolved() {
+        let label = get_first_label(&read_host_name().unwrap());
+        let [retired, added, kept] = ["retired", "added", "kept"].map(|domain| format!("{label}.{domain}"));
+        let select_name = |names: &[&String]| {
+            let previous_names = [&retired, &kept];
+            let [entries, previous_entries] = [names, &previous_names].map(|names| {
+                Vec::from_iter(names.iter().map(|&name| Entry {
+                    description: name.clone(),
+                    name,
+                    endpoint: Endpoint::parse("h0", 1).unwrap(),
+                    candidates: (*name == retired).then(|| vec![(Ipv4Addr::LOCALHOST, 1).into()]).context("no record"),
+                }))
+            });
+            let [hosts, previous_hosts] =
+                [names, &previous_names].map(|names| Vec::from_iter(names.iter().map(|_| HostEntry::default())));
+            let file = ConfigFile { hosts, previous_hosts, ..ConfigFile::default() };
+            let identity = find_identity(&file, &entries, &previous_entries, None);
+            identity.map(|identity| identity.name).map_err(|error| format!("{error:#}"))
+        };
+        assert_eq!(select_name(&[&kept]), Ok(retired.clone()));
+        assert_eq!(select_name(&[&kept, &retired, &added]), Ok(retired.clone()));
+        assert_eq!(select_name(&[&kept, &added]), Err(format!("{added}: no record")));
     }
 
     /// Bug 1128. Even a top-level `address` does not select the record.
