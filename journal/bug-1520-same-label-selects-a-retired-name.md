@@ -1,0 +1,17 @@
+# 1520: a replacement with the same first label started under the retired name
+
+**Found by** an independent test of the operator's tools (a model), with the script `domain_change_selects_retired_name`. The fix of [1400](bug-1400-early-start-selects-a-retired-name.md) was incomplete.
+
+**Symptom.** `h02.new.example.net` replaced `h02.example.net` at the same address, and its lookup took 1.5 s. It ran as the retired non-voter, so one crash of three hosts gave `no_quorum`.
+
+**Cause.** The only resolved local entry with the machine's host name was selected, although an unresolved entry had that label too. A failed lookup had the same effect.
+
+**Fix.** An unresolved added entry with the host name precedes a retired one. The early load then fails, and the start waits for the complete one.
+
+**Unchanged.** If only the retired entry matches the host name, it is selected, as 1f108d6 documents. That machine can be the retired one, which has not yet given up its address. The configuration's page now says that such a replacement needs `name`.
+
+**Cost.** A retiring host without `name` does not start while an added name with its first label does not resolve.
+
+**Test.** `retired_name_is_not_selected_while_an_added_one_with_the_host_name_is_unresolved` fails without the fix.
+
+**Script runs.** It held in 3 of 3.
