@@ -346,10 +346,19 @@ impl Node {
         self.lifecycle.clients.get_fair_share(self.config.tuning.send_buffer_bytes, waiting_bytes)
     }
 
-    /// Starts a graceful stop. The caller has submitted every accepted request. It continues while it makes progress,
-    /// and ends in `end_client` for every connection and `State::Stopped`.
+    /// Starts a graceful stop. The caller has submitted every accepted request, or calls [`Node::set_queued_requests`]
+    /// before the next poll. It continues while it makes progress, and ends in `end_client` for every connection and
+    /// `State::Stopped`.
     pub fn begin_stop(&mut self) {
         self.lifecycle.stop.get_or_insert_with(|| Stop::new(&self.lifecycle.clients));
+    }
+
+    /// States whether the caller has accepted requests left to submit during the stop, which does not succeed meanwhile.
+    /// After `false`, it submits no further request.
+    pub fn set_queued_requests(&mut self, has_queued_requests: bool) {
+        if let Some(stop) = &mut self.lifecycle.stop {
+            stop.has_queued_requests = has_queued_requests;
+        }
     }
 
     /// Returns the accepted requests that the stop has given up without a confirmation. If there are any, the notice

@@ -26,6 +26,8 @@ use crate::timeouts::Timeouts;
 const REPORT_HOST_COUNT: usize = 2;
 
 pub(crate) struct Stop {
+    /// See [`Node::set_queued_requests`](crate::Node::set_queued_requests).
+    pub has_queued_requests: bool,
     /// `Clients::discarded_request_count` when the stop began.
     initial_discarded_count: usize,
     last_report: Option<StopReport>,
@@ -68,6 +70,7 @@ fn get_ordering_timeout(context: &Context, participant: &Participant) -> Duratio
 impl Stop {
     pub fn new(clients: &Clients) -> Self {
         Self {
+            has_queued_requests: false,
             initial_discarded_count: clients.discarded_request_count,
             last_report: None,
             report_at: Time(0),
@@ -87,6 +90,11 @@ impl Stop {
 
     pub fn count_discarded_requests(&self, clients: &Clients) -> usize {
         clients.discarded_request_count - self.initial_discarded_count
+    }
+
+    /// Whether every accepted request is confirmed.
+    fn is_drained(&self, clients: &Clients) -> bool {
+        !self.has_queued_requests && clients.count_unconfirmed_requests() == 0
     }
 
     fn send_report(&mut self, context: &mut Context, participant: &mut Participant, is_drained: bool) {
@@ -190,7 +198,7 @@ impl Lifecycle {
         let reason = match self.get_participant() {
             Some(participant) if participant.is_removed && !has_requested_removal => NoticeReason::DaemonRemoved,
             Some(participant) if participant.delivery.has_failed => NoticeReason::DaemonRemoved,
-            _ if self.clients.count_unconfirmed_requests() == 0 => NoticeReason::DaemonStopped,
+            _ if self.stop.as_ref().is_some_and(|stop| stop.is_drained(&self.clients)) => NoticeReason::DaemonStopped,
             Some(participant) if participant.is_removed => NoticeReason::DaemonRemoved,
             _ => NoticeReason::NoQuorum,
         };
@@ -208,7 +216,7 @@ impl Lifecycle {
     /// Returns whether the stop has ended.
     fn advance_stop(&mut self, context: &mut Context) -> bool {
         let Some(stop) = &mut self.stop else { return false };
-        let is_drained = self.clients.count_unconfirmed_requests() == 0;
+        let is_drained = stop.is_drained(&self.clients);
         // A daemon that is not stopping would discard its requests at the same time.
         let has_lost_quorum = context.check_deadline(self.available_at + context.get_absence_limit());
         let participant = match &mut self.phase {

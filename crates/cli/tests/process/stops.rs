@@ -61,6 +61,58 @@ fn stop_without_a_quorum_reports_its_discarded_sends() {
     assert_contains(&cluster.read_log(0), &["request_count=7"]);
 }
 
+/// Queues twice the default `send_buffer_bytes` on the paused d0. Returns the senders, and the number of their accepted sends.
+fn fill_request_queues(cluster: &mut TestCluster) -> (Vec<Connection>, usize) {
+    let mut senders = Vec::from_iter(
+        [Transport::Socket, Transport::SharedMemory]
+            .repeat(10)
+            .into_iter()
+            .map(|transport| ConnectOptions::new().transport(transport).connect(cluster.get_socket_path(0)).unwrap()),
+    );
+    cluster.pause_daemons(&[0]).unwrap();
+    let mut send_count = 0;
+    for (index, sender) in senders.iter_mut().enumerate() {
+        // The limit keeps a socket's frames within its kernel buffer, so each is complete.
+        let max_count = if index % 2 == 0 { 20 } else { 400 };
+        for service in [Service::Agreed, Service::Safe].into_iter().cycle().take(max_count) {
+            sender.send(service, &["g"], &[0; 2000]).unwrap();
+            send_count += 1;
+        }
+    }
+    (senders, send_count)
+}
+
+/// Bug 1314. A daemon without peers exits as soon as no request remains.
+#[test]
+fn stop_delivers_queued_sends_that_exceed_the_send_buffer() {
+    for daemon_count in [1, 3] {
+        let mut cluster = TestCluster::start(daemon_count, &[]);
+        let mut member = connect_member(&cluster, 0, Transport::SharedMemory);
+        let (mut senders, send_count) = fill_request_queues(&mut cluster);
+        // The requests of closed connections are accepted too.
+        senders.truncate(16);
+        cluster.send_signal(0, Signal::SIGTERM).unwrap();
+        cluster.send_signal(0, Signal::SIGCONT).unwrap();
+        assert_eq!(receive_until_notice(&mut member, Duration::ZERO), (send_count, NoticeReason::DaemonStopped));
+        assert!(cluster.wait_for_exit(0, TIMEOUT).unwrap().success());
+    }
+}
+
+/// Bug 1314.
+#[test]
+fn stop_without_a_quorum_counts_queued_sends_that_exceed_the_send_buffer() {
+    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=5000"]);
+    let (mut senders, send_count) = fill_request_queues(&mut cluster);
+    cluster.pause_daemons(&[1, 2]).unwrap();
+    cluster.send_signal(0, Signal::SIGTERM).unwrap();
+    cluster.send_signal(0, Signal::SIGCONT).unwrap();
+    for sender in &mut senders {
+        assert_eq!(receive_until_notice(sender, Duration::ZERO), (0, NoticeReason::NoQuorum));
+    }
+    assert_eq!(cluster.wait_for_exit(0, TIMEOUT).unwrap().code(), Some(1));
+    assert_contains(&cluster.read_log(0), &[&format!("request_count={send_count}")]);
+}
+
 #[test]
 fn stop_waits_for_a_socket_client_that_keeps_reading() {
     const MESSAGE_COUNT: usize = 250;

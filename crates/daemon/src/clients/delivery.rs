@@ -92,6 +92,10 @@ impl Clients {
 
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
+        if self.undrained_sessions.remove(&key) {
+            // No request after an invalid frame counts as accepted.
+            _ = self.discard_requests(key);
+        }
         // Only a daemon that exits can afford the duration of that copy, and memory whose release it cannot observe.
         self.connections[key].accepts_backlog_file &= reason == NoticeReason::DaemonStopped;
         self.connections[key].send_notice(reason);

@@ -91,6 +91,10 @@ pub struct Clients {
     sessions: HashMap<String, ClientKey>,
     /// The connections whose hello waits for [`Node::can_bind_connections`].
     held_hellos: BTreeSet<ClientKey>,
+    /// During a stop, the sessions that may have accepted requests left to submit.
+    undrained_sessions: BTreeSet<ClientKey>,
+    /// The requests that those had left when the stop failed.
+    discarded_request_count: usize,
     schedule: Schedule,
     /// `None` allows every request.
     access_policy: Option<AccessPolicy>,
@@ -135,6 +139,8 @@ impl Clients {
             connections: Slab::new(),
             sessions: HashMap::new(),
             held_hellos: BTreeSet::new(),
+            undrained_sessions: BTreeSet::new(),
+            discarded_request_count: 0,
             schedule: Schedule::default(),
             remnants: Remnants::default(),
             request_budget: RequestBudget::default(),
@@ -170,6 +176,9 @@ impl Clients {
             let Some(key) = self.schedule.pop_runnable(&mut self.connections, share_bytes.is_some()) else { break };
             cost_bytes += SLICE_COST_BYTES + self.serve_connection(key, node);
         }
+        if !self.undrained_sessions.is_empty() {
+            self.drain_sessions(node);
+        }
         self.free_closed_connections();
     }
 
@@ -195,6 +204,7 @@ impl Clients {
         let listener_deadline = self.listener.resume_if_due(&self.epoll, now);
         let timer_deadline = timer_deadline.min(self.remnants.get_deadline().max(now));
         if self.schedule.has_work(share_bytes.is_some())
+            || (share_bytes.is_none() && !self.undrained_sessions.is_empty())
             || self.has_more_epoll_events
             || self.sweep_key > 0
             || is_delivery_stopped

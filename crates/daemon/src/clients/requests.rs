@@ -10,6 +10,7 @@ use super::Clients;
 use super::connection::{Connection, Phase};
 use super::input::{Input, InputError};
 use super::output::Output;
+use super::request_budget::READ_BYTES;
 
 /// The cost after which a connection's time slice ends.
 const MAX_SLICE_BYTES: usize = 64 << 10;
@@ -26,14 +27,49 @@ enum SliceEnd {
 }
 
 impl Clients {
-    /// Closes every request queue, submits the accepted requests, and starts the node's graceful stop.
+    /// Closes every request queue, starts the node's graceful stop, and begins to submit the accepted requests.
     pub fn begin_stop(&mut self, node: &mut Node) {
-        let keys: Vec<_> = self.sessions.values().copied().collect();
-        keys.iter().for_each(|&key| self.connections[key].close_input());
-        for key in keys {
-            self.serve_session(key, node, true);
-        }
+        self.undrained_sessions = self.sessions.values().copied().collect();
+        self.undrained_sessions.iter().for_each(|&key| self.connections[key].close_input());
         node.begin_stop();
+        self.drain_sessions(node);
+    }
+
+    /// Submits the requests of `undrained_sessions` until the send buffer is full.
+    pub(super) fn drain_sessions(&mut self, node: &mut Node) {
+        while let Some(&key) = self.undrained_sessions.first()
+            && self.get_fair_share(node).is_none()
+        {
+            // No session begins during a stop, so a reused key has another phase.
+            if self.connections.get(key).is_some_and(|connection| connection.phase == Phase::Session) {
+                self.serve_session(key, node, true);
+            }
+            if self.get_fair_share(node).is_none() {
+                self.undrained_sessions.remove(&key);
+            }
+        }
+        node.set_queued_requests(!self.undrained_sessions.is_empty());
+    }
+
+    /// Empties the closed input of a session that a failed stop ends, and adds its requests to `discarded_request_count`.
+    pub(super) fn discard_requests(&mut self, key: ClientKey) -> Result<(), InputError> {
+        loop {
+            let connection = &mut self.connections[key];
+            if connection.input.poll_frame()? {
+                let frame = ClientFrame::decode(connection.input.take_frame(&mut self.request_frame)?)?;
+                self.discarded_request_count += usize::from(matches!(frame, ClientFrame::Request(_)));
+                self.check_unwritten_pages(key)?;
+            } else if connection.is_socket_readable {
+                connection.read_socket(READ_BYTES)?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the accepted requests that the stop has given up, before or after their submission to `node`.
+    pub fn count_discarded_requests(&self, node: &Node) -> usize {
+        self.discarded_request_count + node.count_discarded_requests()
     }
 
     /// Implements `Output::has_client_backlog`.
@@ -51,12 +87,13 @@ impl Clients {
         node.get_fair_share(self.request_budget.total.short_lived_bytes)
     }
 
-    /// Gives a session one time slice, and returns its cost. With `ignores_limits`, submits all of a closed input.
+    /// Gives a session one time slice, and returns its cost. With `ignores_limits`, submits a closed input until
+    /// it is empty or the send buffer is full.
     pub(super) fn serve_session(&mut self, key: ClientKey, node: &mut Node, ignores_limits: bool) -> usize {
         let mut cost_bytes = 0;
         let is_drained = loop {
             match self.submit_requests(key, node, ignores_limits, &mut cost_bytes) {
-                Ok(false) if ignores_limits => {}
+                Ok(false) if ignores_limits && self.get_fair_share(node).is_none() => {}
                 Ok(is_drained) => break is_drained,
                 Err(error) => {
                     self.report_violation(key, &error);
@@ -101,6 +138,9 @@ impl Clients {
             if !connection.input.poll_frame()? {
                 break SliceEnd::InputEmpty;
             } else if ignores_limits {
+                if share_bytes.is_some() {
+                    break SliceEnd::DaemonFull;
+                }
             } else if let Some(share_bytes) = share_bytes
                 && connection.credit.get_unconfirmed_bytes() as usize
                     + get_frame_cost_bytes(connection.input.peek_frame_size()?)

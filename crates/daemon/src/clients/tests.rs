@@ -10,10 +10,11 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use ordercast_core::status::State;
 use ordercast_core::{Node, Time};
 use ordercast_wire::handshake::{Answer, Hello, Opening, RejectReason, Transport};
 
-use self::fixture::{Fixture, found_generation};
+use self::fixture::{DiscardedOutput, Fixture, found_generation};
 use super::{ClientLimits, Clients, Phase};
 use crate::ConfigSource;
 
@@ -45,7 +46,6 @@ fn hello_that_is_read_before_the_hangup_of_its_predecessor_waits_for_the_name() 
 
 /// Bug 1314.
 #[test]
-#[should_panic(expected = "the stop has overfilled the send buffer")]
 fn stop_submits_no_request_beyond_the_send_buffer() {
     let mut fixture = Fixture::new(ClientLimits::default());
     let count_bytes = |clients: &Clients| -> u64 {
@@ -59,6 +59,14 @@ fn stop_submits_no_request_beyond_the_send_buffer() {
     let full_bytes = count_bytes(&fixture.clients);
     fixture.clients.begin_stop(&mut fixture.node);
     assert_eq!(count_bytes(&fixture.clients), full_bytes, "the stop has overfilled the send buffer");
+
+    // The node orders the whole send buffer before `Clients` can refill it.
+    let mut now = Time(0) + Duration::from_secs(5);
+    while now < Time(0) + Duration::from_secs(8) {
+        now = fixture.node.poll_output(now, &mut DiscardedOutput).min(now + Duration::from_millis(10));
+    }
+    assert!(!fixture.node.has_pending_requests());
+    assert_eq!(fixture.node.get_state(), State::Stopping, "the stop has ended although requests are queued");
 }
 
 #[test]

@@ -184,7 +184,7 @@ impl EventLoop {
         if let Some(cause) = self.restart_cause {
             anyhow::bail!("the daemon must start again: {cause}");
         }
-        let request_count = self.node.count_discarded_requests();
+        let request_count = self.clients.count_discarded_requests(&self.node);
         if request_count > 0 {
             tracing::error!(request_count, "daemon stopped with accepted requests that it could not confirm");
             anyhow::bail!("the stop discarded {request_count} accepted requests, which may not have been delivered");

@@ -52,7 +52,7 @@ impl Reader {
 }
 
 /// The output of a node that has neither peers nor clients.
-struct DiscardedOutput;
+pub struct DiscardedOutput;
 
 impl Output for DiscardedOutput {
     fn begin_datagrams(&mut self, _: &[SocketAddr]) {}
