@@ -59,6 +59,8 @@ pub struct Connection {
 
     /// The notice, while deferred frames precede it.
     deferred_notice: Option<NoticeReason>,
+    /// Whether the notice is `DaemonStopped`, which does not tell the client that events are missing.
+    pub has_stop_notice: bool,
     /// Whether the client has announced the capability `BACKLOG_FILE`, and has no other notice than `DaemonStopped`.
     pub accepts_backlog_file: bool,
     pub allowance: BacklogAllowance,
@@ -121,6 +123,7 @@ impl Connection {
             is_wakeup_due: false,
             deferred: DeferredFrames::default(),
             deferred_notice: None,
+            has_stop_notice: false,
             accepts_backlog_file: false,
             allowance: BacklogAllowance::default(),
             requested_socket_bytes: 0,
@@ -248,7 +251,7 @@ impl Connection {
         if let (Input::Queue(requests), Output::Queue(_)) = (&mut self.input, &self.output) {
             requests.confirm(self.credit.confirmed_bytes);
         }
-        self.deferred_notice.get_or_insert(reason);
+        self.has_stop_notice = *self.deferred_notice.get_or_insert(reason) == NoticeReason::DaemonStopped;
         self.push_notice_if_due();
     }
 

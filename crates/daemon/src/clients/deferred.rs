@@ -253,8 +253,10 @@ impl Clients {
     /// Pushes the next frame or fragment. Returns its size and whether it is a fragment, or `None` if the queue is blocked.
     fn copy_next_to_queue(&mut self, key: ClientKey) -> Result<Option<(usize, bool)>, QueueError> {
         let frame_bytes = self.connections[key].deferred.get_first_frame_bytes();
-        let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes
-            > self.connections[key].get_max_queue_bytes(&self.options.limits);
+        let (connection, limits) = (&self.connections[key], &self.options.limits);
+        let is_at_limit = self.receive_charge.kernel_bytes + frame_bytes > connection.get_max_queue_bytes(limits)
+            || (connection.phase != Phase::Session
+                && self.get_receive_memory_bytes() + frame_bytes > limits.get_max_ended_queue_bytes());
         let uses_reserve = is_at_limit && self.can_use_reserve(key, frame_bytes);
         let prefers_shared_frames = self.prefers_shared_frames();
         let connection = &mut self.connections[key];

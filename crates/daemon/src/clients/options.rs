@@ -75,6 +75,12 @@ impl ClientLimits {
         self.receive_budget_bytes / 8 * 7
     }
 
+    /// The memory for all events up to which the queue of an ended connection grows. Its copies free no shared frame that
+    /// another client needs.
+    pub(super) fn get_max_ended_queue_bytes(&self) -> usize {
+        self.receive_budget_bytes / 8 * 7
+    }
+
     /// The queues' part and half of that reserve, which neither the queue nor the socket of a stalled reader can take.
     #[inline]
     pub(super) fn get_max_extended_bytes(&self) -> usize {

@@ -49,7 +49,8 @@ impl Clients {
 
     /// Frees the memory of events that were read, then evicts the clients with the most events in the daemon.
     ///
-    /// `kernel_bytes` stays below the target, so the excess is always memory that evictions free.
+    /// `kernel_bytes` stays below the target, so the excess is always memory that evictions free. The backlogs of a stop
+    /// are exempt: they get no further event, so only the sockets' buffers can still grow.
     #[cold]
     fn enforce_receive_budget(&mut self) {
         let budget_bytes = self.options.limits.receive_budget_bytes;
@@ -60,7 +61,7 @@ impl Clients {
         let mut candidates = Vec::new();
         for (key, connection) in &self.connections {
             let (heap_bytes, deferred) = (connection.receive_charge.heap_bytes, &connection.deferred);
-            if heap_bytes > 0 {
+            if heap_bytes > 0 && (connection.output.is_closed() || !connection.has_stop_notice) {
                 // A reader that keeps up has one event in the daemon too, of any size.
                 let waiting_bytes = deferred.get_byte_count().saturating_sub(deferred.get_first_frame_bytes());
                 candidates.push((connection.output.is_closed(), heap_bytes + waiting_bytes, key));

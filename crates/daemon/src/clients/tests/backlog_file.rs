@@ -141,6 +141,41 @@ fn stop_waits_up_to_its_limit_for_a_backlog_that_exceeds_the_budget() {
     assert!(fixture.clients.is_drained());
 }
 
+/// Stops the daemon, and lets each reader take 50 messages in 200 ms until its notice.
+fn read_through_stop(mut fixture: Fixture, mut readers: Vec<Reader>, max_memory_bytes: usize) {
+    assert!(readers.iter().all(|reader| fixture.is_connected(reader)));
+    readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped));
+    while !fixture.clients.is_drained() {
+        fixture.run_iterations(SECOND / 5);
+        let memory_bytes = fixture.clients.get_receive_memory_bytes();
+        assert!(memory_bytes <= max_memory_bytes, "memory_bytes = {memory_bytes}");
+        readers.iter_mut().for_each(|reader| _ = reader.receive_messages(50));
+    }
+    readers.iter_mut().for_each(assert_complete_stream);
+}
+
+/// The socket readers have over half of the budget, so the other readers' frames are stored once until the stop.
+#[test]
+fn copies_to_ended_queues_stay_within_the_budget_and_displace_no_backlog() {
+    let mut fixture = create_fixture(32 << 20);
+    let mut readers = fixture.connect_readers(Transport::Socket, 6);
+    readers.chunks_mut(1).for_each(|reader| fixture.deliver_messages(reader, 5000, 3 << 20));
+    let mut queue_readers = fixture.connect_readers(Transport::SharedMemory, 10);
+    fixture.deliver_messages(&mut queue_readers, 5000, 3 << 20);
+    readers.extend(queue_readers);
+    read_through_stop(fixture, readers, 32 << 20);
+}
+
+/// Backlog files can fill the budget, and a socket's buffer can grow afterwards.
+#[test]
+fn exceeded_budget_discards_no_backlog_of_a_stop() {
+    let mut fixture = create_fixture(32 << 20);
+    let mut readers = fixture.connect_readers(Transport::Socket, 2);
+    fixture.deliver_messages(&mut readers, 5000, 3 << 20);
+    fixture.clients.options.limits.receive_budget_bytes = fixture.clients.get_receive_memory_bytes() - 1;
+    read_through_stop(fixture, readers, 5 << 20);
+}
+
 #[test]
 fn running_daemon_creates_no_backlog_file() {
     let mut fixture = create_fixture(512 << 20);
