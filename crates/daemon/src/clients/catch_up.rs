@@ -25,6 +25,8 @@ const MIN_STALL: Duration = Duration::from_millis(250);
 const MIN_PAUSE: Duration = Duration::from_millis(500);
 /// The same during a suspension, when a short pause causes no further one.
 const MIN_SUSPENDED_PAUSE: Duration = Duration::from_millis(50);
+/// A pause from this length up to `MIN_PAUSE` is no fault, but it is followed by a catch-up of the same length.
+const MIN_SHORT_PAUSE: Duration = Duration::from_millis(100);
 /// A fault explains a stall that starts up to this long after it.
 const MAX_STALL_DELAY: Duration = Duration::from_secs(1);
 /// A suspended daemon's catch-up ends once the reports of a low lag have lasted this long, without a gap of `MIN_STALL`.
@@ -63,7 +65,9 @@ pub struct CatchUp {
     own_fault_at: Option<Time>,
     /// Until then, the last fault explains a reported delay.
     recovery_end: Time,
-    /// The end of the catch-up after a stall.
+    /// The total duration of the pauses that were no fault.
+    pub short_pause_duration: Duration,
+    /// The end of the catch-up after a stall or a short pause.
     active_until: Time,
     /// The last sign of a fault, and until when it explains a stall.
     fault: Range<Time>,
@@ -213,9 +217,13 @@ impl Clients {
         if was_paused || (catch_up.has_been_active && state == State::NoQuorum) {
             catch_up.record_fault(now, removal_timeout);
         }
-        let has_short_pause = catch_up.is_suspended && now - deadline.max(previous_time) >= MIN_SUSPENDED_PAUSE;
+        let lateness = now - deadline.max(previous_time);
+        let has_short_pause = catch_up.is_suspended && lateness >= MIN_SUSPENDED_PAUSE;
         if has_short_pause {
             catch_up.lagged_at = now;
+        } else if catch_up.has_been_active && (MIN_SHORT_PAUSE..MIN_PAUSE).contains(&lateness) {
+            catch_up.active_until = catch_up.active_until.max(now + lateness);
+            catch_up.short_pause_duration += lateness;
         }
         if was_paused || has_short_pause || now < catch_up.suspended_until {
             catch_up.own_fault_at = Some(now);
@@ -293,6 +301,8 @@ struct BacklogGrowth {
     highest_bytes: usize,
     /// The value of `BacklogAllowance::taken_bytes` at that heartbeat.
     initial_taken_bytes: u64,
+    /// That heartbeat's `short_pause_duration`.
+    initial_pause_duration: Duration,
     started_at: Time,
     /// The total interval of the later heartbeats with a blocked output and without a fault of this daemon. At the others,
     /// the daemon set the rate.
@@ -309,6 +319,8 @@ pub struct Heartbeat {
     pub interval: Duration,
     /// Whether this daemon can have been paused or suspended since the previous visit.
     pub has_own_fault: bool,
+    /// See [`CatchUp::short_pause_duration`].
+    pub short_pause_duration: Duration,
 }
 
 impl BacklogAllowance {
@@ -321,12 +333,13 @@ impl BacklogAllowance {
         min_age: Duration,
         max_delay: Duration,
     ) -> bool {
-        let Heartbeat { now, interval, has_own_fault } = heartbeat;
+        let Heartbeat { now, interval, has_own_fault, short_pause_duration } = heartbeat;
         let Some(growth) = self.growth.as_mut().filter(|growth| queued_bytes >= growth.lowest_bytes) else {
             self.growth = Some(BacklogGrowth {
                 lowest_bytes: queued_bytes,
                 highest_bytes: queued_bytes,
                 initial_taken_bytes: self.taken_bytes,
+                initial_pause_duration: short_pause_duration,
                 started_at: now,
                 age: Duration::ZERO,
                 idle_duration: Duration::ZERO,
@@ -341,9 +354,11 @@ impl BacklogAllowance {
         growth.highest_bytes = growth.highest_bytes.max(queued_bytes);
         // This daemon's delay adds to an origin's. So does each of its pauses, during which the reader gets no refill.
         let own_delay = (max_delay + (now - growth.started_at)).saturating_sub(growth.age);
-        let max_delay = if growth.has_own_fault { max_delay + own_delay } else { max_delay };
+        let pause_duration = short_pause_duration - growth.initial_pause_duration;
+        let max_delay = if growth.has_own_fault { max_delay + own_delay } else { max_delay } + pause_duration;
+        let read_duration = growth.age.saturating_sub(pause_duration).max(interval);
         let taken_bytes = self.taken_bytes.saturating_sub(growth.initial_taken_bytes);
-        let max_growth_bytes = taken_bytes as f64 * max_delay.div_duration_f64(growth.age);
+        let max_growth_bytes = taken_bytes as f64 * max_delay.div_duration_f64(read_duration);
         let is_slow = growth.age >= min_age && (queued_bytes - growth.lowest_bytes) as f64 > max_growth_bytes;
         is_maximum && (is_slow || (growth.has_own_fault && growth.idle_duration >= min_age + interval))
     }

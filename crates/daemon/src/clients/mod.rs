@@ -336,7 +336,8 @@ impl Clients {
             }
             let interval = self.options.get_heartbeat_interval();
             let has_own_fault = self.catch_up.has_recent_own_fault(2 * interval);
-            let heartbeat = Heartbeat { now: self.now, interval, has_own_fault };
+            let short_pause_duration = self.catch_up.short_pause_duration;
+            let heartbeat = Heartbeat { now: self.now, interval, has_own_fault, short_pause_duration };
             let is_stalled = connection.phase == Phase::Session
                 && connection.check_backlog_timeout(heartbeat, self.options.removal_timeout);
             if connection.request_charge.buffer_bytes > 0 {

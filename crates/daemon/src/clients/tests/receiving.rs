@@ -807,6 +807,30 @@ fn short_pauses_during_a_long_suspension_evict_no_fast_reader() {
     }
 }
 
+/// The group has 200 kB/s, and the daemon runs for 0.2 s between pauses. While it runs, the readers take 250 kB/s, 50 kB/s
+/// and nothing.
+#[test]
+fn short_pauses_of_an_active_daemon_evict_only_slow_readers() {
+    for (transport, pause_ms) in TRANSPORTS.into_iter().flat_map(|kind| [(kind, 100), (kind, 400)]) {
+        let mut fixture = create_fixture(MIB / 4, 512 * MIB);
+        let mut readers = fixture.connect_readers(transport, 3);
+        for _ in 0..500 {
+            let deadline = fixture.now;
+            fixture.now = deadline + Duration::from_millis(pause_ms);
+            fixture.clients.update_catch_up(fixture.now, deadline, State::Active);
+            fixture.deliver_messages(&mut readers, 10_000, 200 * pause_ms as usize);
+            for index in 0..4 {
+                fixture.deliver_messages(&mut readers, 10_000, 10_000);
+                _ = readers[0].receive_messages(1 + u64::from(index == 0));
+                fixture.run_iterations(SECOND / 20);
+            }
+            _ = readers[1].receive_messages(1);
+        }
+        let states = Vec::from_iter(readers.iter().map(|reader| fixture.is_connected(reader)));
+        assert_eq!(states, [true, false, false], "transport = {transport}, pause_ms = {pause_ms}");
+    }
+}
+
 /// The group has 400 kB/s, and the daemon is suspended once in each `period_s`. Returns which of the readers that take
 /// 600 kB/s, 40 kB/s, and 600 kB/s for only 20 s, are connected after 90 s.
 fn read_through_suspensions(transport: Transport, period_s: usize) -> Vec<bool> {
