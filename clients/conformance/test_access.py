@@ -7,7 +7,7 @@ import time
 import ordercast
 import pytest
 
-from support import TIMEOUT, ClientError
+from support import TIMEOUT, ClientError, wait_until
 
 RULES = f'[[access]]\nuids = [{os.geteuid()}]\njoin = ["open/"]\nsend = ["open/"]'
 
@@ -114,6 +114,26 @@ def test_election_reports_denials_and_continues_after_a_reload(start_cluster, co
         pass
     assert event["type"] == "elected"
     assert event["token"] > first_term["token"]
+
+
+def test_join_without_an_answer_does_not_prevent_a_candidacy(start_cluster, connect_client):
+    allowing_rule, denying_rule = 'join = ["open/"]', 'join = ["other/"]'
+    cluster = start_cluster(settings=RULES.replace(allowing_rule, denying_rule))
+    client = connect_client(cluster.socket_paths[0], command="open")
+    client.receive_type("connected")
+    client.run_command("join_election", name="open/e", lease=0.5)
+    client.run_command("leave_election", name="open/e")
+    client.flush()
+    cluster.replace_settings(0, denying_rule, allowing_rule)
+    observer = connect_client(cluster.socket_paths[0])
+    wait_until(lambda: observer.join_group("open/1")["type"] == "view")
+    client.run_command("join_election", name="open/e", lease=0.5)
+    client.receive_type("join_refused")
+    for _ in range(2):
+        # The first of these joins repeats an accepted one.
+        client.run_command("join_election", name="open/e", lease=0.5)
+        client.receive_type("elected")
+        client.run_command("leave_election", name="open/e")
 
 
 def test_reconnecting_client_cannot_send_to_an_election_group(start_cluster, connect_client):

@@ -132,6 +132,29 @@ def open_standby(connect_client, socket_path, holder, lease=LEASE):
     return client
 
 
+def test_candidate_does_not_claim_after_the_view_of_an_earlier_join(start_cluster, connect_client):
+    """The candidacy of a third join could take such a claim for its own, and lead beside a rival."""
+    (socket_path,) = start_cluster().socket_paths
+    client, backlog_count = connect_client(socket_path, command="open"), 20
+    client.receive_type("connected")
+    client.join_group("other")
+    client.run_command("join_election", name="dispatch", lease=LEASE)
+    for _ in range(backlog_count):
+        client.send(["other"], b"")
+    client.run_command("leave_election", name="dispatch")
+    client.run_command("join_election", name="dispatch", lease=LEASE)
+    client.flush()
+    with ordercast.connect(socket_path) as observer:
+        observer.join(GROUP)
+        observer.receive(TIMEOUT)
+        for _ in range(backlog_count):
+            client.receive_type("message")
+            time.sleep(LEASE / 10)
+        client.send([observer.member.direct_address], b"end", service="safe")
+        assert observer.receive(TIMEOUT).payload == b"end"
+    client.receive_type("elected")
+
+
 def test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster(start_cluster, connect_client):
     cluster = start_cluster()
     with ordercast.connect(cluster.socket_paths[0]) as holder:

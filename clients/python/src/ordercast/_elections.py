@@ -74,8 +74,12 @@ class Elections:
             election.handle_denial(_read_clock())
             self._deadline = min(self._deadline, election.get_deadline())
 
-    def handle_event(self, event: Event, own_id: int) -> bool:
-        """Returns whether `event` belongs to an election, and so not to the application."""
+    def handle_event(self, event: Event, own_id: int, is_superseded_view: bool) -> bool:
+        """Returns whether `event` belongs to an election, and so not to the application.
+
+        A candidacy does not start at a superseded join view. Its claim would be ordered in a later membership, whose
+        candidacy could take that message for its own claim.
+        """
         if type(event) is Message and len(event.groups) == 1:
             group = event.groups[0]
         elif type(event) is View:
@@ -84,7 +88,7 @@ class Elections:
             return False
         if not group.endswith(GROUP_SUFFIX):
             return False
-        if election := self._by_group.get(group):
+        if not is_superseded_view and (election := self._by_group.get(group)):
             if isinstance(event, View):
                 election.handle_view(event, own_id, _read_clock())
             else:

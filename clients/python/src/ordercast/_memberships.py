@@ -22,12 +22,15 @@ class Memberships:
         """The groups that the current connection has yet to join."""
         # By group, the written joins whose view or refusal the application has not received.
         self._unanswered_joins: Counter[str] = Counter()
+        # By group, how many of those joins can have repeated an accepted one, so that they get no answer.
+        self._repeated_joins: Counter[str] = Counter()
         self._join_window = _MAX_JOIN_WINDOW
         self._is_rejoining = False
 
     def start_rejoin(self) -> None:
         self.pending_joins, self._is_rejoining = deque(self.groups), bool(self.groups)
         self._unanswered_joins.clear()
+        self._repeated_joins.clear()
         self._refused_groups.clear()
 
     def is_joined(self, group: str) -> bool:
@@ -54,7 +57,15 @@ class Memberships:
 
     def record_join(self, group: str) -> None:
         """Records a join that the current connection has written, or has failed to write because it has ended."""
+        if group in self._refused_groups:
+            self._repeated_joins[group] += 1
         self._unanswered_joins[group] += 1
+
+    def is_superseded_view(self, event: Event) -> bool:
+        """Whether `event` is an own join view that a leave and another join follow. Call it after `handle_event`."""
+        if type(event) is not View or not event.snapshot:
+            return False
+        return self._unanswered_joins[event.group] > self._repeated_joins[event.group]
 
     def handle_event(self, event: Event, own_id: int) -> str | None:
         """Returns a group that has ceased to be one of `groups`, because its latest join was refused."""
@@ -80,6 +91,6 @@ class Memberships:
     def _record_answer(self, group: str) -> None:
         self._unanswered_joins[group] -= 1
         if self._unanswered_joins[group] <= 0:
-            del self._unanswered_joins[group]
+            del self._unanswered_joins[group], self._repeated_joins[group]
         if not self._unanswered_joins and not self.pending_joins:
             self._join_window, self._is_rejoining = _MAX_JOIN_WINDOW, False

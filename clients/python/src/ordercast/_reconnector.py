@@ -165,12 +165,13 @@ class Reconnector:
                     if error.group is not None:
                         self._elections.handle_denial(error.group)
                     raise
-                own_id = self._member.connection_id
+                own_id, is_superseded_view = self._member.connection_id, False
                 if type(event) is not Message:
                     if (refused_group := self._memberships.handle_event(event, own_id)) is not None:
                         self._elections.remove_election(refused_group)
+                    is_superseded_view = self._memberships.is_superseded_view(event)
                     self.channel.write_pending_joins()
-                if not self._elections.handle_event(event, own_id):
+                if not self._elections.handle_event(event, own_id, is_superseded_view):
                     return event
                 call.recovery, now = None, monotonic()
                 step_end_time = min(step_end_time, now + _MAX_STEP_DURATION)

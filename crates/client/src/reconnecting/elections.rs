@@ -94,7 +94,10 @@ impl Elections {
     }
 
     /// Returns whether `event` belongs to an election, and so not to the application.
-    pub fn handle_event(&mut self, event: &Event, own_id: u64) -> bool {
+    ///
+    /// A candidacy does not start at a superseded join view. Its claim would be ordered in a later membership, whose
+    /// candidacy could take that message for its own claim.
+    pub fn handle_event(&mut self, event: &Event, own_id: u64, is_superseded_view: bool) -> bool {
         let group = match event {
             Event::Message(message) if message.groups.len() == 1 => &message.groups[0],
             Event::View(view) => &view.group,
@@ -103,7 +106,7 @@ impl Elections {
         if !group.ends_with(GROUP_SUFFIX) {
             return false;
         }
-        let Some(election) = self.by_group.get_mut(group) else { return true };
+        let Some(election) = self.by_group.get_mut(group).filter(|_| !is_superseded_view) else { return true };
         if let Event::Message(message) = event {
             if message.service == Service::Safe {
                 election.record_reservation(&message.payload);

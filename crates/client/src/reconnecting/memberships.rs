@@ -20,6 +20,8 @@ pub struct Memberships {
     pub pending_joins: Vec<String>,
     /// By group, the accepted joins whose view or refusal the application has not received.
     unanswered_joins: HashMap<String, usize>,
+    /// By group, how many of those joins can have repeated an accepted one, so that they get no answer.
+    repeated_joins: HashMap<String, usize>,
     /// The lower limit of `unanswered_joins` after a rejoin that has overflowed.
     reduced_join_window: Option<usize>,
     is_rejoining: bool,
@@ -30,6 +32,7 @@ impl Memberships {
         self.pending_joins = self.groups.iter().rev().cloned().collect();
         self.is_rejoining = !self.groups.is_empty();
         self.unanswered_joins.clear();
+        self.repeated_joins.clear();
         self.refused_groups.clear();
     }
 
@@ -59,7 +62,16 @@ impl Memberships {
 
     /// Records a join that the current connection has accepted, or has failed to accept because it has ended.
     pub fn record_join(&mut self, group: String) {
+        if self.refused_groups.contains(&group) {
+            *self.repeated_joins.entry(group.clone()).or_default() += 1;
+        }
         *self.unanswered_joins.entry(group).or_default() += 1;
+    }
+
+    /// Whether `event` is an own join view that a leave and another join follow. Call it after [`Self::handle_event`].
+    pub fn is_superseded_view(&self, event: &Event) -> bool {
+        matches!(event, Event::View(view) if !view.snapshot.is_empty()
+            && self.unanswered_joins.get(&view.group) > self.repeated_joins.get(&view.group))
     }
 
     /// Returns a group that has ceased to be one of `groups`, because its latest join was refused.
@@ -94,7 +106,7 @@ impl Memberships {
     fn record_answer(&mut self, group: &str) {
         match self.unanswered_joins.get_mut(group) {
             Some(count @ 2..) => *count -= 1,
-            _ => _ = self.unanswered_joins.remove(group),
+            _ => _ = (self.unanswered_joins.remove(group), self.repeated_joins.remove(group)),
         }
         if self.unanswered_joins.is_empty() && self.pending_joins.is_empty() {
             (self.reduced_join_window, self.is_rejoining) = (None, false);

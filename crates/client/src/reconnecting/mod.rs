@@ -161,7 +161,7 @@ impl ReconnectingConnection {
                         }
                         let _ = self.submit_pending_joins(false);
                     }
-                    if !self.elections.handle_event(&event, own_id) {
+                    if !self.elections.handle_event(&event, own_id, self.memberships.is_superseded_view(&event)) {
                         return Ok(Some(ReconnectingEvent::Received(event)));
                     }
                 }
