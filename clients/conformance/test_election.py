@@ -342,6 +342,25 @@ def test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_hol
             assert is_lease_repeated(socket_path, 3_000_000)
 
 
+def test_lease_of_a_later_daemon_counts_if_every_founder_has_lost_it(start_cluster):
+    cluster = start_cluster(3)
+    paths = cluster.socket_paths
+    with ordercast.connect(paths[2]) as holder:
+        holder.join(GROUP)
+        holder.send(GROUP, struct.pack("<QI", 1, 3_600_000))
+        holder.send("other", b"", service=ordercast.Service.SAFE)
+        holder.flush(TIMEOUT)
+        for index in (2, 1, 0):
+            cluster.kill_daemon(index)
+    for index in (0, 1):
+        cluster.delete_token_file(index)
+        cluster.restart_daemon(index)
+    subprocess.run([cluster.executable, "wait", "--socket", paths[0], "--daemons", "2"], check=True)
+    cluster.restart_daemon(2)
+    cluster.wait_until_formed()
+    assert is_lease_repeated(paths[0], 3_600_000)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: such a client need not be a candidate")
 def test_candidate_without_the_capability_claims_learns_of_a_longer_lease(start_cluster):
     (socket_path,) = start_cluster().socket_paths

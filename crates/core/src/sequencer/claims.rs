@@ -110,8 +110,8 @@ impl Sequencer {
     pub(super) fn exchange_tokens(&mut self, slot: Slot) {
         let mut stated_tokens = std::mem::take(&mut self.get_daemon_mut(slot).identity.fencing_tokens);
         if let Some(stated_leases) = stated_tokens.leases.take() {
-            // A daemon that joins a running generation has only outdated leases, unless every founder has lost them.
-            if !self.has_quorum {
+            // A daemon that joins a running generation has only outdated leases, unless that knows of no claim.
+            if !self.has_quorum || self.safe.tokens.leases.is_none() {
                 self.safe.leases.inherit_leases(&stated_leases);
                 self.publish_leases();
             }
