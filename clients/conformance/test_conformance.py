@@ -4,8 +4,10 @@ import itertools
 import os
 import random
 import resource
+import socket
+import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -347,6 +349,28 @@ def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
         assert [reader.receive_payload() for _ in payloads] == payloads
     assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
     assert readers[1].receive_type("connection_lost")["cause"]["reason"] == "daemon_stopped"
+
+
+@pytest.mark.parametrize("implementation", ["rust-socket"])
+def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(start_cluster, connect_client):
+    cluster, descriptor_limit = start_cluster(), 64
+    if os.geteuid() == 0:
+        # These capabilities exempt a process from ETOOMANYREFS.
+        prefix = ["setpriv", "--bounding-set=-sys_admin,-sys_resource", "--inh-caps=-all"]
+        cluster.kill_daemon(0)
+        cluster.processes[0] = subprocess.Popen([*prefix, *cluster.processes[0].args])
+        cluster.wait_until_formed()
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    sender, receiver = socket.socketpair()
+    with sender, receiver, open(os.devnull) as file:
+        socket.send_fds(sender, [b"."], [file.fileno()] * (descriptor_limit + 1))
+        readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
+        # The daemon waits 10 s for a client that does not read, if it can pass the backlog file.
+        with suppress(subprocess.TimeoutExpired):
+            cluster.processes[0].wait(15)
+    assert cluster.processes[0].wait(TIMEOUT) == 0
+    received, error = readers[0].receive_until_error()
+    assert (len(received), error.reason) == (len(payloads), "daemon_stopped")
 
 
 @pytest.mark.parametrize("implementation", ["rust-socket"])

@@ -34,6 +34,15 @@ pub fn send_descriptor(stream: &UnixStream, file: &File, bytes: &[u8]) -> usize 
     bytes.chunks(1).take(DESCRIPTOR_COPY_COUNT).take_while(send_byte).count()
 }
 
+/// Fails while this user has more passed and unreceived descriptors than `RLIMIT_NOFILE` (`ETOOMANYREFS`).
+fn check_descriptor_passing(file: &File) -> io::Result<()> {
+    let Ok((stream, _peer)) = UnixStream::pair() else { return Ok(()) };
+    match send_descriptor(&stream, file, &[0; DESCRIPTOR_COPY_COUNT]) {
+        0 => Err(io::ErrorKind::WriteZero.into()),
+        _ => Ok(()),
+    }
+}
+
 impl Clients {
     /// Makes a backlog outlast the daemon, if the client accepts that. It may still be processing one read.
     /// After `Ok`, the caller must close the output.
@@ -51,6 +60,8 @@ impl Clients {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         if let Output::Socket(output) = &mut connection.output {
+            // The descriptor accompanies the notice, when the backlog is already discarded.
+            check_descriptor_passing(&create_file(|_| Ok(()))?)?;
             output.create_backlog_file(&connection.deferred)?;
         } else {
             let mut frames = connection.deferred.iterate_frames();
