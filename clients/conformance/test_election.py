@@ -525,6 +525,7 @@ def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster
         with suppress(FileNotFoundError):
             return str(FUTURE_TOKEN) in path.read_text()
 
+    path.unlink(missing_ok=True)
     path.mkdir()
     with ordercast.connect(socket_path) as holder:
         holder.join(GROUP)

@@ -31,30 +31,39 @@ fn is_on_tmpfs(path: &Path) -> bool {
     statfs(path).is_ok_and(|file_system| file_system.filesystem_type() == TMPFS_MAGIC)
 }
 
-/// Returns the target of `link_path` if it is a token file of this user. After a reboot, any user can create that name.
-fn find_link_target(link_path: &Path) -> Option<PathBuf> {
+/// Returns the target of `link_path` if that has the name of a token file.
+fn read_link_target(link_path: &Path) -> Option<PathBuf> {
     let target = std::fs::read_link(link_path).ok()?;
-    let metadata = target.symlink_metadata().ok()?;
     let has_valid_name = target.parent()? == Path::new(LINK_TARGET_DIRECTORY)
         && target.file_name()?.to_str()?.starts_with(LINK_TARGET_PREFIX);
-    (has_valid_name && metadata.is_file() && metadata.uid() == nix::unistd::geteuid().as_raw()).then_some(target)
+    has_valid_name.then_some(target)
 }
 
-/// Writes `line` to the target of `link_path`. If it has no valid one, links it to a new file with a random name.
-fn replace_link_target(link_path: &Path, line: &str) -> io::Result<()> {
+/// Returns the target of `link_path` if it is a token file of this user. While it is absent, any user can create it.
+fn find_link_target(link_path: &Path) -> Option<PathBuf> {
+    let target = read_link_target(link_path)?;
+    let metadata = target.symlink_metadata().ok()?;
+    (metadata.is_file() && metadata.uid() == nix::unistd::geteuid().as_raw()).then_some(target)
+}
+
+/// Returns the target of `link_path`. If it has no valid one, links it to a random name, which has no file yet.
+fn prepare_link_target(link_path: &Path) -> io::Result<PathBuf> {
     if !is_on_tmpfs(LINK_TARGET_DIRECTORY.as_ref()) {
         return Err(io::Error::other(format!("neither its directory nor {LINK_TARGET_DIRECTORY} is on a tmpfs")));
     }
-    if let Some(target) = find_link_target(link_path) {
-        return replace_file(&target, line);
+    let find_absent_target = || read_link_target(link_path).filter(|target| target.symlink_metadata().is_err());
+    if let Some(target) = find_link_target(link_path).or_else(find_absent_target) {
+        return Ok(target);
     }
     let target =
         tempfile::Builder::new().prefix(LINK_TARGET_PREFIX).rand_bytes(12).tempfile_in(LINK_TARGET_DIRECTORY)?;
-    replace_file(target.path(), line)?;
     _ = std::fs::remove_file(link_path);
     symlink(target.path(), link_path)?;
-    target.keep()?;
-    Ok(())
+    Ok(target.path().to_owned())
+}
+
+fn replace_link_target(link_path: &Path, line: &str) -> io::Result<()> {
+    replace_file(&prepare_link_target(link_path)?, line)
 }
 
 /// Returns `None` if the file is absent or damaged.
@@ -72,6 +81,10 @@ impl TokenFile {
         let is_in_memory = is_on_tmpfs(socket_path);
         let mut path = socket_path.to_owned();
         path.as_mut_os_string().push(".tokens");
+        if !is_in_memory {
+            // The first claim would otherwise wait for the disk. Its write reports a failure.
+            _ = prepare_link_target(&path);
+        }
         let content_path = if is_in_memory { Some(path.clone()) } else { find_link_target(&path) };
         let tokens = content_path.as_deref().and_then(read_tokens).unwrap_or_default();
         Self { path, is_in_memory, tokens, has_failed: false }
@@ -123,6 +136,18 @@ mod tests {
             assert!(!is_accepted(token, 0, 1, 1) && !is_accepted(1, token, 1, 1), "token = {token}");
         }
         assert!(!is_accepted(1, 0, 3601, 1) && !is_accepted(1, 0, 1, 2000));
+    }
+
+    #[test]
+    fn first_write_does_not_change_a_socket_directory_on_a_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        // A socket that does not exist counts as one on a disk.
+        let mut file = TokenFile::open(&directory.path().join("daemon.sock"));
+        let target = std::fs::read_link(&file.path).expect("the link precedes the first claim");
+        assert!(is_absent(&target));
+        file.write_file();
+        assert_eq!(std::fs::read_link(&file.path).unwrap(), target);
+        std::fs::remove_file(target).unwrap();
     }
 
     #[test]
