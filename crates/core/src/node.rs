@@ -308,11 +308,6 @@ impl Node {
         self.lifecycle.clients.fencing_tokens.get_highest_token(group)
     }
 
-    /// Returns the argument of [`Self::inherit_tokens`] for this daemon's next process.
-    pub fn get_tokens(&self) -> &crate::TokenTable {
-        &self.lifecycle.clients.fencing_tokens
-    }
-
     /// Call it before the first poll, so that the daemon states `tokens` at its admission.
     pub fn inherit_tokens(&mut self, tokens: &crate::TokenTable) {
         self.lifecycle.clients.fencing_tokens.merge_table(tokens);

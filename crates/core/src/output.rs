@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
-use crate::Time;
 use crate::status::Event;
+use crate::{Time, TokenTable};
 
 /// The caller's handle for a client connection: a small index, which it may reuse once the connection has ended.
 pub type ClientKey = usize;
@@ -82,6 +82,9 @@ pub trait Output {
 
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
+
+    /// Reports the tokens for this daemon's next process. Store them before a later datagram, which can acknowledge them.
+    fn record_fencing_tokens(&mut self, _tokens: &TokenTable) {}
 
     /// Reports an event for logs and diagnosis.
     fn report_event(&mut self, event: Event);

@@ -398,7 +398,10 @@ impl Delivery {
                 self.has_seen_quorum |= self.has_quorum() && self.founding_deadline.is_none();
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
-            ClusterItem::FencingTokens(tokens) => _ = clients.fencing_tokens.merge_table(&tokens),
+            ClusterItem::FencingTokens(tokens) => {
+                clients.fencing_tokens.merge_table(&tokens);
+                context.output.record_fencing_tokens(&clients.fencing_tokens);
+            }
             ClusterItem::LongerLease { connection_id, body } => {
                 if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {
                     write_event(MESSAGE_FRAME, self.position, &body, &mut self.frame_buffer);

@@ -62,7 +62,7 @@ impl EventLoop {
     #[cold]
     pub(super) fn read_pending_network(&mut self) {
         let Self { pending_network: Some(pending_network), node, network, clients, history, .. } = self else { return };
-        let mut output = NodeOutput { sender: &mut network.sender, clients, history };
+        let mut output = NodeOutput { sender: &mut network.sender, clients, history, token_file: &mut self.token_file };
         pending_network.receive_datagrams(Readable::ALL, |now, source, datagram, _| {
             if datagram.first() == Some(&CHUNK_MARKER) {
                 self.surveys.handle_chunk(source, datagram);
@@ -160,7 +160,8 @@ impl EventLoop {
         self.config = config;
         tracing::warn!(%previous_address, %address, "this daemon has moved to its new address");
         let Self { node, network, clients, history, .. } = self;
-        node.set_address(now, address, &mut NodeOutput { sender: &mut network.sender, clients, history });
+        let token_file = &mut self.token_file;
+        node.set_address(now, address, &mut NodeOutput { sender: &mut network.sender, clients, history, token_file });
         self.node_deadline = Time(0);
         Ok(())
     }

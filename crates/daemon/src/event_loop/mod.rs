@@ -231,11 +231,12 @@ impl EventLoop {
             self.restore_guard.check_clocks(now, &mut self.node);
             self.clients.poll_input(now, &mut self.node);
         }
-        let Self { node, network, clients, history, restore_guard, .. } = self;
+        let Self { node, network, clients, history, restore_guard, token_file, .. } = self;
         restore_guard.check_clocks(now, node);
         clients.update_catch_up(now, deadline, node.get_state());
-        self.node_deadline = node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history });
-        self.token_file.store_tokens(node.get_tokens());
+        self.node_deadline =
+            node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history, token_file });
+        token_file.store_tokens();
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
         self.update_predecessor_fault();
@@ -286,7 +287,7 @@ impl EventLoop {
     /// The process can be paused between any two calls. Timers must not expire while the datagrams that would reset
     /// them are unread, so this reads again whenever the last check of the sockets, at `checked_at`, is not recent.
     fn read_datagrams(&mut self, mut readable: Readable, mut checked_at: Time) -> (Time, bool) {
-        let Self { node, network, clients, history, surveys, .. } = self;
+        let Self { node, network, clients, history, surveys, token_file, .. } = self;
         let (mut has_datagrams, mut handled_bytes) = (false, 0);
         let mut now = read_clock();
         for _ in 0..MAX_READ_COUNT {
@@ -301,7 +302,12 @@ impl EventLoop {
                 if datagram.first() == Some(&CHUNK_MARKER) {
                     surveys.handle_chunk(source, datagram);
                 } else {
-                    node.handle_datagram(now, source, datagram, &mut NodeOutput { sender, clients, history });
+                    node.handle_datagram(
+                        now,
+                        source,
+                        datagram,
+                        &mut NodeOutput { sender, clients, history, token_file },
+                    );
                 }
             });
             now = read_clock();

@@ -4,18 +4,20 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ordercast_core::status::Event;
-use ordercast_core::{ClientKey, CopyBacklog, Output, Time};
+use ordercast_core::{ClientKey, CopyBacklog, Output, Time, TokenTable};
 use ordercast_wire::event::NoticeReason;
 
+use super::token_file::TokenFile;
 use crate::clients::Clients;
 use crate::clock::read_clock;
 use crate::monitoring::History;
 use crate::network::Outbound;
 
-pub struct NodeOutput<'a> {
+pub(super) struct NodeOutput<'a> {
     pub sender: &'a mut Outbound,
     pub clients: &'a mut Clients,
     pub history: &'a mut History,
+    pub token_file: &'a mut TokenFile,
 }
 
 impl Output for NodeOutput<'_> {
@@ -28,6 +30,8 @@ impl Output for NodeOutput<'_> {
     }
 
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        // The sender flushes a full buffer at once.
+        self.token_file.store_tokens();
         self.sender.push_datagram(header, body);
     }
 
@@ -76,6 +80,10 @@ impl Output for NodeOutput<'_> {
         self.clients.end_client(client, reason);
     }
 
+    fn record_fencing_tokens(&mut self, tokens: &TokenTable) {
+        self.token_file.set_tokens(tokens);
+    }
+
     fn report_event(&mut self, event: Event) {
         self.clients.handle_cluster_event(&event);
         self.history.record_event(read_clock(), event);
@@ -84,5 +92,27 @@ impl Output for NodeOutput<'_> {
     fn record_token_visit(&mut self, received_at: Time, rotation: Duration) {
         self.history.token_hold.record_sample(read_clock() - received_at);
         self.history.token_rotation.record_sample(rotation);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ConfigSource;
+    use crate::event_loop::EventLoop;
+
+    #[test]
+    fn fencing_tokens_are_stored_before_the_next_datagram() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let socket_path = directory.path().join("daemon.sock");
+        let source = ConfigSource { socket_path: Some(socket_path.clone()), ..Default::default() };
+        let mut event_loop = EventLoop::new(&source.load_config().unwrap(), None).unwrap();
+        let EventLoop { network, clients, history, token_file, .. } = &mut event_loop;
+        let mut output = NodeOutput { sender: &mut network.sender, clients, history, token_file };
+        let tokens = serde_json::from_str(r#"{"entries":[],"shared_token":7,"leases":null}"#).unwrap();
+        output.record_fencing_tokens(&tokens);
+        output.begin_datagrams(&[]);
+        output.push_datagram(b"header", b"body");
+        assert_eq!(TokenFile::open(&socket_path).tokens, tokens);
     }
 }

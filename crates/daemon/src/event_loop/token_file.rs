@@ -22,8 +22,9 @@ pub(super) struct TokenFile {
     path: PathBuf,
     /// Whether the directory is on a tmpfs. Otherwise `path` is a symbolic link into [`LINK_TARGET_DIRECTORY`].
     is_in_memory: bool,
-    /// The value of the last write, or else that of the previous process.
+    /// The latest value, or else that of the previous process.
     pub tokens: TokenTable,
+    is_write_due: bool,
     has_failed: bool,
 }
 
@@ -87,14 +88,21 @@ impl TokenFile {
         }
         let content_path = if is_in_memory { Some(path.clone()) } else { find_link_target(&path) };
         let tokens = content_path.as_deref().and_then(read_tokens).unwrap_or_default();
-        Self { path, is_in_memory, tokens, has_failed: false }
+        Self { path, is_in_memory, tokens, is_write_due: false, has_failed: false }
     }
 
-    /// Writes `tokens` if they have changed.
-    #[inline]
-    pub fn store_tokens(&mut self, tokens: &TokenTable) {
+    /// Does not write, so that the claims of one batch share a write.
+    pub fn set_tokens(&mut self, tokens: &TokenTable) {
         if self.tokens != *tokens {
-            self.tokens = tokens.clone();
+            (self.tokens, self.is_write_due) = (tokens.clone(), true);
+        }
+    }
+
+    /// Writes the tokens if they have changed.
+    #[inline]
+    pub fn store_tokens(&mut self) {
+        if self.is_write_due {
+            self.is_write_due = false;
             self.write_file();
         }
     }
