@@ -11,6 +11,8 @@
 **Rejected on paper.** A wait in every receive would block loops that keep up. A larger socket buffer, as in [1111](bug-1111-earlier-pollers-evicted.md), depends on `net.core.wmem_max`, and a `flush` would have to read all of it (bug 971).
 
 **Cost.** After a late iteration or a late refill, a receive can block its loop or tokio thread, by up to 20 ms for each refill.
+With a mock daemon that stalled for 200 ms inside each frame, a tokio task that always awaited `receive` blocked its thread for 20 ms at each event but the first. Without the stalls, no poll took 1 ms.
+The library does not know when a refill arrived, so it cannot tell a late daemon from an executor that other tasks have delayed, which needs the wait.
 
 **Test.** `event_loop_waits_for_a_refill_only_within_the_budget_of_a_late_iteration`.
 At 2 MB/s with 1 s of work, and the daemon and the reader on different cores, the script was broken without the fix and held with it, once with a descriptor and once with tokio.

@@ -6,6 +6,8 @@
 
 **Cause.** Receives wait for refills only after a skipped wait has shown that the loop is late. So the events of two iterations must fit in the receive limit.
 
-**Rejected on paper.** An initial budget would only postpone the first skipped wait. A budget after every gap between two reads would also block loops that were merely idle, by up to 20 ms for each of their connections.
+**Failed attempt.** Each gap of 20 ms between two reads granted a budget. That also blocked loops that were merely idle: a tokio task that always awaited `receive` blocked its thread for 20 ms at the first late refill, instead of under 1 ms. Each of a loop's connections would add that much.
+
+**Rejected on paper.** An initial budget would only postpone the first skipped wait. An idle loop reads at each heartbeat, so only a gap above 1 s shows lateness with the default timeouts, and the iterations of this bug are not longer.
 
 **Test.** `first_late_iteration_of_an_event_loop_waits_for_a_refill` is expected to fail.

@@ -22,11 +22,15 @@ The cost is one page in `/dev/shm` for each deleted socket directory whose clust
 
 **Damaged file.** A review (a model) found that the file's values had no bound. A token near 2<sup>63</sup> would have spread to every daemon, and made each later claim invalid. A file with a token, a lease or a size that no claims can produce is now ignored with a warning.
 
+**Fourth fix.** The write followed the node's poll, but the sender flushes 128 KiB at once. So a leaf with a large upload acknowledged a claim first, and a crash could lose the token of a started term.
+With a delay of 1 s injected into that leaf's `rename`, 8 of 11 claims were delivered before its file had them. Ring members and an idle leaf did not show it.
+The node now reports each change, and the daemon writes the file before its next datagram. No claim then preceded the file of an active leaf. The cost is one branch for each datagram.
+
 **Remaining.** Every founder has missed the claim or lost its file, as in a reboot. Those daemons are in the same state as if the term had never existed, and a candidate that has received no token has only its clock. So no fix is possible without a disk.
-A daemon can also crash between its acknowledgement and the write, which are in one iteration.
 
 **Test.** `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead`, `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` and `full_table_covers_every_claim_and_keeps_an_outlier_separate`. The first two fail without the fix.
 `test_token_rises_although_every_founder_has_restarted` covers the second and third fixes, and is an expected failure without the files. `file_with_a_value_beyond_its_limit_is_ignored` covers a damaged file.
+That test fails without the check of the limits, and `link_to_another_file_is_replaced_without_a_write_to_that_file` without the check of the name. `fencing_tokens_are_stored_before_the_next_datagram` fails without the fourth fix.
 
 **Runs.** With the fix of bug 822, `rejoined_election_lowers_token` held in 3 of 3 runs with each example. `falling_fencing_token` held in 4 runs. In a fifth, its first candidate exited with status 1 under `faketime`, before any token was compared. The script discards that error's text, so the cause is unknown.
 

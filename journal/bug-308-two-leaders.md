@@ -30,6 +30,9 @@ The first table has 64 entries instead of eight, so that this bound is rarely ne
 
 **Cost.** The delay of [bug 1370](bug-1370-lease-of-other-elections.md). With 64 elections, a request for admission and the item for each change have up to 700 bytes of leases.
 
+**Sixth fix.** A generation with a quorum ignored the leases of a daemon that it admitted, even if its founders had stated none. It now inherits them until it knows of a claim or of another daemon's leases. The cost is that of the fourth fix.
+Always inheriting them was rejected on paper: each restart of a daemon would revive the leases of candidates that have left. Nor would it be complete, since a term can start before that daemon returns.
+
 **Open.** A candidate with a shorter lease has a library of 1f108d6 itself, or joins a later generation whose founders have all lost or missed the lease.
 The leader keeps its token until it receives again.
 After a pause that its clock omits, a leader's state is the same as without the pause, so no local check can tell. In these cases the later term has the higher token.
@@ -48,5 +51,6 @@ So the daemon would have to give a plain client a message that nobody has sent, 
 `test_shorter_lease_waits_for_a_leader_that_does_not_receive` and `test_longer_lease_of_an_earlier_claim_ends_with_its_membership` fail without the second fix.
 `test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowing_it`, `test_shorter_lease_waits_for_a_leader_without_the_capability_claims` and `test_lease_of_an_evicted_member_is_repeated_until_it_expires` fail without the third.
 `test_shorter_lease_waits_for_a_leader_of_an_earlier_generation` and `test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_holder_has_left` fail without the fourth.
-`test_lease_outlasts_a_generation_beside_many_elections_with_longer_ones` fails without the fifth, and is an expected failure with a reboot. `full_tables_cover_every_removed_lease_for_two_more_generations` covers both limits.
+`test_lease_outlasts_a_generation_beside_many_elections_with_longer_ones` fails without the fifth, and is an expected failure with a reboot. `full_tables_cover_every_removed_lease_for_two_more_generations` covers both limits, and fails without either upper bound.
+`longest_leases_follow_claims_removals_and_expiries` fails if an expiry does not update the table, and `test_lease_of_a_later_daemon_counts_if_every_founder_has_lost_it` without the sixth fix.
 `test_candidate_without_the_capability_claims_learns_of_a_longer_lease`, `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.

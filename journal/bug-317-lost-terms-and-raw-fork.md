@@ -19,7 +19,8 @@
 **Remaining.** That option needs Linux 6.5. The daemon misses an `exec`, and an exit whose process id is reused within one heartbeat.
 A pidfd from the client would let a passed descriptor block the daemon again (bug 206).
 
-**Not tried.** A child inherits no `fcntl` lock, so the client could lock a memfd from its daemon. That needs another capability, and one more descriptor on each side. A lock that is lost by mistake would disconnect a running leader with the cause `disconnect`, which starts another term at once.
+**Failed attempt.** A child inherits no `fcntl` lock, so in a Python prototype a process locked a memfd that its observer checked. That detected both an exit and an `exec` beside a raw child.
+But a running process also lost the lock when it closed a duplicate of that descriptor, or opened and closed it through `/proc/self/fd`. The daemon would then disconnect a running leader with the cause `disconnect`, which starts another term at once. That is worse than a late view.
 
 **Test.** `test_exit_disconnects_while_child_lives`, also with a zombie and with the daemon in a PID namespace, and `child_neither_uses_nor_keeps_inherited_connection`. The Rust test fails without the fix, and the Python test was an expected failure before it.
 `test_connection_without_the_capability_outlasts_its_process` covers other clients.
@@ -36,7 +37,8 @@ The first expected failure had a timeout of 2 s, which the fix replaced with the
 In one run the ring stalls. In another the leader's daemon is cut off, and a candidate of 1f108d6 with the default lease joins just after that renewal. It receives no lease message, so it leads from T + 0.3 s.
 The leader sees the same in both runs, so its term must end by T + 0.3 s, whatever lease it announces. A stall of 420 ms is longer, however often it renews.
 The library could withhold the token during the stall and return it afterwards, but the documents promise `Deposed` within 0.9 leases, and that an expired term never resumes.
-More frequent renewals would raise the margin to at most 270 ms. A longer default lease would turn this outage into the two leaders of [bug 308](bug-308-two-leaders.md) beside a candidate of 1f108d6, which the daemons cannot prevent.
+More frequent renewals would raise the margin to at most 270 ms. In an attempt with the Python rules, a term ended after a stall of 260 ms with 30 renewals for each lease, and after 280 ms with 300.
+A longer default lease would turn this outage into the two leaders of [bug 308](bug-308-two-leaders.md) beside a candidate of 1f108d6, which the daemons cannot prevent.
 What remains is a faster recovery of the ring, or a longer `lease` on all candidates, which the documentation recommends.
 
 **Test.** `test_default_lease_outlasts_a_member_failure_under_load` is expected to fail.

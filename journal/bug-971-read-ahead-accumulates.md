@@ -12,12 +12,14 @@
 These reads now end after 640 KiB, unless a confirmation is still awaited. In 3 pairs of simultaneous runs on 2 cores, 0, 7 and 3 flushes failed instead of 5, 7 and 11.
 
 **Remaining.** The script still fails at times, as it does with the library before 3ef02bc, and did with the Rust library then. A `flush` must read its credit, which follows a full socket buffer of up to 512 KiB, and the daemon then refills that buffer.
-So a client that receives less than that between two flushes fills any bounded buffer, however its library reads. `flush_after_each_message_of_a_catch_up_can_read_its_credit` is an expected failure, with shared memory as its control. No further fix was built:
+So a client that receives less than that between two flushes fills any bounded buffer, however its library reads. `flush_after_each_message_of_a_catch_up_can_read_its_credit` is an expected failure, with shared memory as its control.
+
+**Failed attempt.** A Python prototype of `flush` peeked at the socket instead of reading it. It found its confirmation behind 20 KB of events. With a backlog of 1 or 4 MB, the socket's 508 KB lacked it after 3 s, because a full socket takes no credit either.
+A fix therefore needs the daemon and the client protocol:
 
 | Option | Why it was rejected on paper |
 | --- | --- |
 | The daemon withholds events during a `flush` | It refills the socket after each confirmation. Nor can it tell whether the call has timed out, or whether another task receives |
-| The library peeks at the credit | The socket stays readable, so each wait would poll it |
 | The library's buffer may exceed the limit | It would hide a slow reader from the daemon, or have no bound |
 | A receive window in the client protocol | It would work. But its updates queue behind throttled requests, so a mistake stalls or evicts a fast reader, whereas the present error loses nothing |
 
