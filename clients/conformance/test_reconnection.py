@@ -16,6 +16,17 @@ def open_member(connect_client, socket_path, groups, **options):
     return client
 
 
+def test_each_connection_joins_the_groups_in_call_order(start_cluster, connect_client):
+    cluster = start_cluster()
+    client = connect_client(cluster.socket_paths[0], command="open")
+    for command, group in [("join", "b"), ("join", "d"), ("join", "a"), ("leave", "b"), ("join", "b"), ("join", "d")]:
+        client.run_command(command, group=group)
+    for _ in range(2):
+        client.receive_type("connected")
+        assert [client.receive_event()["group"] for _ in range(3)] == ["d", "a", "b"]
+        cluster.restart_daemon(0)
+
+
 def test_crash_reports_gap_and_unknown_sends_then_rejoins(start_cluster, connect_client):
     cluster = start_cluster(3)
     observer = connect_client(cluster.socket_paths[1])

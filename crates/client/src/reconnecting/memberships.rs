@@ -2,6 +2,7 @@
 //!
 //! clients/python has the same rules in `_memberships.py`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use crate::{Event, ViewCause};
@@ -13,7 +14,9 @@ const MIN_UNPACED_JOIN_WINDOW: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct Memberships {
-    groups: BTreeSet<String>,
+    /// By group, the index of its join among the application's joins, whose order each connection repeats.
+    groups: HashMap<String, u64>,
+    join_count: u64,
     /// Those of `groups` with a refusal that can belong to the latest join or to an earlier one.
     refused_groups: BTreeSet<String>,
     /// The groups that the current connection has yet to join, the next one last.
@@ -29,7 +32,8 @@ pub struct Memberships {
 
 impl Memberships {
     pub fn start_rejoin(&mut self) {
-        self.pending_joins = self.groups.iter().rev().cloned().collect();
+        self.pending_joins = self.groups.keys().cloned().collect();
+        self.pending_joins.sort_by_cached_key(|group| Reverse(self.groups[group]));
         self.is_rejoining = !self.groups.is_empty();
         self.unanswered_joins.clear();
         self.repeated_joins.clear();
@@ -38,13 +42,18 @@ impl Memberships {
 
     /// Whether the application's latest request for `group` is a join that is not known to be refused.
     pub fn is_joined(&self, group: &str) -> bool {
-        self.groups.contains(group) && !self.refused_groups.contains(group)
+        self.groups.contains_key(group) && !self.refused_groups.contains(group)
     }
 
     /// Records a join or leave of the application, which no earlier refusal may undo.
     pub fn record_change(&mut self, group: &str, is_join: bool) {
         self.refused_groups.remove(group);
-        _ = if is_join { self.groups.insert(group.to_owned()) } else { self.groups.remove(group) };
+        if is_join {
+            self.groups.entry(group.to_owned()).or_insert(self.join_count);
+            self.join_count += 1;
+        } else {
+            self.groups.remove(group);
+        }
     }
 
     /// The daemon has ended the connection as a slow reader.
@@ -83,7 +92,7 @@ impl Memberships {
             }
             Event::JoinRefused { group, .. } => {
                 self.record_answer(group);
-                self.refused_groups.extend(self.groups.get(group).cloned());
+                self.refused_groups.extend(self.groups.contains_key(group).then(|| group.clone()));
                 group
             }
             // A refusal can overtake the views of an earlier join and leave.
@@ -96,7 +105,7 @@ impl Memberships {
             _ => return None,
         };
         let is_refused = !self.unanswered_joins.contains_key(group) && self.refused_groups.remove(group);
-        (is_refused && self.groups.remove(group)).then_some(group)
+        (is_refused && self.groups.remove(group).is_some()).then_some(group)
     }
 
     fn get_join_window(&self) -> usize {
