@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import gc
 import itertools
 import os
 import pickle
@@ -250,7 +251,9 @@ def test_batches_include_the_backlog_file_before_the_notice(daemon, monkeypatch,
         assert connection._backlog_file.closed
 
 
-def test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor(daemon, monkeypatch):
+@contextlib.contextmanager
+def pass_backlog_file_without_a_free_descriptor(daemon):
+    """Yields a connection whose backlog file has one message, and the descriptors that fill the process's table."""
     limits, other_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE), []
     with daemon.connect_client() as connection, tempfile.TemporaryFile() as file:
         os.pwrite(file.fileno(), encode_message(1), 0)
@@ -258,18 +261,43 @@ def test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor
         for index in range(2):
             socket.send_fds(daemon.socket, [notice[index : index + 1]], [file.fileno()])
         daemon.socket.sendall(notice[2:])
-        monkeypatch.setattr("ordercast._channel.sleep", lambda _: os.close(other_descriptors.pop()))
         other_descriptors.append(ordercast._fork._spare_descriptors.pop())
         resource.setrlimit(resource.RLIMIT_NOFILE, (other_descriptors[0] + 1, limits[1]))
         try:
             with contextlib.suppress(OSError):
                 while True:
                     other_descriptors.append(os.dup(file.fileno()))
-            assert connection.receive().position == 1
+            yield connection, other_descriptors
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
             for descriptor in other_descriptors:
                 os.close(descriptor)
+
+
+def test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor(daemon, monkeypatch):
+    monkeypatch.setattr("ordercast._fork._invoke_system_call", None)
+    with pass_backlog_file_without_a_free_descriptor(daemon) as (connection, other_descriptors):
+        monkeypatch.setattr("ordercast._channel.sleep", lambda _: os.close(other_descriptors.pop()))
+        assert connection.receive().position == 1
+
+
+@pytest.mark.parametrize(
+    "has_close_range",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(raises=ordercast.DisconnectedError, strict=True, reason="bug 1012")
+        ),
+    ],
+)
+def test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor(daemon, monkeypatch, has_close_range):
+    if not has_close_range:
+        monkeypatch.setattr("ordercast._fork._invoke_system_call", lambda *_: -1)
+    input_status = os.fstat(0)
+    with pass_backlog_file_without_a_free_descriptor(daemon) as (connection, _):
+        assert connection.receive().position == 1
+    assert os.path.samestat(os.fstat(0), input_status)
+    assert gc.isenabled()
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::net::{RecvFlags, RecvMsg, ReturnFlags};
 
-use crate::fork::use_spare_descriptor;
+use crate::fork::{use_private_descriptor, use_spare_descriptor};
 use crate::socket::read_with_descriptors;
 
 const PEEK_INTERVAL: Duration = Duration::from_millis(5);
@@ -54,10 +54,12 @@ impl BacklogFile {
         for _ in 0..MAX_PEEK_COUNT {
             let received = use_spare_descriptor(|| self.read_socket(stream, &mut [0], RecvFlags::PEEK))?;
             if !received.flags.contains(ReturnFlags::CTRUNC) {
-                break;
+                return Ok(());
             }
             std::thread::sleep(PEEK_INTERVAL);
         }
+        // In the state `Discarded`, the read copies and closes the file. After a failure, the notice must still be read.
+        let _ = use_private_descriptor(stream, || self.read_socket(stream, &mut [0], RecvFlags::PEEK));
         Ok(())
     }
 }

@@ -6,15 +6,16 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::mem::ManuallyDrop;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::net::Shutdown;
 use std::ops::Deref;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::panic::resume_unwind;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
-use std::{io, ptr};
+use std::{io, ptr, thread};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
@@ -141,6 +142,26 @@ pub fn use_spare_descriptor<T>(call: impl FnOnce() -> T) -> T {
     let result = call();
     registry.spare_socket = create_socket().ok();
     result
+}
+
+/// Runs `call` in a thread whose own copy of the descriptor table has a free entry, which no other thread can take.
+/// `call` may use only `stream`, and must close what it opens. Fails before Linux 5.9.
+pub fn use_private_descriptor<T: Send>(stream: &UnixStream, call: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let descriptor = libc::c_uint::from(stream.as_raw_fd() == 0);
+    let run_call = || {
+        let mut signals = MaybeUninit::uninit();
+        // SAFETY: `sigfillset` initializes `signals`. The descriptor is closed only for this thread, in which neither
+        // `call` nor a signal handler uses it.
+        let result = unsafe {
+            libc::sigfillset(signals.as_mut_ptr());
+            libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), ptr::null_mut());
+            libc::syscall(libc::SYS_close_range, descriptor, descriptor, libc::CLOSE_RANGE_UNSHARE)
+        };
+        if result == 0 { Ok(call()) } else { Err(io::Error::last_os_error()) }
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, run_call)?.join().unwrap_or_else(|payload| resume_unwind(payload))
+    })
 }
 
 fn create_socket() -> io::Result<UnixStream> {

@@ -28,7 +28,7 @@ from ._errors import (
     RefusedError,
 )
 from ._events import Member, Refusal, Service
-from ._fork import ProcessSocket, use_spare_descriptor
+from ._fork import ProcessSocket, peek_passed_file, use_spare_descriptor
 from ._session import Session
 
 _READ_BYTES: Final = 1 << 16
@@ -371,6 +371,9 @@ class Channel:
                 if not is_discarded:
                     break
                 sleep(_PEEK_INTERVAL)
+            else:
+                if (contents := peek_passed_file(self._socket)) is not None:
+                    self._backlog_file = BytesIO(contents)
         return self._read_socket(max_bytes, _RECEIVE_FLAGS)[0]
 
     def _read_socket(self, max_bytes: int, flags: int) -> tuple[bytes, bool]:

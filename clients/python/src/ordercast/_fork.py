@@ -5,9 +5,12 @@ socket would also hide the parent's exit from the daemon.
 """
 
 import contextlib
+import gc
 import mmap
 import os
+import signal
 import socket
+import sys
 import threading
 import weakref
 from collections.abc import Callable
@@ -16,6 +19,9 @@ from typing import Final, TypeVar
 from ._errors import InheritedConnectionError
 
 _MADV_WIPEONFORK: Final = 18
+# The number of the system call.
+_CLOSE_RANGE: Final = 436
+_CLOSE_RANGE_UNSHARE: Final = 2
 _Result = TypeVar("_Result")
 
 # The first byte is zero in a child until it connects. The kernel clears it even if C code forks without running
@@ -28,6 +34,12 @@ _sockets: Final[weakref.WeakSet["ProcessSocket"]] = weakref.WeakSet()
 _lock: Final = threading.RLock()
 # Has one descriptor while any socket is open. See `use_spare_descriptor`.
 _spare_descriptors: Final[list[int]] = []
+# `ctypes` is optional, and a later import would need a free descriptor.
+_invoke_system_call: Callable[[int, int, int, int], int] | None = None
+with contextlib.suppress(AttributeError, ImportError, OSError):
+    import ctypes
+
+    _invoke_system_call = ctypes.CDLL(None).syscall
 
 
 class ProcessSocket(socket.socket):
@@ -77,6 +89,42 @@ def use_spare_descriptor(read: Callable[[], _Result]) -> _Result:
             return read()
         finally:
             _open_spare_descriptor()
+
+
+def peek_passed_file(stream: socket.socket) -> bytes | None:
+    """Returns the contents of the file that accompanies the next byte of `stream`, without a free descriptor.
+
+    It uses a thread whose own copy of the descriptor table has a free entry, which no other thread can take.
+    Returns `None` if that fails, as it does before Linux 5.9.
+    """
+    contents: list[bytes] = []
+    caller_id = threading.get_native_id()
+
+    def read_file() -> None:
+        # The threads of gevent share the caller's descriptor table.
+        if threading.get_native_id() == caller_id:
+            return
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        number = int(stream.fileno() == 0)
+        with contextlib.suppress(OSError):
+            if _invoke_system_call and _invoke_system_call(_CLOSE_RANGE, number, number, _CLOSE_RANGE_UNSHARE) == 0:
+                _, messages, _, _ = stream.recvmsg(1, socket.CMSG_LEN(4), socket.MSG_PEEK)
+                for _, _, descriptor in messages:
+                    with open(int.from_bytes(descriptor, sys.byteorder), "rb") as file:
+                        contents.append(file.read())
+
+    thread = threading.Thread(target=read_file)
+    with _lock, contextlib.suppress(RuntimeError):
+        # A finalizer in that thread would close its descriptor only there.
+        was_gc_enabled = gc.isenabled()
+        try:
+            gc.disable()
+            thread.start()
+            thread.join()
+        finally:
+            if was_gc_enabled:
+                gc.enable()
+    return contents[0] if contents else None
 
 
 def _open_spare_descriptor() -> None:
