@@ -54,4 +54,18 @@ A library now peeks for the second copy, and retries for 1 s. A connection that 
 **Tests.** `backlog_beyond_a_queue_outlasts_the_daemon`, `backlog_file_continues_the_fragments_in_a_queue` and `test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor` fail without the fix.
 
 **Still open.** Each client needs its own copy. If those exceed their part of the budget, a client that reads nothing for 60 s misses the rest: `backlogs_whose_copies_exceed_the_budget_outlast_the_daemon` is an expected failure.
-One file for all would show a client the messages of groups that the access rules deny it. The application can also take the spare descriptor between its close and the read, and keep it for over 1 s, which has no test.
+One file for all would show a client the messages of groups that the access rules deny it.
+
+## A spare descriptor that another thread keeps
+
+**Cause.** The application can take the spare descriptor between its close and the read, and keep it for over 1 s. Any further descriptor that the library frees has the same race.
+
+**Fix.** After those retries, a new thread gets its own copy of the descriptor table with `close_range`, frees one entry there, and copies the file. Only a connection that would otherwise lose its file runs that code.
+That answers the objections above: the usual container profiles allow `close_range` where they deny `unshare`, which was not tested, and Python disables its garbage collector meanwhile.
+Retrying without a limit was rejected on paper, because a process that never frees a descriptor would never get its notice.
+
+**Cost.** The Python library imports `ctypes` if it exists, which takes 3 ms.
+
+**Tests.** `test_backlog_outlasts_a_stopped_daemon_if_the_spare_descriptor_is_unusable` has four socket variants of both libraries, and fails without the fix.
+
+**Still open.** Without `close_range`, or with the green threads of gevent, the file is lost. `test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor[False]` is an expected failure.
