@@ -9,6 +9,9 @@ After over 4,096 removals within one lease, the same holds for the median of the
 
 **Why the fix stays.** A table of bounded size cannot tell an omitted election from one that never existed. So it must either delay both, or risk two leaders in the first. Elections with one common lease have no delay.
 
+**Failed attempt.** With 1,024 entries, five daemons on loopback formed a new generation after 1,000 elections, and a candidate had no delay. But each first claim sends the whole table to every leaf.
+Those claims took 9.0 MB instead of 1.5 MB with two leaves, which extrapolates to 1.5 GB for 400 daemons, and the delay returns with 1,024 elections.
+
 | Option, not built | Drawback |
 | --- | --- |
 | Every lease in the request for admission | With 1,000 elections it takes at least four full datagrams, so a lossy path could keep a daemon out of the cluster |
