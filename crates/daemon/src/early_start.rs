@@ -41,7 +41,7 @@ pub fn load_early_config(
 }
 
 fn can_start_early(config: &Config) -> bool {
-    is_name_certain(&config.file, &config.node.name) && has_admitted_peer(config)
+    is_name_certain(config) && has_admitted_peer(config)
 }
 
 #[cfg(test)]
@@ -101,6 +101,19 @@ mod tests {
         assert!(is_early, "the start has waited for the slow lookup");
         config.file.name = None;
         assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
+    }
+
+    /// Bug 1523. The unresolved host can have this daemon's address.
+    #[test]
+    fn retired_name_is_uncertain_while_an_added_host_is_unresolved() {
+        let (mut config, _daemons, _directory) = start_peers(0);
+        config.file.name = None;
+        config.node.name = nix::unistd::gethostname().unwrap().to_string_lossy().into_owned();
+        config.node.previous_hosts = config.node.hosts.clone();
+        config.node.previous_hosts[2].name = config.node.name.clone();
+        assert!(is_name_certain(&config), "the unresolved host is not an added one");
+        config.node.hosts[2].address = None;
+        assert!(!is_name_certain(&config), "an unresolved added host could replace this daemon's entry");
     }
 
     #[test]

@@ -14,7 +14,8 @@ use ordercast_core::Host;
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
 use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
-use super::{ConfigFile, HostEntry};
+use super::risks::describe_renamed_hosts;
+use super::{Config, ConfigFile, HostEntry};
 
 /// How long a reload waits for addresses, and a start once it has this daemon's. systemd allows a start 90 s.
 pub(super) const LOOKUP_GRACE_PERIOD: Duration = Duration::from_secs(15);
@@ -328,7 +329,11 @@ fn find_identity_in_version(
         let retired = retired.filter(|(entry, _)| entries.iter().all(|other| other.name != entry.name));
         let (all_entries, written_entries): (Vec<_>, Vec<_>) = entries.iter().zip(&file.hosts).chain(retired).unzip();
         let addresses: Vec<_> = all_entries.iter().map(|entry| entry.select_address(select_own)).collect();
-        let index = find_own_index(&all_entries, entries.len(), previous_entries, &addresses, own_name)?;
+        let build_host =
+            |entry: &Entry| Host { name: entry.name.to_owned(), address: entry.select_address(select_own).ok() };
+        let [hosts, previous_hosts] =
+            [entries, previous_entries].map(|list| Vec::from_iter(list.iter().map(build_host)));
+        let index = find_own_index(&all_entries, &hosts, &previous_hosts, &addresses, own_name)?;
         let (entry, failure_domain) = (all_entries[index], written_entries[index].failure_domain.as_ref());
         build_identity(file, entry.name, entry.select_address(select_own)?, failure_domain)?
     };
@@ -341,11 +346,17 @@ fn find_identity_in_version(
     Ok(identity)
 }
 
-/// Whether the daemon has `name` by its file or by this machine's host name, so that no other lookup can change it.
-pub(crate) fn is_name_certain(file: &ConfigFile, name: &str) -> bool {
+/// Whether the daemon has its name by its file or by this machine's host name, so that no other lookup can change it.
+pub(crate) fn is_name_certain(config: &Config) -> bool {
+    let (file, node) = (&config.file, &config.node);
+    let has_name = |hosts: &[Host], name: &str| hosts.iter().any(|host| host.name == name);
+    // An added entry with this daemon's address precedes its retired one.
+    let can_be_replaced = !has_name(&node.hosts, &node.name)
+        && node.hosts.iter().any(|host| host.address.is_none() && !has_name(&node.previous_hosts, &host.name));
     file.name.is_some()
         || file.address.is_some()
-        || read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(name))
+        || (!can_be_replaced
+            && read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(&node.name)))
 }
 
 fn check_name(name: &str) -> anyhow::Result<()> {
@@ -365,11 +376,11 @@ fn get_first_label(name: &str) -> String {
     name.split('.').next().unwrap_or(name).to_ascii_lowercase()
 }
 
-/// The first `listed_count` of `entries` are those of `hosts`, and the others are retired.
+/// The first of `entries` are those of `hosts`, and the others are retired.
 fn find_own_index(
     entries: &[&Entry],
-    listed_count: usize,
-    previous_entries: &[Entry],
+    hosts: &[Host],
+    previous_hosts: &[Host],
     addresses: &[anyhow::Result<SocketAddr>],
     own_name: Option<&str>,
 ) -> anyhow::Result<usize> {
@@ -382,27 +393,41 @@ fn find_own_index(
     let has_local_address = |index: &usize| addresses[*index].as_ref().is_ok_and(|address| is_local(address.ip()));
     let mut local_indexes: Vec<_> = (0..entries.len()).filter(has_local_address).collect();
     let has_host_name = |index: &usize| get_first_label(entries[*index].name) == get_first_label(&host_name);
-    let named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
-    if local_indexes.len() > 1 {
-        // With `ip_nonlocal_bind`, any address can be bound.
-        let interface_ips = list_interface_ips();
-        let is_assigned = |ip: IpAddr| ip.is_loopback() || interface_ips.contains(&ip);
-        local_indexes.retain(|&index| addresses[index].as_ref().is_ok_and(|address| is_assigned(address.ip())));
+    let is_retired = |index: usize| index >= hosts.len();
+    let is_added = |index: usize| previous_hosts.iter().all(|host| host.name != entries[index].name);
+    // A replacement can have the address and the host name of the host that it retires.
+    let is_listed = |address: &SocketAddr| hosts.iter().any(|host| host.address == Some(*address));
+    let is_replaced = |index: usize| is_retired(index) && addresses[index].as_ref().is_ok_and(is_listed);
+    let mut named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
+    // Otherwise the cluster cannot adopt `hosts`, and its quorum needs the previous names.
+    if describe_renamed_hosts(hosts, previous_hosts).is_none() {
+        named_indexes.retain(|&index| !is_replaced(index));
     }
-    // A replacement can have the address of the host that it retires.
-    let is_listed = |address: &SocketAddr| addresses[..listed_count].iter().flatten().any(|listed| listed == address);
-    local_indexes.retain(|&index| index < listed_count || !addresses[index].as_ref().is_ok_and(is_listed));
+    // With `ip_nonlocal_bind`, any address can be bound.
+    let interface_ips = list_interface_ips();
+    let is_assigned = |index: usize| {
+        addresses[index]
+            .as_ref()
+            .is_ok_and(|address| address.ip().is_loopback() || interface_ips.contains(&address.ip()))
+    };
+    if local_indexes.len() > 1 {
+        local_indexes.retain(|&index| is_assigned(index));
+    }
+    local_indexes.retain(|&index| !is_replaced(index));
     let mut unresolved_indexes = (0..entries.len()).filter(|index| addresses[*index].is_err() && has_host_name(index));
-    let unresolved_index = unresolved_indexes.clone().next();
-    let added_index =
-        unresolved_indexes.find(|&index| previous_entries.iter().all(|each| each.name != entries[index].name));
+    let (unresolved_index, added_index) =
+        (unresolved_indexes.clone().next(), unresolved_indexes.find(|&index| is_added(index)));
     let first_index = addresses.iter().position(Result::is_ok);
     let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
     let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name, has_address: first_index.is_some() });
     match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
-        ([index], ..) if *index < listed_count => Ok(*index),
+        ([index], ..) if !is_retired(*index) => Ok(*index),
         // An unresolved added entry can be the replacement, at the same address.
         ([index], ..) => Ok(added_index.unwrap_or(*index)),
+        // The retired host's record can have been deleted.
+        (_, Some(index), &[local_index]) if is_retired(index) && is_added(local_index) && is_assigned(local_index) => {
+            Ok(local_index)
+        }
         // The caller reports why it has no address. An outdated record of another host must not select that host.
         (_, Some(index), _) => Ok(index),
         (.., [index]) => Ok(*index),
@@ -471,30 +496,70 @@ mod tests {
         assert!(select_own_address([&["2001:db8::1"], &["192.0.2.2"], &["192.0.2.3"]]).is_err());
     }
 
-    /// Bug 1520. Every name has this machine's host name as its first label, and only `retired` has resolved to it.
+    /// Returns the name that this machine selects. An entry is a name and a record, which is empty if it does not resolve.
+    /// `HOST` in a name stands for the first label of this machine's host name.
+    fn select_own_name(hosts: &[(&str, &str)], previous_hosts: &[(&str, &str)]) -> Result<String, String> {
+        let label = get_first_label(&read_host_name().unwrap());
+        let lists = [hosts, previous_hosts].map(|list| {
+            Vec::from_iter(list.iter().map(|&(name, record)| (name.to_owned(), name.replace("HOST", &label), record)))
+        });
+        let [entries, previous_entries] = lists.each_ref().map(|list| {
+            Vec::from_iter(list.iter().map(|(description, name, record)| Entry {
+                description: description.clone(),
+                name,
+                endpoint: Endpoint::parse("h0", 1).unwrap(),
+                candidates: record.parse().map(|address| vec![address]).ok().context("no record"),
+            }))
+        });
+        let [hosts, previous_hosts] =
+            lists.each_ref().map(|list| Vec::from_iter(list.iter().map(|_| HostEntry::default())));
+        let file = ConfigFile { hosts, previous_hosts, ..ConfigFile::default() };
+        let name = find_identity(&file, &entries, &previous_entries, None).map_err(|error| format!("{error:#}"))?.name;
+        Ok(lists.iter().flatten().find(|entry| entry.1 == name).unwrap().0.clone())
+    }
+
+    const LOCAL_RECORD: &str = "127.0.0.1:1";
+    const OTHER_HOSTS: [(&str, &str); 2] = [("other-1", ""), ("other-2", "")];
+
+    /// Like [`select_own_name`], for three hosts of which `added` replaces `retired`.
+    fn select_name_in_replacement(added: (&str, &str), retired: (&str, &str)) -> Result<String, String> {
+        let [first, second] = OTHER_HOSTS;
+        select_own_name(&[first, second, added], &[first, second, retired])
+    }
+
+    /// Bug 1520.
     #[test]
     fn retired_name_is_not_selected_while_an_added_one_with_the_host_name_is_unresolved() {
-        let label = get_first_label(&read_host_name().unwrap());
-        let [retired, added, kept] = ["retired", "added", "kept"].map(|domain| format!("{label}.{domain}"));
-        let select_name = |names: &[&String]| {
-            let previous_names = [&retired, &kept];
-            let [entries, previous_entries] = [names, &previous_names].map(|names| {
-                Vec::from_iter(names.iter().map(|&name| Entry {
-                    description: name.clone(),
-                    name,
-                    endpoint: Endpoint::parse("h0", 1).unwrap(),
-                    candidates: (*name == retired).then(|| vec![(Ipv4Addr::LOCALHOST, 1).into()]).context("no record"),
-                }))
-            });
-            let [hosts, previous_hosts] =
-                [names, &previous_names].map(|names| Vec::from_iter(names.iter().map(|_| HostEntry::default())));
-            let file = ConfigFile { hosts, previous_hosts, ..ConfigFile::default() };
-            let identity = find_identity(&file, &entries, &previous_entries, None);
-            identity.map(|identity| identity.name).map_err(|error| format!("{error:#}"))
-        };
-        assert_eq!(select_name(&[&kept]), Ok(retired.clone()));
-        assert_eq!(select_name(&[&kept, &retired, &added]), Ok(retired.clone()));
-        assert_eq!(select_name(&[&kept, &added]), Err(format!("{added}: no record")));
+        let (retired, added, kept) = (("HOST.retired", LOCAL_RECORD), ("HOST.added", ""), ("HOST.kept", ""));
+        assert_eq!(select_own_name(&[kept], &[retired, kept]).unwrap(), "HOST.retired");
+        assert_eq!(select_own_name(&[kept, retired, added], &[retired, kept]).unwrap(), "HOST.retired");
+        assert_eq!(select_own_name(&[kept, added], &[retired, kept]).unwrap_err(), "HOST.added: no record");
+    }
+
+    /// Bug 1523.
+    #[test]
+    fn replacement_with_the_retired_host_name_selects_the_added_entry() {
+        for retired_record in [LOCAL_RECORD, ""] {
+            let name = select_name_in_replacement(("added-1", LOCAL_RECORD), ("HOST", retired_record));
+            assert_eq!(name.as_deref(), Ok("added-1"), "retired_record = {retired_record:?}");
+        }
+        assert_eq!(select_name_in_replacement(("added-1", "127.0.0.1:2"), ("HOST", LOCAL_RECORD)).unwrap(), "HOST");
+        let kept = ("kept-1", LOCAL_RECORD);
+        assert_eq!(select_own_name(&[kept], &[kept, ("HOST", "")]).unwrap_err(), "HOST: no record");
+    }
+
+    /// Bug 1523. The machine could also be the retired one.
+    #[test]
+    #[should_panic(expected = "the replacement has selected the retired name")]
+    fn replacement_whose_name_does_not_resolve_does_not_select_the_retired_entry() {
+        let name = select_name_in_replacement(("added-1", ""), ("HOST", LOCAL_RECORD));
+        assert_ne!(name.as_deref(), Ok("HOST"), "the replacement has selected the retired name");
+    }
+
+    /// Bug 1323. The cluster could never adopt the new name.
+    #[test]
+    fn host_name_selects_the_retired_entry_if_every_host_is_renamed() {
+        assert_eq!(select_own_name(&[("added-1", LOCAL_RECORD)], &[("HOST", LOCAL_RECORD)]).unwrap(), "HOST");
     }
 
     /// Bug 1128. Even a top-level `address` does not select the record.
