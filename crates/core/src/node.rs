@@ -487,9 +487,12 @@ impl Node {
         let roles = [(followers, Role::Replica), (members, Role::RingMember)].into_iter();
         let roles: hashbrown::HashMap<_, _> =
             roles.flat_map(|(replicas, role)| replicas.iter().map(move |(name, _)| (name.as_str(), role))).collect();
+        let state = self.get_state();
         let daemons: Vec<_> = (delivery.into_iter().flat_map(|delivery| delivery.groups.iterate_daemons()))
             .map(|(name, is_suspended)| {
                 let role = roles.get(name).copied().unwrap_or(Role::Leaf);
+                // The item of this daemon's own suspension can wait behind its backlog.
+                let is_suspended = is_suspended || (name == self.config.name && state == State::Suspended);
                 DaemonStatus { name: name.into(), role, is_suspended }
             })
             .collect();
@@ -514,7 +517,7 @@ impl Node {
             name: self.config.name.clone(),
             failure_domain: inherited_label.unwrap_or(&self.config.failure_domain).clone(),
             role: self.get_role(),
-            state: self.get_state(),
+            state,
             generation: participant.map(|participant| participant.generation),
             ring_epoch: ring.map_or(0, |ring| ring.epoch.into()),
             position: delivery.map_or(0, |delivery| delivery.position),

@@ -74,8 +74,8 @@ fn leaf_with_a_slow_uplink_resumes() {
     }
 }
 
-#[test]
-fn leaf_reports_a_suspension_that_waits_behind_its_backlog() {
+/// Returns a ring member and a leaf, 300 ms after a backlog has caused the suspension of that leaf.
+fn suspend_lagging_leaf() -> (Simulation, [HostIndex; 2]) {
     let mut simulation = Simulation::form_cluster(build_ring_parameters(HOST_COUNT, 3));
     let cluster = &mut simulation.cluster;
     let [member, leaf] = [cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]];
@@ -92,10 +92,33 @@ fn leaf_reports_a_suspension_that_waits_behind_its_backlog() {
         let is_suspended = simulation.cluster.get_status(member).active_daemon_count < HOST_COUNT;
         suspended_step_count = if is_suspended { suspended_step_count + 1 } else { 0 };
         if suspended_step_count == 6 {
-            return assert_eq!(simulation.cluster.get_status(leaf).state, ordercast_core::status::State::Suspended);
+            return (simulation, [member, leaf]);
         }
     }
     panic!("the leaf was not suspended");
+}
+
+#[test]
+fn leaf_reports_a_suspension_that_waits_behind_its_backlog() {
+    let (simulation, [_, leaf]) = suspend_lagging_leaf();
+    let status = simulation.cluster.get_status(leaf);
+    assert_eq!(status.state, ordercast_core::status::State::Suspended);
+    assert_eq!(status.active_daemon_count, HOST_COUNT - 1, "the leaf counts itself as active");
+}
+
+/// Bug 1325. The other daemon's suspension waits behind the backlog too.
+#[test]
+#[should_panic(expected = "the leaf counts the crashed daemon as active")]
+fn lagging_leaf_reports_the_current_count_of_active_daemons() {
+    let (mut simulation, [member, leaf]) = suspend_lagging_leaf();
+    let other_member = simulation.cluster.list_ring_members().into_iter().find(|&host| host != member).unwrap();
+    simulation.cluster.inject_fault(Fault::Crash(vec![other_member]));
+    simulation.wait_until("the crashed daemon is suspended", SECOND, |cluster| {
+        cluster.get_status(member).active_daemon_count == HOST_COUNT - 2
+    });
+    simulation.run_for(300 * MILLISECOND);
+    let active_count = simulation.cluster.get_status(leaf).active_daemon_count;
+    assert_eq!(active_count, HOST_COUNT - 2, "the leaf counts the crashed daemon as active");
 }
 
 /// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
