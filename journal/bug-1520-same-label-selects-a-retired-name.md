@@ -8,7 +8,7 @@
 
 **Fix.** An unresolved added entry with the host name precedes a retired one. The early load then fails, and the start waits for the complete one.
 
-**Unchanged.** If only the retired entry matches the host name, it is selected, as 1f108d6 documents. That machine can be the retired one, which has not yet given up its address. The configuration's page now says that such a replacement needs `name`.
+**Wrong guess.** The case in which only the retired entry matches the host name was first left as documented behaviour. It is [1523](bug-1523-host-name-selects-a-retired-name.md).
 
 **Cost.** A retiring host without `name` does not start while an added name with its first label does not resolve.
 

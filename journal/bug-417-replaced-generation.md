@@ -26,6 +26,7 @@ For the second, an earlier exit [loses flushed messages](bug-1210-replaced-daemo
 **Attempt at the first.** After a pause of 0.5 s, the daemon held hellos until it heard its ring, for at most 0.5 s. A contact in the first 50 ms did not count, because its datagram may have been queued.
 A client that had connected during the pause was then served, in the simulator and on real daemons. After an ordinary pause, a hello waited under 0.2 s.
 It was not kept: it affects every `connect` after every long pause, and neither an independent test nor the clients' suites had run on it.
+It was not repeated later. By reading, a daemon that is stopping holds no hello, so a client that connects to it just after a pause would newly get `no_quorum`.
 
 **Cost.** Only while two generations exist: up to 128 queries in 100 ms from each daemon without a working ring.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The search for the only local entry included the retired entries of `previous_hosts`.
 
-**Fix.** That rule skips a retired entry whose address `hosts` lists. The retired machine still finds itself by its name.
+**Fix.** That rule skips a retired entry whose address `hosts` lists. The retired machine still finds itself by its name. [1523](bug-1523-host-name-selects-a-retired-name.md) changed that.
 
 **Cost.** None.
 

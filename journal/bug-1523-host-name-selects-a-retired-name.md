@@ -1,0 +1,19 @@
+# 1523: a replacement that kept the host name ignored its new `name` (partly open)
+
+**Found by** an independent test of the operator's tools (a model), with the script `new_name_is_ignored`. The fix of 631 was incomplete.
+
+**Symptom.** `h02-b` replaced `h02.example.net`, with the same address and the host name `h02`. It ran as the retired non-voter, so one crash of three hosts gave `no_quorum`. Once the old record was deleted, it did not start.
+
+**Cause.** The match of the host name included a retired entry whose address `hosts` lists, and an unresolved retired entry.
+
+**Fix.** The added entry with this machine's address precedes both. A start under a retired name is not early while an added name is unresolved.
+If the two lists cannot both have a majority, the host name still selects the retired entry. Otherwise restarts with the file of [1323](bug-1323-renamed-hosts.md) would end more clusters.
+
+**What remains.** If the lookup of the added entry fails, and only the retired one matches the host name, that is selected. Refusing the start would keep every retiring host down while an added host has no record yet.
+
+**Cost.** A retiring host without `name` that restarts before its replacement takes over its address runs under the new name. Its restart also waits for an added host's slow lookup.
+
+**Tests.** `replacement_with_the_retired_host_name_selects_the_added_entry` and `retired_name_is_uncertain_while_an_added_host_is_unresolved` fail without the fix.
+`host_name_selects_the_retired_entry_if_every_host_is_renamed` has the exception, and `replacement_whose_name_does_not_resolve_does_not_select_the_retired_entry` is the expected failure.
+
+**Script runs.** Both variants held in 3 of 3, and so did the script of 1520.
