@@ -93,7 +93,8 @@ pub(crate) struct StopState {
     pub is_minority: bool,
     /// Whether they are no quorum, but include one that can keep the ring until the others return.
     pub has_waiting_ring: bool,
-    /// Whether such a daemon is suspended in [`StopStage::Departing`], which no suspension interrupts.
+    /// Whether such a daemon is suspended in [`StopStage::Departing`], which no suspension interrupts, or all such
+    /// daemons are `leaf_only`. The members then wait longer for a successor.
     pub has_suspended_successor: bool,
     /// The suspensions of running daemons for which this stop has waited.
     pub suspension_count: u64,

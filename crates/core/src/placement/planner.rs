@@ -299,8 +299,11 @@ impl Planner {
         let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
         // Removed and restarted daemons join again, and can then replace the other members.
         let can_return = |peer: &Peer| {
-            sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot)).is_some_and(|daemon| {
-                daemon.pending_removal.is_some() || (daemon.is_stopping && sequencer.stops.is_minority())
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| {
+                let daemon = sequencer.get_daemon(slot);
+                daemon.pending_removal.is_some()
+                    || (daemon.is_stopping && sequencer.stops.is_minority())
+                    || (sequencer.stops.must_leave_ring(slot) && !sequencer.has_eligible_daemon())
             })
         };
         if members.is_empty()
@@ -457,7 +460,7 @@ impl Planner {
     /// generation would otherwise end, and such a daemon would found the next one.
     fn accepts_leaf_only(&self, context: &Context, ring: &Ring, sequencer: &Sequencer) -> bool {
         ring.get_member_count() == 1
-            && sequencer.stops.is_minority()
+            && (sequencer.stops.is_minority() || sequencer.stops.is_handing_over_ring())
             && self
                 .stopping_since
                 .is_some_and(|since| context.now - since > context.config.settings.removal_timeout / 2)

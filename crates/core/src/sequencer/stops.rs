@@ -124,6 +124,30 @@ impl Sequencer {
         hosts.peek().is_some() && hosts.all(|slot| self.stops.drained.contains(slot))
     }
 
+    /// Whether the ring can continue only with a daemon that is not yet a member.
+    fn are_all_members_stopping(&self) -> bool {
+        let is_stopping = |&incarnation| self.find_slot(incarnation).is_none_or(|slot| self.stops.is_stopping(slot));
+        !self.stops.stopping.is_empty() && self.ring_members.iter().all(is_stopping)
+    }
+
+    /// Whether the daemon in `slot` can take over the ring of a stop that ends the quorum, and must be active for that.
+    /// A suspended one is needed only if no active one is eligible.
+    pub fn is_needed_as_successor(&self, slot: Slot) -> bool {
+        self.stops.is_handing_over_ring()
+            && self.can_have_role(slot, true)
+            && self.are_all_members_stopping()
+            && !(self.suspended_daemons.contains(slot) && self.has_active_successor(false))
+    }
+
+    fn has_active_successor(&self, accepts_leaf_only: bool) -> bool {
+        self.iterate_active_daemons().any(|(slot, _)| self.can_have_role(slot, accepts_leaf_only))
+    }
+
+    /// Suspended daemons count too.
+    pub fn has_eligible_daemon(&self) -> bool {
+        self.all_daemons.iterate_slots().any(|slot| self.is_eligible(slot))
+    }
+
     pub(super) fn record_stop_report(&mut self, report: StopReport) {
         let Some(slot) = self.find_slot(report.incarnation).filter(|_| self.is_new_stop_report(report)) else { return };
         self.stops.stopping.insert(slot);
@@ -194,11 +218,11 @@ impl Sequencer {
         let stage = self.compute_stop_stage(ends_quorum, has_granted_removal);
         let is_minority =
             self.hosts.is_majority(iterate_running().filter(|&slot| self.get_daemon(slot).is_configured).count());
+        let is_awaited = |slot| self.can_have_role(slot, true) && self.was_admitted_before_stop(slot);
         let has_suspended_successor = stage == StopStage::Departing
-            && (self.suspended_daemons.iterate_slots())
-                .any(|slot| self.is_eligible(slot) && self.was_admitted_before_stop(slot));
-        let has_waiting_ring = has_suspended_successor
-            || (ends_quorum && self.iterate_active_daemons().any(|(slot, _)| self.is_eligible(slot)));
+            && (self.suspended_daemons.iterate_slots().any(is_awaited)
+                || (self.has_active_successor(true) && !self.has_eligible_daemon()));
+        let has_waiting_ring = has_suspended_successor || (ends_quorum && self.has_active_successor(true));
         let suspended_count = running.iterate_intersection(&self.suspended_daemons).count() as u32;
         let state = StopState {
             stage,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role};
 use ordercast_sim::{
-    Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
-    WorkloadParameters, parse_host_name,
+    Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
+    StallPattern, Trigger, WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -400,6 +400,76 @@ fn restart_of_a_majority_leaves_the_ring_to_the_running_daemon() {
         restart_after_exits(&mut simulation, &mut stops);
         simulation.wait_until("the cluster forms", 30 * SECOND, Cluster::is_formed);
         assert_eq!(simulation.cluster.get_status(survivor).generation, generation, "seed {seed}");
+    }
+}
+
+fn restart_hosts_together(simulation: &mut Simulation, hosts: &[HostIndex]) {
+    let stops = hosts.iter().map(|&host| (host, simulation.cluster.inject_fault(Fault::Stop(vec![host]))));
+    let mut stops = Vec::from_iter(stops);
+    restart_after_exits(simulation, &mut stops);
+}
+
+/// Bug 1500.
+#[test]
+fn restart_of_a_majority_leaves_the_ring_to_a_late_leaf() {
+    for is_leaf_only in [false, true] {
+        let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(12) };
+        let mut parameters = disable_followers(build_ring_parameters(6, 5));
+        parameters.settings.commit_copies = 3;
+        let mut loaded = LoadedCluster::start_workload(parameters, workload);
+        let (members, leaf) = (loaded.ring.clone(), loaded.leaves[0]);
+        let simulation = &mut loaded.simulation;
+        if is_leaf_only {
+            restart_as_leaf_only(simulation, &[leaf]);
+        }
+        let stalls = simulation.cluster.inject_fault(Fault::Stalls(vec![leaf], StallPattern::from_cpu_quota(40)));
+        simulation.run_for(8 * SECOND);
+        let status = simulation.cluster.get_status(members[0]);
+        assert_eq!(status.active_daemon_count, 5, "the leaf is not suspended");
+        restart_hosts_together(simulation, &members);
+        simulation.wait_until("the cluster forms", 30 * SECOND, |cluster| {
+            members.iter().all(|&host| cluster.get_status(host).active_daemon_count >= 5)
+        });
+        simulation.cluster.heal_fault(stalls);
+        assert_eq!(simulation.cluster.get_status(leaf).generation, status.generation, "the generation has ended");
+        assert_generation_survives(loaded, &[members, Vec::from_iter(is_leaf_only.then_some(leaf))].concat());
+    }
+}
+
+/// Bug 1502. One of them is promoted only if no restarted daemon replaces the last member.
+#[test]
+fn restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts() {
+    let cases = [(3, 1), (7, 3), (11, 1)].into_iter();
+    for ((host_count, survivor_count), is_start_late) in cases.flat_map(|case| [(case, false), (case, true)]) {
+        let mut loaded = LoadedCluster::start_default(build_parameters(host_count));
+        let survivors = Vec::from_iter(0..survivor_count);
+        restart_as_leaf_only(&mut loaded.simulation, &survivors);
+        let initial_count = loaded.simulation.cluster.events.len();
+        let generation = loaded.simulation.cluster.get_status(0).generation;
+        let hosts = Vec::from_iter(survivor_count..host_count);
+        if is_start_late {
+            let stop = loaded.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+            wait_for_exits(&mut loaded.simulation, &hosts, 12 * SECOND);
+            loaded.simulation.cluster.heal_fault(stop);
+        } else {
+            restart_hosts_together(&mut loaded.simulation, &hosts);
+        }
+        loaded.simulation.wait_until("the restarted hosts are the ring", 30 * SECOND, |cluster| {
+            cluster.is_formed() && cluster.list_ring_members().iter().all(|host| !survivors.contains(host))
+        });
+        assert_eq!(loaded.simulation.cluster.get_status(0).generation, generation, "the generation has ended");
+        let promoted =
+            loaded.simulation.cluster.events[initial_count..].iter().flat_map(|reported| match &reported.event {
+                Event::Reformation { added, .. } => added.as_slice(),
+                _ => &[],
+            });
+        let promoted = BTreeSet::from_iter(promoted.map(|name| parse_host_name(name)));
+        assert_eq!(
+            promoted.range(..survivor_count).count(),
+            usize::from(is_start_late),
+            "promoted hosts: {promoted:?}"
+        );
+        assert_generation_survives(loaded, &Vec::from_iter(0..host_count));
     }
 }
 
