@@ -10,6 +10,7 @@ use super::leaf_verdict::{
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
+use super::ring_stall::compute_timer_start;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
@@ -391,7 +392,16 @@ impl LeafFailureDetector {
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             if has_stalled {
-                stream.timers_started_at = now;
+                stream.timers_started_at = match stream.is_local {
+                    true => now,
+                    false => compute_timer_start(
+                        now,
+                        now - visited_at,
+                        &stream.channel,
+                        stream.opened_at,
+                        stream.timers_started_at,
+                    ),
+                };
             }
             let slot = stream.attachment.slot;
             stream.are_records_lost =

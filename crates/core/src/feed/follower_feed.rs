@@ -12,7 +12,7 @@ use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed};
-use crate::failure_detector::SilenceHistory;
+use crate::failure_detector::{SilenceHistory, compute_timer_start};
 use crate::peak_delay::PeakDelay;
 use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
@@ -53,7 +53,7 @@ pub(super) struct FollowerFeed {
     /// An offset in the feed that the follower has not consumed, and since when it has been queued.
     offset_checkpoint: Option<(u64, Time)>,
     /// No timeout counts the time before this.
-    pub timers_started_at: Time,
+    timers_started_at: Time,
 }
 
 impl FollowerFeed {
@@ -190,6 +190,11 @@ impl FollowerFeed {
             || (sent.visit_count != status.visit_count
                 && context.check_deadline(sent_at + context.get_duration(Timeouts::STATUS_INTERVAL)))
             || context.check_deadline(sent_at + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL))
+    }
+
+    pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration) {
+        self.timers_started_at =
+            compute_timer_start(now, stall_time, &self.channel, self.opened_at, self.timers_started_at);
     }
 
     fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {

@@ -189,7 +189,7 @@ impl Feeds {
         let mut requests = ChangeRequests::default();
         for feed in &mut self.feeds {
             if has_stalled {
-                feed.timers_started_at = context.now;
+                feed.record_ring_stall(context.now, elapsed);
             }
             requests.merge(feed.assess_follower(context, sequencer, conditions, is_link_busy));
         }

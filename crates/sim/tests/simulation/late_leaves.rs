@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{
-    Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern, WorkloadParameters,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern, WorkloadParameters,
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, get_wait};
+use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, get_wait};
 
 const HOST_COUNT: usize = 18;
 
@@ -147,4 +147,30 @@ fn leaf_that_receives_a_flood_stays_active() {
     }
     assert!(simulation.cluster.get_send_counts().refused > 0, "the flood caused no backpressure");
     assert_eq!(loaded.finish_run().count_events(|event| matches!(event, Event::Suspension { .. })), 0);
+}
+
+/// Bug 1501. Without pings, the throttled member stays on the ring, as it does if no daemon can replace it.
+#[test]
+fn failed_daemon_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
+    for (replica_count, role) in [(3, Role::Leaf), (6, Role::Replica)] {
+        for is_crash in [true, false] {
+            let mut parameters = build_ring_parameters(6, 3);
+            (parameters.settings.commit_copies, parameters.tuning.replica_count) = (2, Some(replica_count));
+            (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 50, MILLISECOND / 200);
+            let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(12) };
+            let LoadedCluster { mut simulation, ring, .. } = LoadedCluster::start_workload(parameters, workload);
+            simulation.cluster.inject_fault(Fault::Noise(vec![LinkRule::impair_all(Filter::Kind("Ping"), BLOCKED)]));
+            simulation.cluster.inject_fault(Fault::Stalls(vec![ring[1]], StallPattern::from_cpu_quota(20)));
+            simulation.run_for(3 * SECOND);
+            let count_active_daemons = |cluster: &Cluster| cluster.get_status(ring[0]).active_daemon_count;
+            assert_eq!(count_active_daemons(&simulation.cluster), 6);
+            let host = simulation.cluster.list_hosts_with_role(role)[0];
+            let inbound_loss = Fault::Links(vec![LinkRule::impair_inbound(&[host], Filter::All, BLOCKED)]);
+            simulation.cluster.inject_fault(if is_crash { Fault::Crash(vec![host]) } else { inbound_loss });
+            let is_suspended = |cluster: &Cluster| count_active_daemons(cluster) < 6;
+            let delay = simulation.wait_until("the failed daemon is suspended", 4 * SECOND, is_suspended);
+            println!("d{host} was suspended after {delay:.0?}");
+            assert_eq!(simulation.cluster.list_ring_members(), ring);
+        }
+    }
 }
