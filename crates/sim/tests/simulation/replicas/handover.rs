@@ -123,6 +123,39 @@ fn stop_ends_after_removal_timeout_without_progress() {
     assert!((10 * SECOND..13 * SECOND).contains(&wait), "wait = {wait:?}");
 }
 
+/// Crashes a follower whose backups have a payload of its client, and stops those backups 0.5 s later.
+/// With `is_descriptor_lost`, that message has no position at the crash.
+fn assert_backups_stop_within_3_s(is_descriptor_lost: bool) {
+    let mut cluster = ReplicaCluster::start_default();
+    cluster.sender = cluster.connect_client(cluster.holders[0], "follower_sender");
+    let (follower, backups) = (cluster.sender.host, cluster.find_holders(cluster.sender).split_off(1));
+    if is_descriptor_lost {
+        cluster.impair_links(LinkRule::impair_outbound(&[follower], Filter::Kind("FeedUp"), BLOCKED));
+    }
+    cluster.send_agreed_messages(1, 1000);
+    cluster.run_for(20 * MILLISECOND);
+    assert_eq!(cluster.simulation.cluster.is_flushed(cluster.sender.connection), !is_descriptor_lost);
+    cluster.inject_fault(Fault::PowerLoss(vec![follower]));
+    cluster.run_for(500 * MILLISECOND);
+    cluster.inject_fault(Fault::Stop(backups.clone()));
+    let has_exited = |cluster: &Cluster| backups.iter().all(|&host| cluster.get_node(host).is_none());
+    let stop_duration = cluster.simulation.wait_until("the backups have exited", 13 * SECOND, has_exited);
+    cluster.finish_run();
+    assert!(stop_duration < 3 * SECOND, "stop_duration = {stop_duration:?} exceeds 3 s");
+}
+
+#[test]
+fn stop_does_not_wait_for_a_crashed_follower_whose_messages_are_ordered() {
+    assert_backups_stop_within_3_s(false);
+}
+
+/// Bug 1305. The log can order the message until its origin is removed.
+#[test]
+#[should_panic(expected = "exceeds 3 s")]
+fn stop_does_not_wait_for_a_crashed_follower_with_an_unordered_message() {
+    assert_backups_stop_within_3_s(true);
+}
+
 #[test]
 fn stop_of_all_followers_hands_the_payloads_over() {
     let mut backlog = Backlog::order_messages(ReplicaCluster::start_default(), 20);
