@@ -31,11 +31,11 @@ A sweep sent 2 MB through a leaf's link, beside 20 safe messages per second. Eac
 That was before the fix of [1304](bug-1304-burst-keeps-leaf-at-faulty-upstream.md). One run in each direction was then traced.
 
 **Downlink.** Each new upstream queued 64 KiB, and 50 full probes per second, which alone need 530 kbit/s. It now waits for the leaf's answer, and `burst_passes_a_downlink_of_250_kbit_s` passes.
-With messages of 1 MB, followers and a queue of 16 kB, that leaf stays connected, but the run still fails its checks after 240 s.
+With messages of 1 MB and a queue of 16 kB, with or without followers, each of six seeds still fails within 240 s. In at least four the leaf stays suspended, and in at least one its client is disconnected.
 
 **Uplink.** At 125 kbit/s, the first window and its retransmissions fill 8 s of the queue before any datagram has shown the slow link. The leaf's acknowledgements, probes and requests for another upstream then keep it full, and it gives up after `removal_timeout` without an ordered record.
 
 **Failed attempts** for that uplink, in six combinations: at most one retransmission and one probe per 100 ms on a slow link, one heartbeat per 75 ms, probes of one byte, and a first window of 8 KiB toward a suspended leaf. The leaf was disconnected in each.
 By reading, a fix needs a smaller first window on every link, which would slow each healthy leaf's first burst, or a bound on all of a leaf's unanswered datagrams.
 
-**Expected failure.** `slow_links::burst_passes_an_uplink_of_125_kbit_s`.
+**Expected failures.** `burst_passes_an_uplink_of_125_kbit_s` and `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue`, in `slow_links`.

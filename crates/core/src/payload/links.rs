@@ -2,11 +2,12 @@
 //!
 //! A link's number is the later `replica_position` of its two ends. Both thus start a new link when either becomes a
 //! replica again, and a datagram for an earlier process at the same address has too low a number.
+//! A replica also starts one, with the present position as its number, to discard its backlog for a demoted peer.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,6 +20,7 @@ use crate::daemon_set::Slot;
 use crate::datagram::{ChannelHeader, Kind, Malformed};
 use crate::descriptor::PayloadId;
 use crate::sequencer::Sequencer;
+use crate::timeouts::Timeouts;
 
 /// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -60,6 +62,8 @@ pub(super) struct Link {
     channel: Channel,
     /// Whether a payload was dropped since the last [`LinkMessage::BackupRequest`].
     pub has_refused_payload: bool,
+    /// Whether the peer's term has ended, as of the last [`Links::receive_messages`]. It may not know that yet.
+    pub is_peer_demoted: bool,
     /// The replicas to push those payloads to, and the size of all of them.
     pub pushes: (Recipients, usize),
     /// Whether a payload has arrived, whose sender waits for the acknowledgement.
@@ -129,6 +133,8 @@ struct Terms {
     position: u64,
     /// A restarted daemon has the address of the removed one, and no `replica_position` or a later one.
     first_positions: HashMap<SocketAddr, u64>,
+    /// The replicas whose last term has not ended.
+    current_addresses: HashSet<SocketAddr>,
 }
 
 impl Terms {
@@ -136,12 +142,19 @@ impl Terms {
         let replicas =
             sequencer.iterate_daemons().map(|(_, daemon)| daemon).filter(|daemon| daemon.replica_position > 0);
         let first_positions = replicas.map(|daemon| (daemon.identity.address, daemon.replica_position)).collect();
-        Self { position: sequencer.position, first_positions }
+        let current_addresses =
+            sequencer.replicas.all.iterate_slots().map(|slot| sequencer.get_daemon(slot).identity.address).collect();
+        Self { position: sequencer.position, first_positions, current_addresses }
     }
 
     /// Whether link `number` belongs to the last term of `peer`, or to one that begins after `position`.
     fn is_possible_link(&self, peer: SocketAddr, number: u64) -> bool {
         number > self.position || self.first_positions.get(&peer).is_some_and(|&position| position <= number)
+    }
+
+    /// Whether link `number` belongs to a term of `peer` that has ended by `position`.
+    fn has_term_ended(&self, peer: SocketAddr, number: u64) -> bool {
+        number <= self.position && !self.current_addresses.contains(&peer)
     }
 }
 
@@ -184,12 +197,22 @@ impl Links {
     /// Closes the links to removed daemons, and those of an earlier term of either end.
     pub fn update_replicas(&mut self, sequencer: &Sequencer, own_slot: Slot) {
         let min_number = *self.min_number.insert(sequencer.get_daemon(own_slot).replica_position);
-        self.terms = Terms::from_sequencer(sequencer);
+        let previous_terms = std::mem::replace(&mut self.terms, Terms::from_sequencer(sequencer));
         self.links.retain(|Link { channel, .. }| {
             channel.number >= min_number && self.terms.is_possible_link(channel.peer, channel.number)
         });
         self.indexes = self.links.iter().map(Link::get_peer).zip(0..).collect();
         self.readable_indexes = (0..self.links.len()).collect();
+        // A demoted peer needs none of the queued payloads, which could fill its downlink for many seconds.
+        for index in 0..self.links.len() {
+            let Channel { peer, number, ref sender, .. } = self.links[index].channel;
+            if sender.acked_offset < sender.get_end_offset()
+                && previous_terms.current_addresses.contains(&peer)
+                && self.terms.has_term_ended(peer, number)
+            {
+                self.open_link(peer, sequencer.position);
+            }
+        }
     }
 
     /// Returns the index of the link to `peer`, whose number is at least `number`.
@@ -197,6 +220,7 @@ impl Links {
         let create_link = || Link {
             channel: Channel::new(Kind::Link, peer, self.generation, number),
             has_refused_payload: false,
+            is_peer_demoted: false,
             pushes: Default::default(),
             needs_ack: false,
             answered_at: Time(0),
@@ -244,7 +268,12 @@ impl Links {
             return Ok(());
         }
         let index = self.open_link(source, number);
-        let channel = &mut self.links[index].channel;
+        let Link { channel, sent_at, .. } = &mut self.links[index];
+        // The peer repeats its requests on the previous link until a datagram of this one arrives.
+        if number < channel.number && context.now - *sent_at >= context.get_duration(Timeouts::MAX_PROBE_INTERVAL) {
+            *sent_at = context.now;
+            channel.send_heartbeat(context);
+        }
         // A daemon that does not know of its removal continues a link that this end has closed.
         if channel.number != number || channel.acknowledges_unsent_data(header) {
             return Ok(());
@@ -266,6 +295,7 @@ impl Links {
         }
         for index in self.readable_indexes.drain(..) {
             let link = &mut self.links[index];
+            link.is_peer_demoted = self.terms.has_term_ended(link.channel.peer, link.channel.number);
             // The handler writes to the link while it reads the message.
             let receiver = std::mem::take(&mut link.channel.receiver);
             let mut offset = 0;

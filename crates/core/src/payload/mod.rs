@@ -177,6 +177,8 @@ impl PayloadExchange {
             LinkMessage::BackupRefusal(number) => intake.handle_backup_refusal(context, link.get_peer(), number),
             LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
             LinkMessage::PushAck(number, slots) => intake.handle_push_ack(link.get_peer(), number, &slots),
+            // That peer gets the payload in its stream. A further copy could fill its downlink.
+            LinkMessage::Fetch(_) if link.is_peer_demoted => {}
             LinkMessage::Fetch(id) => match store.get_payload(id) {
                 Some(_) if link.is_window_full() => link.send_now(&LinkMessage::Deferred(id)),
                 Some(bytes) => {

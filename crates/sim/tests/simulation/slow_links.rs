@@ -476,6 +476,14 @@ fn burst_passes_a_downlink_of_250_kbit_s() {
     assert_burst_passes_limit(2, limit, true, 200 * SECOND);
 }
 
+/// Bug 994. The link needs about 80 s. Depending on the seed, the leaf stays suspended or its client is disconnected.
+#[test]
+#[should_panic(expected = "kilobits_per_second: 250, queue_bytes: 16000")]
+fn large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue() {
+    let limit = Impairment::RateLimit { kilobits_per_second: 250, queue_bytes: 16_000 };
+    [2, 3, 7, 11].into_iter().for_each(|seed| assert_burst_passes_limit(seed, limit, true, 240 * SECOND));
+}
+
 /// Bug 994.
 #[test]
 #[should_panic(expected = "the leaf's client was disconnected")]
@@ -496,6 +504,37 @@ fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_long_queue() {
 fn large_messages_pass_a_shaper_of_1_mbit_s_with_a_short_queue() {
     let limit = Impairment::BatchRateLimit { kilobits_per_second: 1000, queue_bytes: 64_000 };
     [2, 3, 7].into_iter().for_each(|seed| assert_burst_passes_limit(seed, limit, true, 60 * SECOND));
+}
+
+/// Bug 1522. Each other replica queues payloads for the follower, which also fetches until it learns of its demotion.
+#[test]
+fn follower_with_a_slow_downlink_receives_a_burst_as_a_leaf() {
+    for (seed, host_count, replica_count, kilobits_per_second) in
+        [(0, 8, 6, 1000), (2, 8, 6, 1000), (6, 8, 6, 1000), (1, 22, 18, 2000)]
+    {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(host_count, 3) };
+        parameters.tuning.replica_count = Some(replica_count);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until_replicated(replica_count);
+        let cluster = &mut simulation.cluster;
+        let follower = *cluster.list_hosts_with_role(Role::Replica).last().unwrap();
+        let mut senders = Vec::from_iter((0..host_count).map(|host| cluster.connect_client(host, "client").unwrap()));
+        let recipient = senders.remove(follower);
+        cluster.join_group(recipient, "g0");
+        simulation.run_for(2 * SECOND);
+        let limit = Impairment::RateLimit { kilobits_per_second, queue_bytes: 100_000 };
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(&[follower], Filter::All, limit)]));
+        for &sender in senders.iter().cycle().take(1500) {
+            assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 2000));
+        }
+        // Twice `removal_timeout`.
+        for _ in 0..400 {
+            assert!(simulation.cluster.send_message(senders[0], Service::Agreed, &["g0"], 200));
+            simulation.run_for(50 * MILLISECOND);
+        }
+        assert!(simulation.cluster.is_open(recipient), "the recipient was disconnected with seed = {seed}");
+        simulation.finish_run();
+    }
 }
 
 /// Bug 1304. During a catch-up, the leaf's datagrams to its second upstream are lost.
