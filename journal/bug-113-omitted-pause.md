@@ -37,9 +37,64 @@ The cost arises only in that state: two datagrams for each waiting leaf and roun
 
 ## What remains
 
-The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first would add a round to every delivery. The proof above excludes only a fix without that round, and one with it was not attempted.
+The old side still delivers an agreed message to its own clients, and an old leader [keeps its token](bug-308-two-leaders.md). Closing the first needs a round before every delivery. That was built, and [not kept](#failed-attempt-a-round-before-each-position).
 
 The `stateright` model has no generations, so it does not cover rounds.
+
+### What no fix can close
+
+Assume that a pause can begin between any two steps of a process, and that no clock shows it. The paused hosts are a minority that can commit.
+
+1. **No delivery is both correct and free of a round.** Let a run deliver message m, and let no majority have taken part between its send and that delivery. In a second run, the hosts that took part pause just before the send,
+   and the others form a generation and stay cut off. Those hosts have the same inputs in both runs, so they deliver m in the replaced generation.
+2. **With any number of rounds, a replaced generation can still deliver.** In a run without a fault, take the last datagram that a daemon receives before it delivers m. In a second run, it pauses just after that datagram until it has been replaced.
+   Its inputs are the same, so it delivers m, while the new generation's clients never get it. A further round only moves the last datagram.
+3. The same holds for a client between its `receive` or its check of a token and its action. Only the resource that it acts on can refuse that, by a fencing token.
+
+A round can therefore ensure only that m was *sent* before the replacement: the majority that answered has a host in common with the new generation's, which left later.
+
+## Failed attempt: a round before each position
+
+It was built on eb12b56, in about 180 lines of the sequencer.
+
+- Where rounds are needed, the sequencer queues each accepted request or descriptor, and gives it its position at the end of the next round. The confirmation then needs no further round.
+- A safe message's payload is emitted at once. Its release also orders the queued records before it.
+- A stop, a disconnect and a report of a send delay wait behind their origin's queued records. A feeder treats a round's acknowledgements as urgent.
+
+The first version lacked the second rule and the urgency, queued every disconnect, and had as many failed tests. Holding the messages in the recipients' daemons was not built: it needs the same round, and the loss of the ring could then discard a flushed safe message.
+
+**It closes the bug.** The expected failure below passed, and so did that of [110](bug-110-restart-with-lower-timeout.md). No run failed the history check.
+
+**Cost.** An agreed message takes as long as a safe one. These are simulated waits in ms, with default settings, 2% of safe messages, and 2,000 sends/s, or 15,000 from 100 hosts on. Each cell is one run of 1 s.
+
+| Hosts | One-way delay in ms | Agreed p50 / p99 without it | With it | Safe p99 without and with it |
+| --- | --- | --- | --- | --- |
+| 9 | 0.2 | 2.1 / 3.2 | 2.1 / 3.2 | 6.2, 6.2 |
+| 11 | 0.2 | 2.2 / 3.5 | 5.2 / 7.2 | 6.4, 6.6 |
+| 11 | 1 | 6.9 / 13.0 | 17.6 / 25.7 | 23.7, 23.8 |
+| 100 | 0.2 | 4.1 / 5.7 | 8.7 / 11.1 | 9.9, 9.7 |
+| 100 | 1 | 13.9 / 24.0 | 31.5 / 40.2 | 37.2, 37.6 |
+| 400 | 0.2 | 4.4 / 6.1 | 10.5 / 14.5 | 10.5, 10.5 |
+| 400 | 1 | 15.6 / 27.0 | 36.3 / 47.2 | 40.4, 45.8 |
+
+Real daemons were not run.
+
+**Why it was not kept.** With no test changed, 23 of the 704 simulation tests failed. Three are expected failures that passed: the two above, and one of bug 419. The other 20:
+
+| Tests | Result | Kind |
+| --- | --- | --- |
+| `leaf_failure_delays_only_safe_messages`, with followers | An agreed message waited 23 ms, where 15 are allowed | A documented limit |
+| `record_waits_about_four_hops_for_a_token_holder` | A median of 41 ms, where 17 are allowed | The round's delay |
+| Five tests of `late_leaves` | Other daemons' messages waited 31 to 32 ms, where 30 are allowed | Likewise |
+| Two tests of `intake_fairness` | No position for 52 and 53 ms, where 40 are allowed | Likewise |
+| `window_grows_until_a_long_path_carries_the_load` | 36 MB/s, where 40 are required | Likewise |
+| `flood_to_64_groups_at_most_doubles_the_p99` | 666 ordered messages, where 1,000 are required | Probably likewise |
+| `burst_passes_a_downlink_of_250_kbit_s` | The leaf's client was disconnected | Not traced |
+| `full_link_with_large_segments_sends_more_than_it_drops`, `member_that_loses_datagrams_in_either_direction_leaves_the_ring_promptly` | A healthy daemon was suspended or excluded | Not traced |
+| `busy_ring_replaces_its_members_within_2_s`, `member_or_leader_with_random_outbound_delays_becomes_a_leaf` | A third reformation, and a slow member that stayed | Not traced |
+| `surviving_members_infer_a_commit_that_only_leaves_have_seen`, `request_after_a_pause_that_every_clock_omits_is_not_confirmed`, and two tests of `payload_loss` | Their set-up requires a position without a round | The tests would have to change |
+
+By the first part of the proof, every fix has the round's delay.
 
 ## Failures that the rounds caused in the simulation suite
 

@@ -8,4 +8,11 @@
 
 **The delay stays.** A crash cannot be distinguished from a pause, after which that batch would be ordered with holders that have exited. No change of the code was tried. The operations page had omitted the delay, and now states it.
 
-**Test.** None.
+**Rejected by reading.**
+
+| Option | Objection |
+| --- | --- |
+| The stop ignores the copies of a suspended origin | A paused follower's batch could be ordered and confirmed with one living holder |
+| The sequencer drops a descriptor whose upstream has been demoted | A holder does not know which upstream a pushed copy came from, and a dropped descriptor needs a resubmission. That changes the protocol for a delay that loses nothing |
+
+**Expected failure.** `replicas::handover::stop_does_not_wait_for_a_crashed_follower_with_an_unordered_message`. The same stop takes under 3 s in `stop_does_not_wait_for_a_crashed_follower_whose_messages_are_ordered`.
