@@ -544,8 +544,12 @@ impl Participant {
     }
 
     fn submit_records(&mut self, context: &mut Context, clients: &mut Clients) {
-        if let Some(uplink) =
-            self.uplink.as_mut().filter(|_| self.delivery.has_quorum() && self.delivery.has_seen_quorum)
+        // A request for the removal needs no quorum then.
+        let is_departing = self.delivery.stop_state.is_some_and(|state| state.is_handing_over_ring());
+        if let Some(uplink) = self
+            .uplink
+            .as_mut()
+            .filter(|_| (self.delivery.has_quorum() || is_departing) && self.delivery.has_seen_quorum)
         {
             clients.origin.submit_records(uplink);
         }

@@ -297,7 +297,8 @@ impl Lifecycle {
             let Some(departing_since) = stop.departing_since else {
                 return context.check_deadline(progress_at + ordering_timeout);
             };
-            return (handover_progress_at.is_none() && !participant.has_quorum())
+            let can_be_removed = participant.has_quorum() || state.is_some_and(StopState::is_handing_over_ring);
+            return (handover_progress_at.is_none() && !can_be_removed)
                 || context.check_deadline(progress_at.max(departing_since) + get_short_timeout(context));
         }
         stop.send_report(context, participant, is_drained);

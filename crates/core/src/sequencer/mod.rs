@@ -251,7 +251,9 @@ impl Sequencer {
             return self.apply_descriptors(record);
         }
         let (incarnation, origin_seq, body) = split_origin_record(record)?;
-        let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
+        // The first removals of a stopping majority can end the quorum before the other requests are ordered.
+        let is_accepted = self.has_quorum || (record_type == RecordType::Stop && self.stops.is_handing_over_ring());
+        let Some(origin) = self.find_slot(incarnation).filter(|_| is_accepted) else { return Ok(()) };
         let daemon = self.get_daemon_mut(origin);
         // This drops duplicates, and records behind one that was lost with an epoch. The upstream submits those again.
         let checksums = read_checksums(frame)?;

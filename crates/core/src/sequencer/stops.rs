@@ -56,6 +56,11 @@ impl StopState {
         self.ends_quorum && !self.is_complete()
     }
 
+    /// Whether the removals that end the quorum have begun, and a running daemon can take over the ring.
+    pub fn is_handing_over_ring(self) -> bool {
+        self.stage == StopStage::Departing && self.has_waiting_ring
+    }
+
     pub fn build_request(self, has_client_backlog: bool) -> RemovalRequest {
         RemovalRequest {
             running_count: self.running_count,
@@ -88,9 +93,8 @@ impl Stops {
         self.state.is_some_and(|(state, _)| state.ends_quorum)
     }
 
-    /// Whether the removals that end the quorum have begun, and a running daemon can take over the ring.
     pub fn is_handing_over_ring(&self) -> bool {
-        self.state.is_some_and(|(state, _)| state.stage == StopStage::Departing && state.has_waiting_ring)
+        self.state.is_some_and(|(state, _)| state.is_handing_over_ring())
     }
 
     /// Whether the daemon in `slot` must leave the ring to the running daemons without asking for its removal. Another

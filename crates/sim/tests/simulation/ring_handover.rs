@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ordercast_core::status::{Event, Role};
+use ordercast_core::status::{Event, RemovalReason, Role};
 use ordercast_sim::{
     Cluster, Fault, FaultId, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
     StallPattern, Trigger, WorkloadParameters, parse_host_name,
@@ -470,6 +470,33 @@ fn restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts() {
             "promoted hosts: {promoted:?}"
         );
         assert_generation_survives(loaded, &Vec::from_iter(0..host_count));
+    }
+}
+
+/// Bug 1503. The first removals end the quorum, before the other daemons' requests for theirs are ordered.
+#[test]
+fn stop_of_a_majority_is_reported_as_graceful() {
+    for late_count in [1, 2] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(12, 7));
+        let (observer, late_hosts) = (loaded.leaves[4], &loaded.leaves[..late_count]);
+        let hosts = [&loaded.ring[1..], &loaded.leaves[..3]].concat();
+        let simulation = &mut loaded.simulation;
+        let initial_count = simulation.cluster.events.len();
+        let stop = simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+        simulation.run_for(2 * SECOND);
+        let delay = Impairment::Delay { probability: 1.0, min: 20 * MILLISECOND, max: 20 * MILLISECOND };
+        let rule = LinkRule::impair_outbound(late_hosts, Filter::All, delay);
+        let fault = simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+        wait_for_exits(simulation, &hosts, SECOND);
+        simulation.run_for(SECOND);
+        [fault, stop].into_iter().for_each(|fault| simulation.cluster.heal_fault(fault));
+        simulation.wait_until_formed();
+        let reasons = simulation.cluster.events[initial_count..].iter().filter_map(|reported| match reported.event {
+            Event::Removal { reason, .. } if reported.host == observer => Some(reason),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(reasons), [RemovalReason::GracefulStop; 9], "a stop was reported as a failure");
+        assert_generation_survives(loaded, &hosts);
     }
 }
 
