@@ -20,8 +20,10 @@ const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Unless the client has caused the notice, they stay in the daemon for this long after the session's end, and after
 /// each later read. A library reads 64 KiB at once, however slowly its caller receives.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// They leave the daemon after this long in any case, so that a stop ends.
+/// They leave the daemon after this long, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a client that keeps reading, if the daemon cannot pass its backlog file.
+const MAX_EXTENDED_NOTICE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The writes within this time after a read from a blocked socket are its refill.
 const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
 
@@ -133,9 +135,10 @@ impl Clients {
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
             let deadline = read_at.map_or(connection.ended_at, |time| time.max(connection.ended_at)) + READ_TIMEOUT;
             let max_timeout = connection.ended_at + MAX_NOTICE_TIMEOUT - self.now;
-            let mut timeout = max_timeout.min(deadline - self.now);
+            let read_timeout = deadline.min(connection.ended_at + MAX_EXTENDED_NOTICE_TIMEOUT) - self.now;
+            let mut timeout = max_timeout.min(read_timeout);
             if timeout.is_zero() && self.preserve_backlog(key).is_err() {
-                timeout = max_timeout;
+                timeout = max_timeout.max(read_timeout);
             }
             if !timeout.is_zero() {
                 return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));

@@ -176,6 +176,31 @@ fn exceeded_budget_discards_no_backlog_of_a_stop() {
     read_through_stop(fixture, readers, 5 << 20);
 }
 
+/// Stops the daemon of a reader that has 6 MB to read, and no space for a file. It takes one message per `interval`.
+/// Returns the reader, and the duration of the stop.
+fn stop_without_space_for_a_file(transport: Transport, interval: Duration) -> (Reader, Duration) {
+    let mut fixture = create_fixture(512 << 20);
+    fixture.clients.receive_charge.kernel_bytes += fixture.clients.options.limits.get_max_extended_bytes();
+    let mut readers = fixture.connect_readers(transport, 1);
+    fixture.deliver_messages(&mut readers, 10_000, 6_000_000);
+    let (mut reader, start) = (readers.remove(0), fixture.now);
+    fixture.clients.end_client(reader.key, NoticeReason::DaemonStopped);
+    while !fixture.clients.is_drained() {
+        fixture.run_iterations(interval);
+        _ = reader.receive_messages(1);
+    }
+    (reader, fixture.now - start)
+}
+
+#[test]
+fn stop_waits_longer_for_a_client_that_reads_if_its_file_does_not_fit() {
+    for transport in TRANSPORTS {
+        assert_complete_stream(&mut stop_without_space_for_a_file(transport, SECOND / 4).0);
+        let duration = stop_without_space_for_a_file(transport, 2 * SECOND).1;
+        assert_eq!(duration, 600 * SECOND, "transport = {transport}");
+    }
+}
+
 #[test]
 fn running_daemon_creates_no_backlog_file() {
     let mut fixture = create_fixture(512 << 20);
