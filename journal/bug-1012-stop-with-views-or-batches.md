@@ -56,6 +56,15 @@ A library now peeks for the second copy, and retries for 1 s. A connection that 
 **Still open.** Each client needs its own copy. If those exceed their part of the budget, a client that reads nothing for 60 s misses the rest: `backlogs_whose_copies_exceed_the_budget_outlast_the_daemon` is an expected failure.
 One file for all would show a client the messages of groups that the access rules deny it.
 
+No fix exists with one file for each client. Two files share no page, and a client can read all of its file, so clients that differ in one event need separate files.
+n such backlogs of b bytes thus need n × b bytes, although the daemon has stored them in about b. That exceeds any budget for a large n, so the daemon must exceed its budget, keep running, or discard events.
+[1514](bug-1514-stop-limit-discards-reading-clients.md) keeps it running for longer. The argument does not exclude these options, which were not built:
+
+| Option | Why it was rejected on paper |
+| --- | --- |
+| One file for each set of recipients, and an index for each client | Both libraries would have to merge an unbounded number of descriptors, even at the descriptor limit |
+| Files on a disk | They would store payloads that are otherwise only in memory, and a full or slow disk would block the stop |
+
 ## A spare descriptor that another thread keeps
 
 **Cause.** The application can take the spare descriptor between its close and the read, and keep it for over 1 s. Any further descriptor that the library frees has the same race.

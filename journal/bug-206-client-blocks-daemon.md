@@ -41,7 +41,7 @@ Receiving the descriptors was rejected on paper, because the kernel closes those
 ## The file lock, which stays open
 
 `test_stalled_write_of_a_client_does_not_block_the_daemon` in `clients/conformance/test_queue_files.py` is an expected failure. The same write to another file is its control.
-No client library calls `write` on a queue file. No fix was built:
+No client library calls `write` on a queue file. These options were rejected:
 
 | Option | Why it was rejected on paper |
 | --- | --- |
@@ -51,5 +51,10 @@ No client library calls `write` on a queue file. No fix was built:
 | Freeing pages in another thread | It would erase frames, unless the queue avoids the range until the call returns. One stalled client would also stop that thread for all others, so each call needs its own |
 | The same, with a bounded wait in the event loop | A sweep frees the pages of up to 256 queues, each with two context switches then. On a busy host, a timeout would also keep memory that the receive budget counts on, and evict healthy clients |
 | Another thread for closed queues only | The test would pass, but a client could stall the same call on an open queue |
+
+**Failed attempt.** A prototype of the bounded wait passed both calls to a worker thread, waited up to 20 ms, and replaced a worker that had not answered. The expected failure then passed.
+With 150 slow shared-memory readers, its 5,442 calls took 66 µs in the median and 1.2 s of 15 s in total. None timed out, and another client's p99 was 17 ms instead of 15 ms, in one run each. So the cost is no objection.
+It was not kept, because it is unsafe after a timeout, which a busy host can cause without any client's help: the late call can erase frames that were written since, or hit another mapping at the same address.
+A safe version must keep the mapping alive, block that queue's writes and `mremap`, keep its charge until the call returns, and bound the abandoned threads. That changes the queue's fast path and the receive budget, and was not built.
 
 **Runs.** On cd8798c, each reproducer held in 3 of 3 runs. The tests fail with the fix disabled.
