@@ -61,3 +61,27 @@ A window lasted at least 0.5 s. With 40 daemons, a daemon's thread waited up to 
 The excess thus follows the contention for the cores and the generator, and also occurs without slow readers. No run shows the bound for 40 daemons on enough cores.
 The run with 16 daemons had one suspension, which was not traced. None had a violation, a refusal or the disconnect of a healthy client.
 With ten times the usual clients, a daemon's RSS reached 63 MiB under an `RLIMIT_DATA` of 256 MiB. No memory cgroup was used.
+
+## The wait with 150 readers on one daemon
+
+These runs used a release build of a3111b3, and 10 daemons with default limits on 3 cores of a host that also ran the test suite, with a load average of 62 to 92 on 32 cores.
+As in `many_slow_readers_stall`, a separate client of the readers' daemon received a probe about every 10 ms, for 15 s. The 150 Rust readers took nothing, or a tenth of their group's rate, and the runs included their evictions.
+
+Each cell is one run, with that client's p99 and longest wait in ms. Without the readers, those were 22 and 37 ms.
+
+| Transport | Readers | Leaf, 1,000 × 1 KB/s | Leaf, 50 × 40 KB/s | Ring member, 1,000 × 1 KB/s | Ring member, 50 × 40 KB/s |
+| --- | --- | --- | --- | --- | --- |
+| Socket | Stalled | 26, 48 | 12, 21 | 17, 24 | 11, 14 |
+| Socket | Slow | 25, 39 | 11, 18 | 25, 46 | 17, 28 |
+| Shared memory | Stalled | 41, 99 | 17, 44 | 32, 56 | 16, 20 |
+| Shared memory | Slow | 23, 80 | 15, 23 | 26, 57 | 19, 34 |
+
+None had a suspension. The original scripts have Python readers, and thus only sockets:
+
+| Script | Longest wait, ms |
+| --- | --- |
+| `many_slow_readers_stall` with 150 readers | 47 |
+| `slow_reader_delays_others` | 32 |
+| `slow_readers_remove_daemon`, three runs | 110, 79 and 96 |
+
+The run with 110 ms had one suspension and resumption of the leaf, which was not traced. No run exceeded 250 ms, which agrees with the benchmark's generator as the cause of the 272 ms above.
