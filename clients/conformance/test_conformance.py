@@ -7,7 +7,7 @@ import resource
 import socket
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import pytest
 
@@ -352,7 +352,10 @@ def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
 
 
 @pytest.mark.parametrize("implementation", ["rust-socket"])
-def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(start_cluster, connect_client):
+@pytest.mark.parametrize("passed_count", [65, 62], ids=["above-limit", "reserve-for-next-process"])
+def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(
+    start_cluster, connect_client, passed_count
+):
     cluster, descriptor_limit = start_cluster(), 64
     if os.geteuid() == 0:
         # These capabilities exempt a process from ETOOMANYREFS.
@@ -363,10 +366,10 @@ def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(st
     resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     sender, receiver = socket.socketpair()
     with sender, receiver, open(os.devnull) as file:
-        socket.send_fds(sender, [b"."], [file.fileno()] * (descriptor_limit + 1))
+        socket.send_fds(sender, [b"."], [file.fileno()] * passed_count)
         readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
         # The daemon waits 10 s for a client that does not read, if it can pass the backlog file.
-        with suppress(subprocess.TimeoutExpired):
+        with pytest.raises(subprocess.TimeoutExpired):
             cluster.processes[0].wait(15)
     assert cluster.processes[0].wait(TIMEOUT) == 0
     received, error = readers[0].receive_until_error()

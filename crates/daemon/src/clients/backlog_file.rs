@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, IoSlice, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 
+use nix::errno::Errno;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use ordercast_core::ClientKey;
@@ -14,6 +15,8 @@ use super::output::{MAX_BACKLOG_BYTES, Output};
 
 /// A client at its descriptor limit learns of the file by losing the first copy, and frees a descriptor for the second.
 const DESCRIPTOR_COPY_COUNT: usize = 2;
+/// Unreceived files outlast this process, and the next one passes descriptors to each shared-memory client.
+const RESERVED_DESCRIPTOR_COUNT: usize = 32;
 
 /// Returns a file whose offset is 0.
 pub fn create_file(write_contents: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<File> {
@@ -34,13 +37,20 @@ pub fn send_descriptor(stream: &UnixStream, file: &File, bytes: &[u8]) -> usize 
     bytes.chunks(1).take(DESCRIPTOR_COPY_COUNT).take_while(send_byte).count()
 }
 
-/// Fails while this user has more passed and unreceived descriptors than `RLIMIT_NOFILE` (`ETOOMANYREFS`).
-fn check_descriptor_passing(file: &File) -> io::Result<()> {
+/// Fails unless this user's passed and unreceived descriptors are [`RESERVED_DESCRIPTOR_COUNT`] below `RLIMIT_NOFILE`.
+fn check_descriptor_passing() -> io::Result<()> {
+    let file = create_file(|_| Ok(()))?;
     let Ok((stream, _peer)) = UnixStream::pair() else { return Ok(()) };
-    match send_descriptor(&stream, file, &[0; DESCRIPTOR_COPY_COUNT]) {
-        0 => Err(io::ErrorKind::WriteZero.into()),
-        _ => Ok(()),
+    let descriptors = [file.as_raw_fd(); RESERVED_DESCRIPTOR_COUNT];
+    // The kernel compares the count before it adds a message's descriptors.
+    for count in [RESERVED_DESCRIPTOR_COUNT, 1] {
+        let control = [ControlMessage::ScmRights(&descriptors[..count])];
+        let result = sendmsg::<()>(stream.as_raw_fd(), &[IoSlice::new(&[0])], &control, MsgFlags::MSG_NOSIGNAL, None);
+        if result == Err(Errno::ETOOMANYREFS) {
+            return Err(Errno::ETOOMANYREFS.into());
+        }
     }
+    Ok(())
 }
 
 impl Clients {
@@ -59,9 +69,9 @@ impl Clients {
         {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
+        // On a socket, the descriptor accompanies the notice, when the backlog is already discarded.
+        check_descriptor_passing()?;
         if let Output::Socket(output) = &mut connection.output {
-            // The descriptor accompanies the notice, when the backlog is already discarded.
-            check_descriptor_passing(&create_file(|_| Ok(()))?)?;
             output.create_backlog_file(&connection.deferred)?;
         } else {
             let mut frames = connection.deferred.iterate_frames();
