@@ -77,7 +77,8 @@ impl Deferral {
 
 /// Whether an added host is not active, and the quorum tolerates fewer failures under `hosts` than under the cluster's list.
 /// After a loss of the quorum, no majority could witness the admission of that host.
-/// If it tolerates equally many, the cluster's list is still better as long as a suspended retiring host can resume.
+/// If it tolerates equally many and no added host is active, the cluster's list is still better as long as a suspended
+/// retiring host can resume.
 fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> bool {
     let iterate_active_hosts = |list| {
         delivery
@@ -91,8 +92,9 @@ fn needs_added_hosts(config: &Config, hosts: &HostList, delivery: &Delivery) -> 
         (delivery.groups.iterate_daemons())
             .any(|(name, is_suspended)| is_suspended && delivery.hosts.contains(name) && !hosts.contains(name))
     };
-    iterate_active_hosts(hosts).filter(|(name, _)| !delivery.hosts.contains(name)).count() < added_count
-        && count_spare_hosts(hosts) < count_spare_hosts(&delivery.hosts) + isize::from(has_suspended_retiring_host())
+    let active_added_count = iterate_active_hosts(hosts).filter(|(name, _)| !delivery.hosts.contains(name)).count();
+    let tie_breaker = isize::from(active_added_count == 0 && has_suspended_retiring_host());
+    active_added_count < added_count && count_spare_hosts(hosts) < count_spare_hosts(&delivery.hosts) + tie_breaker
 }
 
 #[derive(Clone, Default)]

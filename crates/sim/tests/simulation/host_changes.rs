@@ -589,3 +589,18 @@ fn crash_of_the_retiring_hosts_ends_the_wait_for_an_added_host() {
     simulation
         .wait_until("the cluster adopts the list", 2 * SECOND, |cluster| cluster.get_status(0).is_host_list_current);
 }
+
+/// Bug 1611. Hosts 3 and 4 replace hosts 1 and 2, which crash before host 4 has started.
+#[test]
+fn crashed_retiring_host_does_not_defer_a_list_with_an_active_added_host() {
+    let mut simulation = form_partial_cluster(build_parameters(5), 3);
+    let client = simulation.cluster.connect_client(0, "client").unwrap();
+    simulation.cluster.inject_fault(Fault::Crash(vec![1]));
+    simulation.run_for(SECOND);
+    [0, 2, 3].into_iter().for_each(|host| simulation.cluster.change_hosts(host, &[0, 3, 4], &[0, 1, 2]).unwrap());
+    simulation.cluster.start_daemon(3);
+    simulation.run_for(4 * SECOND);
+    simulation.cluster.inject_fault(Fault::Crash(vec![2]));
+    simulation.run_for(13 * SECOND);
+    assert!(simulation.cluster.is_open(client), "the client was disconnected");
+}
