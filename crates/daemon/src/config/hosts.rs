@@ -14,7 +14,6 @@ use ordercast_core::Host;
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_DAEMON_NAME_BYTES};
 
 use super::addresses::{Endpoint, resolve_endpoints, select_address, select_reachable_address};
-use super::risks::describe_renamed_hosts;
 use super::{Config, ConfigFile, HostEntry};
 
 /// How long a reload waits for addresses, and a start once it has this daemon's. systemd allows a start 90 s.
@@ -399,8 +398,12 @@ fn find_own_index(
     let is_listed = |address: &SocketAddr| hosts.iter().any(|host| host.address == Some(*address));
     let is_replaced = |index: usize| is_retired(index) && addresses[index].as_ref().is_ok_and(is_listed);
     let mut named_indexes: Vec<_> = local_indexes.iter().copied().filter(has_host_name).collect();
-    // Otherwise the cluster cannot adopt `hosts`, and its quorum needs the previous names.
-    if describe_renamed_hosts(hosts, previous_hosts).is_none() {
+    // Until the cluster has adopted `hosts`, its quorum needs a majority of the previous names.
+    let is_minority = |count: usize| 2 * count < previous_hosts.len();
+    let replaced_count = (0..entries.len()).filter(|&index| is_replaced(index)).count();
+    let max_replaced_count =
+        replaced_count + addresses[hosts.len()..].iter().filter(|address| address.is_err()).count();
+    if is_minority(replaced_count) {
         named_indexes.retain(|&index| !is_replaced(index));
     }
     // With `ip_nonlocal_bind`, any address can be bound.
@@ -414,18 +417,19 @@ fn find_own_index(
         local_indexes.retain(|&index| is_assigned(index));
     }
     local_indexes.retain(|&index| !is_replaced(index));
-    let mut unresolved_indexes = (0..entries.len()).filter(|index| addresses[*index].is_err() && has_host_name(index));
-    let (unresolved_index, added_index) =
-        (unresolved_indexes.clone().next(), unresolved_indexes.find(|&index| is_added(index)));
+    let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
     let first_index = addresses.iter().position(Result::is_ok);
     let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
     let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name, has_address: first_index.is_some() });
     match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
-        ([index], ..) if !is_retired(*index) => Ok(*index),
-        // An unresolved added entry can be the replacement, at the same address.
-        ([index], ..) => Ok(added_index.unwrap_or(*index)),
+        ([index], ..) => Ok(*index),
         // The retired host's record can have been deleted.
-        (_, Some(index), &[local_index]) if is_retired(index) && is_added(local_index) && is_assigned(local_index) => {
+        (_, Some(index), &[local_index])
+            if is_retired(index)
+                && is_minority(max_replaced_count)
+                && is_added(local_index)
+                && is_assigned(local_index) =>
+        {
             Ok(local_index)
         }
         // The caller reports why it has no address. An outdated record of another host must not select that host.
@@ -527,13 +531,22 @@ mod tests {
         select_own_name(&[first, second, added], &[first, second, retired])
     }
 
-    /// Bug 1520.
+    /// Bug 1612.
     #[test]
-    fn retired_name_is_not_selected_while_an_added_one_with_the_host_name_is_unresolved() {
-        let (retired, added, kept) = (("HOST.retired", LOCAL_RECORD), ("HOST.added", ""), ("HOST.kept", ""));
-        assert_eq!(select_own_name(&[kept], &[retired, kept]).unwrap(), "HOST.retired");
-        assert_eq!(select_own_name(&[kept, retired, added], &[retired, kept]).unwrap(), "HOST.retired");
-        assert_eq!(select_own_name(&[kept, added], &[retired, kept]).unwrap_err(), "HOST.added: no record");
+    fn retiring_host_starts_while_an_added_name_with_its_first_label_is_unresolved() {
+        let name = select_name_in_replacement(("HOST.added", ""), ("HOST.retired", LOCAL_RECORD));
+        assert_eq!(name.as_deref(), Ok("HOST.retired"));
+    }
+
+    /// Bug 1610. Under the new names, the hosts would be no majority of `previous_hosts`.
+    #[test]
+    fn host_name_selects_the_retired_entry_if_a_majority_is_renamed() {
+        let (kept, second_record) = (OTHER_HOSTS[0], "127.0.0.1:2");
+        let hosts = [kept, ("added-1", LOCAL_RECORD), ("added-2", second_record)];
+        let name = select_own_name(&hosts, &[kept, ("HOST", LOCAL_RECORD), ("retired-2", second_record)]);
+        assert_eq!(name.as_deref(), Ok("HOST"));
+        let name = select_own_name(&hosts[..2], &[kept, ("HOST", ""), ("retired-2", "")]);
+        assert_eq!(name.unwrap_err(), "HOST: no record");
     }
 
     /// Bug 1523.

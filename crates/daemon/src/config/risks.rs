@@ -2,29 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use ordercast_core::Host;
-
 use super::Config;
 
 /// A leaf can need half of this many suspicion timeouts to leave a faulty upstream.
 const MIN_REMOVAL_TIMEOUT_FACTOR: u64 = 20;
 
-/// An address has one daemon. Returns a description if `hosts` and `previous_hosts` thus cannot both have a majority.
-pub(super) fn describe_renamed_hosts(hosts: &[Host], previous_hosts: &[Host]) -> Option<String> {
-    let names: BTreeMap<_, _> = hosts.iter().filter_map(|host| Some((host.address?, &host.name))).collect();
-    let pairs = previous_hosts.iter().filter_map(|host| Some((&host.name, *names.get(&host.address?)?)));
-    let spare_count = [hosts, previous_hosts].map(|list| list.len().saturating_sub(1) / 2).iter().sum();
-    let (previous_name, name) = pairs.filter(|(previous_name, name)| previous_name != name).nth(spare_count)?;
-    Some(format!(
-        "hosts and previous_hosts cannot both have a majority, because too many addresses have two names, such as \
-         {name:?} and {previous_name:?}; keep each host's name, as in {{ name = {previous_name:?}, address = ... }}, \
-         or change fewer hosts at a time"
-    ))
-}
-
 impl Config {
+    /// An address has one daemon. Returns a description if `hosts` and `previous_hosts` thus cannot both have a majority.
     pub(super) fn describe_renamed_hosts(&self) -> Option<String> {
-        describe_renamed_hosts(&self.node.hosts, &self.node.previous_hosts)
+        let (hosts, previous_hosts) = (&self.node.hosts, &self.node.previous_hosts);
+        let names: BTreeMap<_, _> = hosts.iter().filter_map(|host| Some((host.address?, &host.name))).collect();
+        let pairs = previous_hosts.iter().filter_map(|host| Some((&host.name, *names.get(&host.address?)?)));
+        let spare_count = [hosts, previous_hosts].map(|list| list.len().saturating_sub(1) / 2).iter().sum();
+        let (previous_name, name) = pairs.filter(|(previous_name, name)| previous_name != name).nth(spare_count)?;
+        Some(format!(
+            "hosts and previous_hosts cannot both have a majority, because too many addresses have two names, such as \
+             {name:?} and {previous_name:?}; keep each host's name, as in {{ name = {previous_name:?}, address = ... }}, \
+             or change fewer hosts at a time"
+        ))
     }
 
     /// Returns one sentence for each risk.
