@@ -6,7 +6,7 @@
 
 **Cause.** During the suspension, the old list tolerated no more failures than the new one, and that ended the deferral. The adoption follows at once, and cannot be undone.
 
-**Fix.** If both lists tolerate equally many failures, the deferral lasts while a retiring host is suspended. The old list is then no worse, and becomes better at that host's resumption. That includes a pause during the reloads.
+**Fix.** If both lists tolerate equally many failures, and no added host is active ([1611](bug-1611-crashed-host-defers-an-adoption.md)), the deferral lasts while a retiring host is suspended. The old list is then no worse, and becomes better at that host's resumption. That includes a pause during the reloads.
 
 **Rejected.** Counting suspended hosts again, or a delay before the deferral ends, would keep a list that tolerates fewer failures, as in [1412](bug-1412-deferral-counts-crashed-hosts.md).
 

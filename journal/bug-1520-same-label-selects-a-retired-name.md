@@ -6,12 +6,14 @@
 
 **Cause.** The only resolved local entry with the machine's host name was selected, although an unresolved entry had that label too. A failed lookup had the same effect.
 
-**Fix.** An unresolved added entry with the host name precedes a retired one. The early load then fails, and the start waits for the complete one.
+**Fix.** A start under a retired name waits for the lookups of the added hosts. A failed lookup is the remainder of 1523.
+
+**Failed attempt.** With 63485bb, an unresolved added entry with the host name preceded a retired one. That caused [1612](bug-1612-retiring-host-does-not-start.md), and was undone.
 
 **Wrong guess.** The case in which only the retired entry matches the host name was first left as documented behaviour. It is [1523](bug-1523-host-name-selects-a-retired-name.md).
 
-**Cost.** A retiring host without `name` does not start while an added name with its first label does not resolve.
+**Cost.** The restart of a retiring host without `name` waits for an added host's slow lookup.
 
-**Test.** `retired_name_is_not_selected_while_an_added_one_with_the_host_name_is_unresolved` fails without the fix.
+**Test.** `retired_name_is_uncertain_while_an_added_host_is_unresolved` fails without the fix.
 
-**Script runs.** It held in 3 of 3.
+**Script runs.** It held in 3 of 3 with 63485bb, and once without it.

@@ -7,9 +7,9 @@
 **Cause.** The match of the host name included a retired entry whose address `hosts` lists, and an unresolved retired entry.
 
 **Fix.** The added entry with this machine's address precedes both. A start under a retired name is not early while an added name is unresolved.
-If the two lists cannot both have a majority, the host name still selects the retired entry. Otherwise restarts with the file of [1323](bug-1323-renamed-hosts.md) would end more clusters.
+If half of the hosts or more are renamed at their addresses, the host name still selects the retired entry. The first version had a higher threshold, and caused [1610](bug-1610-majority-rename-ends-the-cluster.md).
 
-**What remains.** If the lookup of the added entry fails, and only the retired one matches the host name, that is selected. Refusing the start would keep every retiring host down while an added host has no record yet.
+**What remains.** If the lookup of the added entry fails, and the retired one matches the host name, that is selected. Refusing the start would keep every retiring host down while an added host has no record yet.
 
 **Cost.** A retiring host without `name` that restarts before its replacement takes over its address runs under the new name. Its restart also waits for an added host's slow lookup.
 
