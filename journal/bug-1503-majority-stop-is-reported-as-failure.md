@@ -12,7 +12,7 @@
 
 **Wrong guess.** A first test with jitter alone passed without the fix. One request has to be later than the others.
 
-**Cost.** If the request is lost, or follows another record that the sequencer has dropped, the daemon exits up to 2 s later, and is still reported as failed.
+**Cost.** If the request is lost, or follows the end of the lease or a record that the sequencer has dropped, the daemon exits up to 2 s later, and is still reported as failed.
 
 **Test.** `ring_handover::stop_of_a_majority_is_reported_as_graceful` fails without the fix.
 

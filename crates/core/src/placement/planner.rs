@@ -277,7 +277,11 @@ impl Planner {
         {
             self.transfer_progress_at = Some(context.now);
         }
-        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
+        // Without a quorum, a member's request for its removal may never be ordered.
+        let must_leave = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.stops.must_leave_ring(slot))
+        };
+        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty() || leaving.iter().any(must_leave));
         // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
         // checkpoint that follows it, by about one rotation.
         let max_wait = context.get_duration(Timeouts::REPLACEMENT_WAIT) + circulation.get_rotation_time();
@@ -303,7 +307,9 @@ impl Planner {
                 let daemon = sequencer.get_daemon(slot);
                 daemon.pending_removal.is_some()
                     || (daemon.is_stopping && sequencer.stops.is_minority())
-                    || (sequencer.stops.must_leave_ring(slot) && !sequencer.has_eligible_daemon())
+                    || (must_leave(peer)
+                        && !sequencer.has_eligible_daemon()
+                        && (daemon.is_stopping || !sequencer.has_quorum || is_stop_overdue))
             })
         };
         if members.is_empty()
@@ -459,11 +465,13 @@ impl Planner {
     /// Returns whether the sole member has waited so long for a successor that a `leaf_only` daemon must take over. The
     /// generation would otherwise end, and such a daemon would found the next one.
     fn accepts_leaf_only(&self, context: &Context, ring: &Ring, sequencer: &Sequencer) -> bool {
+        let mut max_wait = context.config.settings.removal_timeout / 2;
+        if !sequencer.stops.is_minority() {
+            max_wait = max_wait.min(context.get_duration(Timeouts::MAX_STOP_WAIT));
+        }
         ring.get_member_count() == 1
             && (sequencer.stops.is_minority() || sequencer.stops.is_handing_over_ring())
-            && self
-                .stopping_since
-                .is_some_and(|since| context.now - since > context.config.settings.removal_timeout / 2)
+            && self.stopping_since.is_some_and(|since| context.now - since > max_wait)
     }
 
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer, max_lag: Duration) {

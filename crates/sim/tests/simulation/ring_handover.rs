@@ -660,3 +660,34 @@ fn member_stops_although_every_leaf_is_too_distant_for_the_ring() {
     cluster.inject_fault(Fault::Stop(vec![member]));
     wait_for_exits(&mut simulation, &[member], 15 * SECOND);
 }
+
+/// Bugs 1614 and 1615. Pauses delay one member's request for its removal, until after those of all other daemons.
+#[test]
+fn late_member_of_a_stopping_majority_is_replaced_by_a_leaf_only_host() {
+    for (ring_size, late_index) in [(3, 0), (3, 1), (3, 2), (5, 0), (5, 4)] {
+        let mut parameters = disable_followers(build_ring_parameters(7, ring_size));
+        parameters.settings.commit_copies = 2;
+        let mut simulation = Simulation::form_cluster(parameters);
+        restart_as_leaf_only(&mut simulation, &[0]);
+        let (hosts, late_host) = (Vec::from_iter(1..7), simulation.cluster.list_ring_members()[late_index]);
+        let (initial_count, generation) =
+            (simulation.cluster.events.len(), simulation.cluster.get_status(0).generation);
+        let stop = simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+        for _ in 0..15 {
+            simulation.run_for(80 * MILLISECOND);
+            let pause = simulation.cluster.inject_fault(Fault::Pause(vec![late_host]));
+            simulation.run_for(45 * MILLISECOND);
+            simulation.cluster.heal_fault(pause);
+        }
+        wait_for_exits(&mut simulation, &hosts, 15 * SECOND);
+        simulation.cluster.heal_fault(stop);
+        simulation.wait_until("the cluster forms", 30 * SECOND, Cluster::is_formed);
+        let failure_count = (simulation.cluster.events[initial_count..].iter())
+            .filter(|reported| reported.host == 0)
+            .filter(|reported| matches!(reported.event, Event::Removal { reason: RemovalReason::Restart, .. }))
+            .count();
+        let case = format!("ring_size = {ring_size}, late_index = {late_index}");
+        assert_eq!(simulation.cluster.get_status(0).generation, generation, "{case}: the generation has ended");
+        assert_eq!(failure_count, 0, "{case}: a stop was reported as a failure");
+    }
+}
