@@ -291,6 +291,9 @@ impl Planner {
             is_checking && is_committing && !is_stop_overdue && self.slow_since.is_none_or(is_waiting);
         let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
         let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
+        // Without any other successor, a distant one is better than the end of the generation.
+        let path_delays = self.transfers.iter().map(|transfer| transfer.get_overdue_round_trip(context));
+        let max_lag = max_lag + path_delays.min().filter(|_| members.is_empty()).unwrap_or_default();
         let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
         ready.extend(promoted);
         if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {

@@ -182,6 +182,12 @@ impl Transfer {
             && context.now - self.started_at > context.get_duration(Timeouts::MAX_LEARNER_SILENCE)
     }
 
+    /// Returns the shortest round trip to the learner once the transfer is older than `MAX_LEARNER_SILENCE`, and else 0.
+    pub fn get_overdue_round_trip(&self, context: &Context) -> Duration {
+        let is_overdue = context.now - self.started_at > context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
+        if is_overdue { self.channel.sender.round_trip.get_min() } else { Duration::ZERO }
+    }
+
     pub fn get_in_flight_bytes(&self) -> u64 {
         self.channel.sender.sent_offset - self.channel.sender.acked_offset
     }

@@ -436,6 +436,33 @@ fn restart_of_a_majority_leaves_the_ring_to_a_late_leaf() {
     }
 }
 
+/// Bug 1613. The leaf's round trip exceeds half of the token timeout.
+#[test]
+fn restart_of_a_majority_leaves_the_ring_to_a_distant_leaf() {
+    for (delay_ms, is_leaf_only) in [(52, false), (60, false), (90, false), (60, true)] {
+        let mut loaded = LoadedCluster::start_default(build_ring_parameters(4, 3));
+        let (members, leaf) = (loaded.ring.clone(), loaded.leaves[0]);
+        let simulation = &mut loaded.simulation;
+        simulation.get_workload_mut().mean_interval = 20 * MILLISECOND;
+        if is_leaf_only {
+            restart_as_leaf_only(simulation, &[leaf]);
+        }
+        let delay = Impairment::Delay { probability: 1.0, min: delay_ms * MILLISECOND, max: delay_ms * MILLISECOND };
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, delay)]));
+        simulation.run_for(3 * SECOND);
+        let generation = simulation.cluster.get_status(leaf).generation;
+        let stop = simulation.cluster.inject_fault(Fault::Stop(members.clone()));
+        wait_for_exits(simulation, &members, 30 * SECOND);
+        simulation.cluster.heal_fault(stop);
+        simulation.wait_until("the cluster forms", 30 * SECOND, |cluster| {
+            members.iter().all(|&host| cluster.get_status(host).active_daemon_count >= 3)
+        });
+        let new_generation = simulation.cluster.get_status(members[0]).generation;
+        assert_eq!(new_generation, generation, "the generation has ended with delay_ms = {delay_ms}");
+        assert_generation_survives(loaded, &[members, Vec::from_iter(is_leaf_only.then_some(leaf))].concat());
+    }
+}
+
 /// Bug 1502. One of them is promoted only if no restarted daemon replaces the last member.
 #[test]
 fn restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts() {
