@@ -31,6 +31,8 @@ use replacement_survey::ReplacementSurvey;
 const CONTACT_CANDIDATE_COUNT: usize = 3;
 /// Requests for another upstream, after which a leaf asks to be served by any replica that hears it.
 const MAX_ORDINARY_REQUEST_COUNT: u32 = 10;
+/// With this size of unordered requests, a suspended replica treats its uplink as slow at first.
+const MIN_BACKLOG_BYTES: usize = 64 << 10;
 /// The limit of `Participant::other_generations`.
 const MAX_OTHER_GENERATION_COUNT: usize = 64;
 /// The items behind an older gap of the stream count as delayed, whatever lag the upstream states.
@@ -228,12 +230,17 @@ impl Participant {
             return Ok(());
         }
         self.is_rolled_back |= self.delivery.is_behind_watermark(clients, &header.watermark);
+        let was_uplink_local = self.is_uplink_local;
         self.follow_attachment(context, clients, source, header.number.get(), false);
         let Some(uplink) =
             self.uplink.as_mut().filter(|uplink| uplink.is_addressed_by(header) && !self.is_uplink_local)
         else {
             return Ok(());
         };
+        // No stream has measured a replica's link, and the copies of its backlog can have caused the suspension.
+        if was_uplink_local && header.watermark.is_suspended != 0 && clients.pending_bytes >= MIN_BACKLOG_BYTES {
+            uplink.sender.assume_slow_link(context);
+        }
         self.is_rolled_back |= uplink.acknowledges_unsent_data(header);
         if self.is_rolled_back {
             return Ok(());

@@ -151,6 +151,12 @@ impl Sender {
         }
     }
 
+    /// Acts as after the peer's report of a slow link, and starts with the least congestion window.
+    pub fn assume_slow_link(&mut self, context: &Context) {
+        self.slow_until = context.now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
+        self.congestion_window_bytes = self.get_min_window_bytes(context.now);
+    }
+
     #[inline]
     pub fn get_end_offset(&self) -> u64 {
         self.acked_offset + self.queue.get_size() as u64

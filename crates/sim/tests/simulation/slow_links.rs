@@ -537,6 +537,31 @@ fn follower_with_a_slow_downlink_receives_a_burst_as_a_leaf() {
     }
 }
 
+/// Bug 1621. The follower's backups fill its uplink before it has a stream that could measure that link.
+#[test]
+fn follower_with_a_slow_uplink_sends_a_burst_as_a_leaf() {
+    let is_disconnected = |&seed: &u64| {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(8, 3) };
+        parameters.tuning.replica_count = Some(6);
+        let mut simulation = Simulation::form_cluster(parameters);
+        simulation.wait_until_replicated(6);
+        let cluster = &mut simulation.cluster;
+        let (member, follower) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Replica)[0]);
+        let [recipient, sender] = [member, follower].map(|host| cluster.connect_client(host, "client").unwrap());
+        cluster.join_group(recipient, "g0");
+        simulation.run_for(2 * SECOND);
+        let limit = Impairment::RateLimit { kilobits_per_second: 1000, queue_bytes: 100_000 };
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[follower], Filter::All, limit)]));
+        (0..2000).for_each(|_| assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 1000)));
+        simulation.wait_until("the burst is confirmed or lost", 60 * SECOND, |cluster| {
+            cluster.is_flushed(sender) || !cluster.is_open(sender)
+        });
+        !simulation.cluster.is_open(sender)
+    };
+    let failed_seeds = Vec::from_iter((0..8).filter(is_disconnected));
+    assert!(failed_seeds.is_empty(), "the sender was disconnected with the seeds {failed_seeds:?}");
+}
+
 /// Bug 1304. During a catch-up, the leaf's datagrams to its second upstream are lost.
 #[test]
 fn leaf_leaves_an_unreachable_upstream_within_half_of_removal_timeout() {
