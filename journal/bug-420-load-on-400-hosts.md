@@ -11,4 +11,12 @@
 **Earlier attempts.** Neither 130 replicas nor fewer leaves for the relays raised the rate.
 
 **Test.** None. A test with real daemons would need 400 hosts, and would assert a rate in wall-clock time.
-No simulation was tried. While the cause is unknown, one would have to assume the hosts' stalls and CPU costs, so its failure would show those assumptions instead of this bug.
+
+**The simulator does not show it.** Two runs had 400 hosts, 4,000 clients, round trips of 2 to 3 ms, 40 µs per iteration, and 150,000 sends/s for 2.5 s. Each took several minutes of CPU time.
+
+| Further fault | Refused sends | p50 / p99 in ms |
+| --- | --- | --- |
+| None | 0 of 375,066 | 21.5 / 50.4 |
+| One host in a hundred stalls for 40% of the time, up to 20 ms at once | 0 of 374,824 | 23.7 / 63.9 |
+
+Stalls of that kind thus do not confirm the guess. Harsher ones could force a failure, but that would show the assumption instead of this bug.
