@@ -22,7 +22,7 @@ const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// They leave the daemon after this long, so that a stop ends.
 const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same for a client that keeps reading, if the daemon cannot pass its backlog file.
+/// If the daemon cannot pass a client's backlog file, each read restarts that timeout, up to this total.
 const MAX_EXTENDED_NOTICE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The writes within this time after a read from a blocked socket are its refill.
 const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
@@ -133,12 +133,11 @@ impl Clients {
             self.copy_frames(key);
             let connection = &self.connections[key];
             let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
-            let deadline = read_at.map_or(connection.ended_at, |time| time.max(connection.ended_at)) + READ_TIMEOUT;
-            let max_timeout = connection.ended_at + MAX_NOTICE_TIMEOUT - self.now;
-            let read_timeout = deadline.min(connection.ended_at + MAX_EXTENDED_NOTICE_TIMEOUT) - self.now;
-            let mut timeout = max_timeout.min(read_timeout);
+            let ended_at = connection.ended_at;
+            let idle_since = read_at.map_or(ended_at, |time| time.max(ended_at));
+            let mut timeout = (idle_since + READ_TIMEOUT).min(ended_at + MAX_NOTICE_TIMEOUT) - self.now;
             if timeout.is_zero() && self.preserve_backlog(key).is_err() {
-                timeout = max_timeout.max(read_timeout);
+                timeout = (idle_since + MAX_NOTICE_TIMEOUT).min(ended_at + MAX_EXTENDED_NOTICE_TIMEOUT) - self.now;
             }
             if !timeout.is_zero() {
                 return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));

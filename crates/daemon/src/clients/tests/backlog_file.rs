@@ -202,6 +202,24 @@ fn stop_waits_longer_for_a_client_that_reads_if_its_file_does_not_fit() {
 }
 
 #[test]
+fn stop_waits_for_60_s_after_each_read_if_the_file_does_not_fit() {
+    for transport in TRANSPORTS {
+        let mut fixture = create_fixture(512 << 20);
+        fixture.clients.receive_charge.kernel_bytes += fixture.clients.options.limits.get_max_extended_bytes();
+        let mut readers = fixture.connect_readers(transport, 1);
+        fixture.deliver_messages(&mut readers, 10_000, 6_000_000);
+        fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
+        for _ in 0..4 {
+            (0..55).for_each(|_| fixture.run_iterations(SECOND));
+            assert!(!fixture.clients.is_drained(), "{transport}: the backlog was discarded");
+            readers[0].receive_messages(10).unwrap();
+        }
+        (0..63).for_each(|_| fixture.run_iterations(SECOND));
+        assert!(fixture.clients.is_drained(), "{transport}: the daemon still waits");
+    }
+}
+
+#[test]
 fn running_daemon_creates_no_backlog_file() {
     let mut fixture = create_fixture(512 << 20);
     drop(end_idle_readers(&mut fixture, 1, NoticeReason::NoQuorum));
