@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 
-use crate::config::{Config, LOOKUP_TIMEOUT, is_name_certain};
+use crate::config::{Config, LOOKUP_TIMEOUT, can_be_replaced, is_name_certain};
 use crate::ip_version::has_admitted_peer;
 
 /// The second load begins after this time, and its lookups have this timeout.
@@ -40,7 +40,12 @@ pub fn load_early_config(
     receiver.recv()?
 }
 
+/// Blocks for half of `removal_timeout` if a lookup can still change the name. The other daemons wait no longer than all
+/// of it for a restart that their quorum needs.
 fn can_start_early(config: &Config) -> bool {
+    if can_be_replaced(config) {
+        thread::sleep(config.node.settings.removal_timeout / 2);
+    }
     is_name_certain(config) && has_admitted_peer(config)
 }
 
@@ -88,14 +93,18 @@ mod tests {
         load_early_config(load_config).is_ok()
     }
 
-    #[test]
-    fn start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup() {
-        let (mut config, _daemons, _directory) = start_peers(2);
+    fn wait_for_admitted_peer(config: &Config) {
         let started_at = Instant::now();
-        while !has_admitted_peer(&config) {
+        while !has_admitted_peer(config) {
             assert!(started_at.elapsed() < LOOKUP_TIMEOUT, "the peers have founded no cluster");
             thread::sleep(Duration::from_millis(50));
         }
+    }
+
+    #[test]
+    fn start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup() {
+        let (mut config, _daemons, _directory) = start_peers(2);
+        wait_for_admitted_peer(&config);
         // A stall of the machine can outlast one survey.
         let is_early = (0..3).any(|_| is_start_early(config.clone(), LOOKUP_TIMEOUT));
         assert!(is_early, "the start has waited for the slow lookup");
@@ -103,17 +112,20 @@ mod tests {
         assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
     }
 
-    /// Bug 1523. The unresolved host can have this daemon's address.
+    /// Bugs 1520, 1523 and 1616. The unresolved added host can have this daemon's address.
     #[test]
-    fn retired_name_is_uncertain_while_an_added_host_is_unresolved() {
-        let (mut config, _daemons, _directory) = start_peers(0);
+    fn start_under_a_retired_name_waits_a_limited_time_for_an_added_host() {
+        let (mut config, _daemons, _directory) = start_peers(3);
+        wait_for_admitted_peer(&config);
         config.file.name = None;
         config.node.name = nix::unistd::gethostname().unwrap().to_string_lossy().into_owned();
         config.node.previous_hosts = config.node.hosts.clone();
         config.node.previous_hosts[2].name = config.node.name.clone();
-        assert!(is_name_certain(&config), "the unresolved host is not an added one");
+        assert!(!can_be_replaced(&config), "the unresolved host is not an added one");
         config.node.hosts[2].address = None;
-        assert!(!is_name_certain(&config), "an unresolved added host could replace this daemon's entry");
+        assert!(!is_start_early(config.clone(), 4 * EARLY_LOOKUP_TIMEOUT), "the start has abandoned a lookup of 2 s");
+        let is_early = (0..3).any(|_| is_start_early(config.clone(), 30 * EARLY_LOOKUP_TIMEOUT));
+        assert!(is_early, "the start has waited for a lookup of 15 s");
     }
 
     #[test]

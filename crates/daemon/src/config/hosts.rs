@@ -345,17 +345,24 @@ fn find_identity_in_version(
     Ok(identity)
 }
 
-/// Whether the daemon has its name by its file or by this machine's host name, so that no other lookup can change it.
+/// Whether the daemon has its name by its file or by this machine's host name. Only [`can_be_replaced`] then lets another
+/// lookup change it.
 pub(crate) fn is_name_certain(config: &Config) -> bool {
-    let (file, node) = (&config.file, &config.node);
+    has_written_name(&config.file)
+        || read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(&config.node.name))
+}
+
+fn has_written_name(file: &ConfigFile) -> bool {
+    file.name.is_some() || file.address.is_some()
+}
+
+/// Whether the daemon has selected a retired entry, and an unresolved added one would precede that at the same address.
+pub(crate) fn can_be_replaced(config: &Config) -> bool {
+    let node = &config.node;
     let has_name = |hosts: &[Host], name: &str| hosts.iter().any(|host| host.name == name);
-    // An added entry with this daemon's address precedes its retired one.
-    let can_be_replaced = !has_name(&node.hosts, &node.name)
-        && node.hosts.iter().any(|host| host.address.is_none() && !has_name(&node.previous_hosts, &host.name));
-    file.name.is_some()
-        || file.address.is_some()
-        || (!can_be_replaced
-            && read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(&node.name)))
+    !has_written_name(&config.file)
+        && !has_name(&node.hosts, &node.name)
+        && node.hosts.iter().any(|host| host.address.is_none() && !has_name(&node.previous_hosts, &host.name))
 }
 
 fn check_name(name: &str) -> anyhow::Result<()> {
