@@ -6,7 +6,7 @@
 
 **Cause.** The only resolved local entry with the machine's host name was selected, although an unresolved entry had that label too. A failed lookup had the same effect.
 
-**Fix.** A start under a retired name waits for the lookups of the added hosts. A failed lookup is the remainder of 1523.
+**Fix.** A start under a retired name waits for the lookups of the added hosts, for [a limited time](bug-1616-added-lookup-delays-a-restart.md). A failed or slower lookup is the remainder of 1523.
 
 **Failed attempt.** With 63485bb, an unresolved added entry with the host name preceded a retired one. That caused [1612](bug-1612-retiring-host-does-not-start.md), and was undone.
 
@@ -14,6 +14,6 @@
 
 **Cost.** The restart of a retiring host without `name` waits for an added host's slow lookup.
 
-**Test.** `retired_name_is_uncertain_while_an_added_host_is_unresolved` fails without the fix.
+**Test.** `start_under_a_retired_name_waits_a_limited_time_for_an_added_host` fails without the fix.
 
 **Script runs.** It held in 3 of 3 with 63485bb, and once without it.
