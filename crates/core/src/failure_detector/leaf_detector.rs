@@ -10,7 +10,6 @@ use super::leaf_verdict::{
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
-use super::ring_stall::compute_timer_start;
 use crate::Time;
 use crate::context::Context;
 use crate::daemon_set::{DaemonSet, Slot};
@@ -392,16 +391,11 @@ impl LeafFailureDetector {
         let mut requests = ChangeRequests::default();
         for stream in streams.as_mut_slice() {
             if has_stalled {
-                stream.timers_started_at = match stream.is_local {
-                    true => now,
-                    false => compute_timer_start(
-                        now,
-                        now - visited_at,
-                        &stream.channel,
-                        stream.opened_at,
-                        stream.timers_started_at,
-                    ),
-                };
+                stream.record_ring_stall(
+                    now,
+                    now - visited_at,
+                    sequencer.suspended_daemons.contains(stream.attachment.slot),
+                );
             }
             let slot = stream.attachment.slot;
             stream.are_records_lost =

@@ -142,7 +142,7 @@ fn update_late_period(context: &Context, stream: &mut DaemonStream, threshold: D
     }
     // While the losses continue, only chance separates the slow repairs.
     let max_gap = context.get_duration(Timeouts::MAX_LATE_GAP) * if has_lost_data(context, stream) { 2 } else { 1 };
-    stream.late_period.take_if(|period| now - period.end > max_gap || period.start < stream.timers_started_at);
+    stream.late_period.take_if(|period| now - period.end > max_gap);
     stream.late_period.as_ref().map_or(Duration::ZERO, |period| period.end - period.start)
 }
 

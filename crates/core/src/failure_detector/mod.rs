@@ -16,7 +16,7 @@ pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
 pub(crate) use progress_tracker::ProgressTracker;
 pub(crate) use record_stall::RecordStallDetector;
-pub(crate) use ring_stall::compute_timer_start;
+pub(crate) use ring_stall::{compute_timer_start, get_silence_start};
 pub(crate) use silence_history::SilenceHistory;
 pub(crate) use slow_replica::SlowReplicaDetector;
 pub(crate) use stalled_member::StalledMemberDetector;

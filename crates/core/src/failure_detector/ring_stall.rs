@@ -5,17 +5,16 @@ use std::time::Duration;
 use crate::Time;
 use crate::channel::Channel;
 
-/// Returns the new `timers_started_at` for the peer of `channel`, after a stall of `stall_time` that ends `now`.
+/// Returns the new start of a timer that has run since `started_at`, after a stall of `stall_time` that ends `now`.
 ///
-/// This daemon may have been the one that was cut off, so the timers restart. If the peer has not answered since the
-/// last restart, they only omit the stall. Recurring stalls would otherwise hide its failure indefinitely.
-pub(crate) fn compute_timer_start(
-    now: Time,
-    stall_time: Duration,
-    channel: &Channel,
-    opened_at: Time,
-    timers_started_at: Time,
-) -> Time {
-    let silent_since = channel.heard_at.unwrap_or_default().min(channel.sender.get_unanswered_since().unwrap_or(now));
-    if silent_since.max(opened_at) < timers_started_at { now.min(timers_started_at + stall_time) } else { now }
+/// This daemon may have been the one that was cut off, so the timer restarts. If the wait that it measures, which began at
+/// `waiting_since`, has outlasted the last restart, it only omits the stall. Recurring stalls would otherwise hide a failure
+/// indefinitely.
+pub(crate) fn compute_timer_start(now: Time, stall_time: Duration, waiting_since: Time, started_at: Time) -> Time {
+    if waiting_since < started_at { now.min(started_at + stall_time) } else { now }
+}
+
+/// Returns since when the peer of `channel` has sent nothing, or has left data unanswered.
+pub(crate) fn get_silence_start(now: Time, channel: &Channel, opened_at: Time) -> Time {
+    channel.heard_at.unwrap_or_default().min(channel.sender.get_unanswered_since().unwrap_or(now)).max(opened_at)
 }

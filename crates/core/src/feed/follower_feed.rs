@@ -12,7 +12,7 @@ use crate::channel::{Channel, decode_message, write_message};
 use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::{Kind, Malformed};
-use crate::failure_detector::{SilenceHistory, compute_timer_start};
+use crate::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
 use crate::peak_delay::PeakDelay;
 use crate::record::{MAX_RECORD_BYTES, StateChange};
 use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
@@ -54,6 +54,8 @@ pub(super) struct FollowerFeed {
     offset_checkpoint: Option<(u64, Time)>,
     /// No timeout counts the time before this.
     timers_started_at: Time,
+    /// Likewise for the lag.
+    lag_started_at: Time,
 }
 
 impl FollowerFeed {
@@ -80,6 +82,7 @@ impl FollowerFeed {
             checkpoints: VecDeque::new(),
             offset_checkpoint: None,
             timers_started_at: now,
+            lag_started_at: now,
         }
     }
 
@@ -193,8 +196,10 @@ impl FollowerFeed {
     }
 
     pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration) {
-        self.timers_started_at =
-            compute_timer_start(now, stall_time, &self.channel, self.opened_at, self.timers_started_at);
+        let silent_since = get_silence_start(now, &self.channel, self.opened_at);
+        self.timers_started_at = compute_timer_start(now, stall_time, silent_since, self.timers_started_at);
+        let lagging_since = self.checkpoints.front().map_or(now, |&(_, since)| since);
+        self.lag_started_at = compute_timer_start(now, stall_time, lagging_since, self.lag_started_at);
     }
 
     fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {
@@ -202,7 +207,7 @@ impl FollowerFeed {
     }
 
     fn get_lag(&self, context: &Context) -> Duration {
-        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| self.get_age(context, Some(since)))
+        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| context.now - since.max(self.lag_started_at))
     }
 
     /// How long the follower has left data unanswered. A status is always due soon.

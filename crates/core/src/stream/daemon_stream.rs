@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::daemon_set::Slot;
 use crate::datagram::Kind;
 use crate::descriptor::PayloadId;
-use crate::failure_detector::SilenceHistory;
+use crate::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
 use crate::peak_delay::PeakDelay;
 use crate::record::Attachment;
 use crate::sequencer::Sequencer;
@@ -100,6 +100,8 @@ pub(crate) struct DaemonStream {
     blocked_at: Time,
     /// No timeout counts the time before this.
     pub timers_started_at: Time,
+    /// Likewise for those of the oldest item: its lag, its lateness and its wait for a payload.
+    lag_started_at: Time,
     peak_delay: PeakDelay,
     /// The longest time by which a checkpoint was overdue, since the last [`Self::take_max_delay`].
     max_delay: Duration,
@@ -140,6 +142,7 @@ impl DaemonStream {
             opened_at: now,
             blocked_at: now,
             timers_started_at: now,
+            lag_started_at: now,
             peak_delay: PeakDelay::default(),
             max_delay: Duration::ZERO,
             silence_history: SilenceHistory::default(),
@@ -223,7 +226,7 @@ impl DaemonStream {
         {
             self.acked_position = self.acked_position.max(checkpoint.position);
             self.peak_delay.record_delay(now, now - checkpoint.created_at.max(self.timers_started_at));
-            self.max_delay = self.max_delay.max(now - checkpoint.due_at.max(self.timers_started_at));
+            self.max_delay = self.max_delay.max(now - checkpoint.due_at.max(self.lag_started_at));
             self.progress_at = now;
             self.checkpoints.pop_front();
         }
@@ -246,7 +249,7 @@ impl DaemonStream {
 
     /// How long the next item has lacked its payload.
     pub fn get_payload_wait(&self, now: Time) -> Duration {
-        self.get_awaited_payload().map_or(Duration::ZERO, |awaited| now - awaited.since.max(self.timers_started_at))
+        self.get_awaited_payload().map_or(Duration::ZERO, |awaited| now - awaited.since.max(self.lag_started_at))
     }
 
     /// How long the daemon has acknowledged nothing, although no payload was missing.
@@ -254,14 +257,29 @@ impl DaemonStream {
         now - self.progress_at.max(self.blocked_at)
     }
 
+    fn get_oldest_checkpoint_time(&self, now: Time) -> Time {
+        self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at)
+    }
+
     fn get_oldest_item_time(&self, now: Time) -> Time {
-        let oldest_checkpoint = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.created_at);
+        let oldest_checkpoint = self.get_oldest_checkpoint_time(now);
         self.backlog.map_or(oldest_checkpoint, |backlog| backlog.since.min(oldest_checkpoint))
+    }
+
+    /// Restarts the timers after a stall of `stall_time`, or only omits it. A suspended daemon's backlog is no sign of a fault.
+    pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration, is_suspended: bool) {
+        let silent_since = if self.is_local { now } else { get_silence_start(now, &self.channel, self.opened_at) };
+        self.timers_started_at = compute_timer_start(now, stall_time, silent_since, self.timers_started_at);
+        let lagging_since =
+            if is_suspended { self.get_oldest_checkpoint_time(now) } else { self.get_oldest_item_time(now) };
+        self.lag_started_at = compute_timer_start(now, stall_time, lagging_since, self.lag_started_at);
+        self.late_period = (self.late_period.take().filter(|_| self.lag_started_at < now))
+            .map(|period| period.start + stall_time..period.end + stall_time);
     }
 
     /// The age of the oldest item that the daemon has not acknowledged.
     pub fn get_lag(&self, now: Time) -> Duration {
-        now - self.get_oldest_item_time(now).max(self.timers_started_at)
+        now - self.get_oldest_item_time(now).max(self.lag_started_at)
     }
 
     /// Whether no unacknowledged item is older than `MAX_LOW_LAG`. The items that precede this stream count from its
@@ -272,7 +290,7 @@ impl DaemonStream {
 
     /// Returns the longest time that an item has been overdue since the last call. A wait for a payload does not count.
     pub fn take_max_delay(&mut self, now: Time) -> Duration {
-        let due_at = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.due_at.max(self.timers_started_at));
+        let due_at = self.checkpoints.front().map_or(now, |checkpoint| checkpoint.due_at.max(self.lag_started_at));
         std::mem::take(&mut self.max_delay).max(now - due_at)
     }
 

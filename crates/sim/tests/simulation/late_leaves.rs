@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, Role, State};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern, WorkloadParameters,
+    Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, StallPattern,
+    WorkloadParameters, get_host_name,
 };
 use ordercast_wire::request::Service;
 
-use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, get_wait};
+use crate::support::{
+    BLOCKED, LoadedCluster, MILLISECOND, Outcome, SECOND, build_ring_parameters, disable_followers, get_wait,
+};
 
 const HOST_COUNT: usize = 18;
 
@@ -173,4 +176,39 @@ fn failed_daemon_is_suspended_although_a_throttled_member_keeps_stalling_the_rin
             assert_eq!(simulation.cluster.list_ring_members(), ring);
         }
     }
+}
+
+/// Raises the delay of a leaf's datagrams to `max_delay`, in steps that are too small for a silence, and returns whether the
+/// leaf is suspended within 10 s of the last. A ring member is throttled meanwhile, and no non-voter can replace it.
+fn is_late_leaf_suspended_during_stalls(max_delay: Duration) -> bool {
+    let mut parameters = Parameters { configured_host_count: 3, ..disable_followers(build_ring_parameters(6, 3)) };
+    (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 50, MILLISECOND / 200);
+    let workload = WorkloadParameters { safe_probability: 0.5, ..WorkloadParameters::new(12) };
+    let LoadedCluster { mut simulation, ring, leaves, .. } = LoadedCluster::start_workload(parameters, workload);
+    simulation.cluster.inject_fault(Fault::Stalls(vec![ring[1]], StallPattern::from_cpu_quota(20)));
+    simulation.run_for(3 * SECOND);
+    let leaf = *leaves.iter().find(|&&leaf| simulation.cluster.get_upstream(leaf) != Some(ring[1])).unwrap();
+    let step = 50 * MILLISECOND;
+    for _ in 0..max_delay.as_millis() / step.as_millis() {
+        let delay = Impairment::Delay { probability: 1.0, min: step, max: step };
+        simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, delay)]));
+        simulation.run_for(4 * step);
+    }
+    simulation.run_for(10 * SECOND);
+    let name = get_host_name(leaf);
+    (simulation.cluster.events.iter())
+        .any(|each| matches!(&each.event, Event::Suspension { daemon, .. } if *daemon == name))
+}
+
+/// Bug 1620.
+#[test]
+fn leaf_with_a_long_lag_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
+    assert!(is_late_leaf_suspended_during_stalls(1500 * MILLISECOND), "the late leaf stays active");
+}
+
+/// Bug 1620.
+#[test]
+#[should_panic(expected = "the late leaf stays active")]
+fn leaf_with_a_short_lag_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
+    assert!(is_late_leaf_suspended_during_stalls(200 * MILLISECOND), "the late leaf stays active");
 }

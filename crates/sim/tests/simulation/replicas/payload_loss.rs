@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_checker::End;
 use ordercast_core::status::{Event, RemovalReason, Role, State, SuspensionReason};
-use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, Simulation, get_host_name};
+use ordercast_sim::{Fault, FaultId, Filter, HostIndex, LinkRule, Simulation, StallPattern, get_host_name};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
 
@@ -369,4 +369,29 @@ fn paused_holders_get_no_further_requests() {
     let copy_count = (count_sent_bytes(&cluster) - initial_bytes) / (5000 * MESSAGE_COUNT as u64);
     assert!(copy_count < 15, "copy_count = {copy_count}");
     expect_retained_messages(cluster, recipient, recipient_pause, &holders);
+}
+
+/// Bug 1620. Without pings, the throttled member stays on the ring, as it does if no daemon can replace it.
+#[test]
+fn recipient_without_its_payload_is_suspended_although_a_throttled_member_keeps_stalling_the_ring() {
+    let mut parameters = build_replica_parameters();
+    (parameters.network.delay, parameters.network.jitter) = (MILLISECOND / 50, MILLISECOND / 200);
+    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    cluster.add_remote_recipient();
+    let member = cluster.simulation.cluster.list_ring_members()[1];
+    cluster.impair_links(LinkRule::impair_all(Filter::Kind("Ping"), BLOCKED));
+    fail_holders(&mut cluster, Fault::Pause);
+    cluster.inject_fault(Fault::Stalls(vec![member], StallPattern::from_cpu_quota(20)));
+    assert!(cluster.simulation.cluster.send_message(cluster.sender.connection, Service::Safe, &["empty"], 100));
+    // These sends keep the token rotating between the stalls.
+    let busy_sender = cluster.connect_client(cluster.ring[0], "busy");
+    for _ in 0..4000 {
+        assert!(cluster.simulation.cluster.send_message(busy_sender.connection, Service::Agreed, &["empty"], 10));
+        cluster.run_for(MILLISECOND);
+    }
+    assert_eq!(
+        cluster.simulation.cluster.get_unconfirmed_count(cluster.sender.connection),
+        0,
+        "the safe message waits"
+    );
 }
