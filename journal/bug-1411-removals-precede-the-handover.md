@@ -8,4 +8,4 @@
 
 **Script runs.** With both fixes it held in 3 of 3 runs each: with 21 hosts, with 40, and with a member as the running host.
 
-**Untraced.** That test's random schedules also gave `no_quorum` when 3 of 5 hosts restarted, and one of the other two crashed or paused meanwhile. Their ring of two probably has no running witness.
+**A further find.** That test's random schedules also gave `no_quorum` when 3 of 5 hosts restarted, and one of the other two crashed or paused meanwhile. That is [1540](bug-1540-crash-during-majority-restart.md).
