@@ -537,6 +537,34 @@ fn follower_with_a_slow_downlink_receives_a_burst_as_a_leaf() {
     }
 }
 
+/// Bug 1622. Each follower has queued payloads for the others when it is demoted.
+#[test]
+#[should_panic(expected = "a daemon was removed")]
+fn several_followers_with_slow_downlinks_receive_a_burst_as_leaves() {
+    for seed in 0..6 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(15, 5) };
+        parameters.tuning.replica_count = Some(11);
+        let workload = WorkloadParameters {
+            mean_interval: MILLISECOND / 3,
+            max_burst_length: 1,
+            min_payload_bytes: 1000,
+            max_payload_bytes: 2000,
+            ..WorkloadParameters::new(30)
+        };
+        let simulation = &mut LoadedCluster::start_workload(parameters, workload).simulation;
+        let followers = simulation.cluster.list_hosts_with_role(Role::Replica)[..4].to_vec();
+        let limit = Impairment::RateLimit { kilobits_per_second: 1500, queue_bytes: 100_000 };
+        for host in followers {
+            simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_inbound(&[host], Filter::All, limit)]));
+        }
+        simulation.run_for(SECOND);
+        simulation.get_workload_mut().mean_interval = 20 * MILLISECOND;
+        simulation.run_for(13 * SECOND);
+        let has_removal = simulation.cluster.events.iter().any(|each| matches!(each.event, Event::Removal { .. }));
+        assert!(!has_removal, "a daemon was removed with seed = {seed}");
+    }
+}
+
 /// Bug 1621. The follower's backups fill its uplink before it has a stream that could measure that link.
 #[test]
 fn follower_with_a_slow_uplink_sends_a_burst_as_a_leaf() {
