@@ -1,4 +1,4 @@
-# 1615: beside `leaf_only` hosts, a graceful stop was still reported as `daemon_failed`
+# 1615: beside `leaf_only` hosts, a graceful stop is still reported as `daemon_failed` (open)
 
 **Found by** an independent test of the fix of [1503](bug-1503-majority-stop-is-reported-as-failure.md) (a model), with the script `late_stop_request`.
 
@@ -6,10 +6,6 @@
 
 **Cause.** The fix of [1502](bug-1502-leaf-only-host-loses-the-ring.md) released half of the members at the first request. Their removals ended the quorum, and a ring without a lease orders no further request.
 
-**Fix.** While the quorum lasts, the leader waits for every member's request, for up to half of `removal_timeout`.
+**Failed attempt.** In 820532a, the leader waited for every member's request while the quorum lasted. With followers, 6 of 12 runs still had the bug, and the wait caused [1630](bug-1630-wait-for-requests-loses-the-ring.md), so it was undone.
 
-**Limit.** A request that follows the end of the lease is still not ordered, as in 1503.
-
-**Cost.** The members leave with the last of them.
-
-**Test.** `ring_handover::late_member_of_a_stopping_majority_is_replaced_by_a_leaf_only_host` fails without the fix.
+**Test.** `ring_handover::late_member_of_a_stopping_majority_is_reported_as_stopped` is an expected failure.

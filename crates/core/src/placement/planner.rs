@@ -310,9 +310,7 @@ impl Planner {
                 let daemon = sequencer.get_daemon(slot);
                 daemon.pending_removal.is_some()
                     || (daemon.is_stopping && sequencer.stops.is_minority())
-                    || (must_leave(peer)
-                        && !sequencer.has_eligible_daemon()
-                        && (daemon.is_stopping || !sequencer.has_quorum || is_stop_overdue))
+                    || (must_leave(peer) && !sequencer.has_eligible_daemon())
             })
         };
         if members.is_empty()
