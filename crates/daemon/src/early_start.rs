@@ -105,9 +105,7 @@ mod tests {
     fn start_beside_a_running_cluster_does_not_wait_for_a_slow_lookup() {
         let (mut config, _daemons, _directory) = start_peers(2);
         wait_for_admitted_peer(&config);
-        // A stall of the machine can outlast one survey.
-        let is_early = (0..3).any(|_| is_start_early(config.clone(), LOOKUP_TIMEOUT));
-        assert!(is_early, "the start has waited for the slow lookup");
+        assert!(is_start_early(config.clone(), LOOKUP_TIMEOUT), "the start has waited for the slow lookup");
         config.file.name = None;
         assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
     }
@@ -124,8 +122,7 @@ mod tests {
         assert!(!can_be_replaced(&config), "the unresolved host is not an added one");
         config.node.hosts[2].address = None;
         assert!(!is_start_early(config.clone(), 4 * EARLY_LOOKUP_TIMEOUT), "the start has abandoned a lookup of 2 s");
-        let is_early = (0..3).any(|_| is_start_early(config.clone(), 30 * EARLY_LOOKUP_TIMEOUT));
-        assert!(is_early, "the start has waited for a lookup of 15 s");
+        assert!(is_start_early(config, 30 * EARLY_LOOKUP_TIMEOUT), "the start has waited for a lookup of 15 s");
     }
 
     #[test]
