@@ -82,3 +82,22 @@ Without followers, one run of each build refused 0.3% of its sends. The overload
 | Safe p99 with followers | 160.8, 102.4, 69.1 | 159.7, 143.4, 114.7 |
 
 In the third pair, which had no steal time, the agreed p99 rose by 52% without followers and by 95% with them. Memory was not recorded.
+
+## With the fixes up to 59143d1
+
+1f108d6 and 59143d1 ran alternately: the whole workload, then 15 s with followers at 60,000 sends/s, then 10 s with followers at 100,000. No run had a violation.
+
+| Figure | 1f108d6 | 59143d1 |
+| --- | --- | --- |
+| Agreed p99 | 67.1, 16.4, 15.2 | 30.7, 16.3, 17.9 |
+| Safe p99 | 157.7, 31.7, 31.4 | 59.4, 30.6, 34.1 |
+| Memory of all daemons, in GiB | 7.2, 7.2, 6.9 | 7.5, 7.5, 7.5 |
+| Its steal time, in cores | 4.9, 0.7, 0.3 | 1.7, 0.1, 0.2 |
+| Agreed p99 at 60,000 | 55.8, 51.7, 38.4 | 93.2, 73.7, 77.3 |
+| Safe p99 at 60,000 | 128.0, 110.6, 89.1 | 190.5, 140.3, 139.3 |
+| Memory at 60,000, in GiB | 15.4, 15.8, 15.2 | 15.9, 14.6, 15.0 |
+| Agreed p99 at 100,000 | 276, 90, 84 | Overloaded, 3,817, 3,768 |
+
+With followers, this machine holds 100,000 sends/s with 1f108d6, and no longer does. The overloaded run refused 4% of its sends. 59143d1's first run at 60,000 had two suspensions, and 1f108d6's first at 100,000 had one.
+
+`workloads/torvane-faults.toml` ran three times with 1f108d6 and eb12b56, without a violation, a refused send or an unexpected disconnect. The agreed p99 was 222, 73 and 79 ms, against 103, 93 and 111 ms.
