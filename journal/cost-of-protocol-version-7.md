@@ -101,3 +101,4 @@ In the third pair, which had no steal time, the agreed p99 rose by 52% without f
 With followers, this machine holds 100,000 sends/s with 1f108d6, and no longer does. The overloaded run refused 4% of its sends. 59143d1's first run at 60,000 had two suspensions, and 1f108d6's first at 100,000 had one.
 
 `workloads/torvane-faults.toml` ran three times with 1f108d6 and eb12b56, without a violation, a refused send or an unexpected disconnect. The agreed p99 was 222, 73 and 79 ms, against 103, 93 and 111 ms.
+In a second series with f6ef9fd, it was 228, 83 and 89 ms, against 1,638, 80 and 107 ms, again without any of those. The first run's long wait was not traced.
