@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
-use crate::context::Context;
-use crate::retransmission_limit::RetransmissionLimit;
-use crate::status::{Counters, Event};
+use crate::format::status::{Counters, Event};
+use crate::transport::context::Context;
+use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{ClientKey, Config, InputDeferral, Output, Settings, Time, Tuning};
 
 /// The state machines that one transcript drives.

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use super::Upstream;
 use crate::Time;
-use crate::context::Context;
-use crate::datagram::Control;
-use crate::record::ControlRecord;
+use crate::format::datagram::Control;
+use crate::format::record::ControlRecord;
+use crate::format::status::Event;
+use crate::format::timeouts::Timeouts;
 use crate::sequencer::{Divergence, Sequencer};
-use crate::status::Event;
-use crate::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// In checkpoint intervals: when a replica other than the leader requests a checkpoint, because only its own sequencer
 /// may have changed.

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::context::Context;
-use crate::daemon_set::{DaemonSet, Slot};
-use crate::timeouts::Timeouts;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// The shortest absence in which another generation can have counted a daemon.
 pub(super) fn get_max_echo_gap(context: &Context) -> Duration {

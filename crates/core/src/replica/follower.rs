@@ -7,12 +7,12 @@ use ordercast_wire::frame::peek_frame;
 
 use super::upstream::Upstream;
 use crate::Time;
-use crate::channel::{Channel, decode_message, write_message};
-use crate::context::Context;
-use crate::datagram::{ChannelHeader, Kind, Malformed};
-use crate::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::format::datagram::{ChannelHeader, Kind, Malformed};
+use crate::format::timeouts::Timeouts;
+use crate::replication::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
 use crate::ring::{Ring, RingConfig};
-use crate::timeouts::Timeouts;
+use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::context::Context;
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;

@@ -1,9 +1,9 @@
 //! Frees the state of a former replica or learner in steps. At once, it would get the daemon suspended.
 
-use crate::context::Context;
-use crate::payload::PayloadExchange;
+use crate::replication::payload::PayloadExchange;
+use crate::replication::stream::ItemStore;
 use crate::sequencer::Sequencer;
-use crate::stream::ItemStore;
+use crate::transport::context::Context;
 
 /// Groups, memberships or items that one poll frees.
 const STEP_VALUE_COUNT: usize = 2048;

@@ -16,13 +16,13 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::echo_history::{EchoHistory, get_max_echo_gap};
 use super::{ReplicatedState, Upstream};
-use crate::context::Context;
-use crate::daemon_set::{DaemonSet, Slot};
-use crate::dynamic_settings::SettingsProposal;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::dynamic_settings::SettingsProposal;
+use crate::format::status::Event;
+use crate::format::timeouts::Timeouts;
 use crate::ring::{LeaseState, Ring};
 use crate::sequencer::{NonVotingMembers, Sequencer};
-use crate::status::Event;
-use crate::timeouts::Timeouts;
+use crate::transport::context::Context;
 use crate::{Config, Settings, Time};
 
 /// The lease must outlast a reformation, and three rotations of the token.
@@ -249,7 +249,7 @@ impl QuorumLease {
         Self { is_lapsed, ..Self::default() }
     }
 
-    /// Returns [`Streams::is_lease_lapsed`](crate::stream::Streams::is_lease_lapsed). A slow ring counts as working for
+    /// Returns [`Streams::is_lease_lapsed`](crate::replication::stream::Streams::is_lease_lapsed). A slow ring counts as working for
     /// seconds after its last hop, and that time must not postpone the notices by more than one lease.
     pub fn has_lapsed(&self, context: &Context, sequencer: &Sequencer, ring: &Ring) -> bool {
         self.is_lapsed || context.now - ring.progress_at > get_lease_duration(context, sequencer)

@@ -4,16 +4,16 @@ use std::net::SocketAddr;
 
 use super::lease::QuorumLease;
 use super::upstream::Upstream;
-use crate::context::Context;
-use crate::datagram::{Control, RingMessage};
-use crate::failure_detector::{LatenessReport, StateChangeBatcher};
-use crate::item_recovery::ItemRequest;
-use crate::placement::{Planner, select_spare_host};
-use crate::record::{ControlRecord, build_entry};
-use crate::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
+use crate::controller::failure_detector::{LatenessReport, StateChangeBatcher};
+use crate::controller::placement::{Planner, select_spare_host};
+use crate::format::datagram::{Control, RingMessage};
+use crate::format::record::{ControlRecord, build_entry};
+use crate::format::timeouts::Timeouts;
+use crate::replica::item_recovery::ItemRequest;
+use crate::ring::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, RingConfig, Token, get_max_entry_bytes};
 use crate::sequencer::Change;
-use crate::timeouts::Timeouts;
+use crate::transport::context::Context;
 use crate::{InputDeferral, Time};
 
 /// A member that holds more unapplied or uncommitted entries stops the admission of client records.

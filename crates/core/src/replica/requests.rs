@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use super::{Replica, Stage, Upstream};
-use crate::context::Context;
-use crate::datagram::{Control, Identity};
+use crate::format::datagram::{Control, Identity};
 use crate::ring::RingConditions;
+use crate::transport::context::Context;
 
 impl Replica {
     /// Returns the upstream of a ring member, or of a follower that is in contact with a working ring.

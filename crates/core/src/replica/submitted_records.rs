@@ -5,9 +5,9 @@
 
 use ordercast_wire::frame::{peek_frame, split_frame};
 
-use crate::daemon_set::DaemonSet;
-use crate::descriptor::visit_descriptors;
-use crate::record::{RecordType, split_origin_record};
+use crate::base::daemon_set::DaemonSet;
+use crate::format::descriptor::visit_descriptors;
+use crate::format::record::{RecordType, split_origin_record};
 use crate::sequencer::Sequencer;
 
 /// The ordered records are removed whenever the size has doubled, and grown by this much.

@@ -2,10 +2,10 @@
 //! the entries up to the cut, and only the former members can supply those.
 
 use crate::Time;
-use crate::context::Context;
-use crate::datagram::RingMessage;
+use crate::format::datagram::RingMessage;
+use crate::format::timeouts::Timeouts;
 use crate::ring::Ring;
-use crate::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 #[derive(Default)]
 pub(super) struct Succession {

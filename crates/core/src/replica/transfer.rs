@@ -17,18 +17,18 @@ use super::incremental_drop::IncrementalDrop;
 use super::lease::NewVoters;
 use super::{ReplicatedState, Upstream};
 use crate::Time;
-use crate::channel::{Channel, decode_message, write_message};
-use crate::context::Context;
-use crate::daemon_set::Slot;
-use crate::datagram::{Kind, Malformed};
-use crate::delay_estimator::DelayEstimator;
-use crate::failure_detector::ProgressTracker;
-use crate::host_list::HostList;
-use crate::item::Item;
+use crate::base::daemon_set::Slot;
+use crate::base::delay_estimator::DelayEstimator;
+use crate::controller::failure_detector::ProgressTracker;
+use crate::format::datagram::{Kind, Malformed};
+use crate::format::host_list::HostList;
+use crate::format::item::Item;
+use crate::format::timeouts::Timeouts;
+use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::{Peer, Ring, RingConfig};
 use crate::sequencer::Sequencer;
-use crate::stream::{Archive, ItemStore};
-use crate::timeouts::Timeouts;
+use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::context::Context;
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;
 /// Bytes that either end handles in one poll.

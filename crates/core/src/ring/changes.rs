@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Attachment, StateChange};
+use crate::format::record::{Attachment, StateChange};
 
 /// Further changes wait for a later rotation, which bounds the token and one record.
 const MAX_DUE_COUNT: usize = 256;

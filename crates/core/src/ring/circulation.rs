@@ -10,10 +10,10 @@ use super::visit_limit::{MAX_VISIT_BYTES, VisitLimit};
 use super::window::Window;
 use super::{Load, Ring, RingConditions, Summary, Token};
 use crate::Time;
-use crate::context::Context;
-use crate::datagram::{Control, RingMessage};
-use crate::status::Event;
-use crate::timeouts::Timeouts;
+use crate::format::datagram::{Control, RingMessage};
+use crate::format::status::Event;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// In a larger ring, announcing each commit to all members costs more than waiting for the next entry or the token.
 const MAX_ANNOUNCING_MEMBER_COUNT: usize = 32;

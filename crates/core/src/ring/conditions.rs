@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Load;
 use crate::Time;
-use crate::channel::Channel;
-use crate::context::Context;
-use crate::timeouts::Timeouts;
+use crate::format::timeouts::Timeouts;
+use crate::transport::channel::Channel;
+use crate::transport::context::Context;
 
 const LATE_LINK_FACTOR: u32 = 4;
 

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::datagram::Identity;
-use crate::record::{ControlRecord, RingChange, build_entry};
-use crate::reformation::WITNESS_INDEX;
-use crate::status::ReformationReason;
+use crate::format::datagram::Identity;
+use crate::format::record::{ControlRecord, RingChange, build_entry};
+use crate::format::status::ReformationReason;
+use crate::ring::reformation::WITNESS_INDEX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Peer {

@@ -11,9 +11,9 @@ use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 
 use super::{Circulation, Ring, Token};
-use crate::context::Context;
-use crate::datagram::RingMessage;
-use crate::record::{MAX_RECORD_BYTES, is_record_corrupt};
+use crate::format::datagram::RingMessage;
+use crate::format::record::{MAX_RECORD_BYTES, is_record_corrupt};
+use crate::transport::context::Context;
 
 /// Further records wait for the member's own visit. This bounds the size of a message.
 const MAX_FORWARDED_BYTES: usize = 32 << 10;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ordercast_wire::buffer::write_at;
 
 use crate::Time;
-use crate::datagram::Malformed;
+use crate::format::datagram::Malformed;
 
 /// A bit for each fragment of an entry.
 pub(crate) type FragmentSet = u128;

@@ -9,6 +9,7 @@ mod forwarding;
 mod log;
 mod multicast;
 mod pacer;
+pub(crate) mod reformation;
 mod repair;
 mod stalls;
 mod token;
@@ -22,11 +23,11 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use crate::Time;
-use crate::channel::CHECKED_FRAME_OVERHEAD_BYTES;
-use crate::context::Context;
-use crate::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
-use crate::delay_estimator::DelayEstimator;
-use crate::failure_detector::RecentRounds;
+use crate::base::delay_estimator::DelayEstimator;
+use crate::controller::failure_detector::RecentRounds;
+use crate::format::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
+use crate::transport::channel::CHECKED_FRAME_OVERHEAD_BYTES;
+use crate::transport::context::Context;
 use acknowledgements::Acknowledgements;
 pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
@@ -352,5 +353,5 @@ fn get_fragment_bytes(context: &Context) -> usize {
 pub(crate) fn get_max_entry_bytes(context: &Context) -> usize {
     let fragment_bytes = get_fragment_bytes(context);
     (fragment_bytes * (60_000 / fragment_bytes).clamp(1, 64) - CHECKED_FRAME_OVERHEAD_BYTES)
-        .max(crate::record::MAX_RECORD_BYTES)
+        .max(crate::format::record::MAX_RECORD_BYTES)
 }

@@ -1,8 +1,8 @@
 //! A member's check of whether multicast reaches it.
 
 use crate::Time;
-use crate::context::Context;
-use crate::timeouts::Timeouts;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// A repair outweighs this many first transmissions, so a loss of over a third is a failure.
 const REPAIR_WEIGHT: u32 = 2;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Ring;
 use crate::Time;
-use crate::context::Context;
+use crate::transport::context::Context;
 
 /// The copies that are sent together amount to about this. Smaller bursts are still under way when the token returns,
 /// and delay it.

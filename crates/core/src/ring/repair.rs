@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::{FragmentSet, Peer, Ring};
 use crate::Time;
-use crate::context::Context;
-use crate::datagram::RingMessage;
-use crate::delay_estimator::{DelayEstimator, RequestMargin};
-use crate::timeouts::Timeouts;
+use crate::base::delay_estimator::{DelayEstimator, RequestMargin};
+use crate::format::datagram::RingMessage;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// Entries after `aru` that are examined for gaps.
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;

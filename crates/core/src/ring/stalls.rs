@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use super::Ring;
 use crate::Time;
-use crate::context::Context;
-use crate::datagram::RingMessage;
-use crate::timeouts::Timeouts;
+use crate::format::datagram::RingMessage;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// A member reports to all others, which would be too many datagrams in a larger ring.
 const MAX_MEMBER_COUNT: usize = 32;

@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 use super::ChangeRequests;
 use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
-use crate::context::Context;
-use crate::daemon_set::{DaemonSet, Slot};
-use crate::timeouts::Timeouts;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Token {

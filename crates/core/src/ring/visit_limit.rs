@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::timeouts::Timeouts;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 const MIN_VISIT_BYTES: usize = 64 << 10;
 pub(super) const MAX_VISIT_BYTES: usize = 512 << 10;

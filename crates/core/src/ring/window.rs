@@ -2,8 +2,8 @@
 
 use super::Token;
 use crate::Time;
-use crate::context::Context;
-use crate::timeouts::Timeouts;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
 
 /// Entry bytes in one rotation are limited to this, plus [`WINDOW_BYTES_PER_MEMBER`] for each member.
 pub(super) const BASE_WINDOW_BYTES: usize = 1 << 20;

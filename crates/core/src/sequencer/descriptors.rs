@@ -3,11 +3,11 @@
 use bytes::Bytes;
 
 use super::Sequencer;
-use crate::daemon_set::{DaemonSet, Slot};
-use crate::datagram::Malformed;
-use crate::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, visit_descriptors};
-use crate::item::{Item, ORDERED_ITEM};
-use crate::routing::Route;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::datagram::Malformed;
+use crate::format::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, visit_descriptors};
+use crate::format::item::{Item, ORDERED_ITEM};
+use crate::format::routing::Route;
 
 impl Sequencer {
     pub(super) fn apply_descriptors(&mut self, body: &[u8]) -> Result<(), Malformed> {

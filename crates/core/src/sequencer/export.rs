@@ -9,10 +9,10 @@ use bytes::Bytes;
 
 use super::Sequencer;
 use super::groups::{ConnectionKey, Group, remove_membership};
-use crate::datagram::{Malformed, append_encoded};
-use crate::group_table::{GroupCursor, GroupTable};
-use crate::member_list::locate_members;
-use crate::routing::GroupName;
+use crate::base::member_list::locate_members;
+use crate::format::datagram::{Malformed, append_encoded};
+use crate::format::group_table::{GroupCursor, GroupTable};
+use crate::format::routing::GroupName;
 
 /// A chunk ends with the group that reaches this size.
 const CHUNK_BYTES: usize = 32 << 10;

@@ -6,10 +6,10 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::{Daemon, Sequencer};
-use crate::daemon_set::Slot;
-use crate::descriptor::visit_descriptors;
-use crate::record::{RecordType, split_origin_record};
-use crate::routing::{Route, iterate_frames};
+use crate::base::daemon_set::Slot;
+use crate::format::descriptor::visit_descriptors;
+use crate::format::record::{RecordType, split_origin_record};
+use crate::format::routing::{Route, iterate_frames};
 
 const CACHE_LINE_BYTES: usize = 64;
 

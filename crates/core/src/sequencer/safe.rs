@@ -11,13 +11,13 @@ use hashbrown::{HashMap, HashSet};
 use ordercast_wire::lease::GROUP_SUFFIX;
 use serde::{Deserialize, Serialize};
 
-use super::leases::ClaimedLeases;
+use super::elections::leases::ClaimedLeases;
 use super::{Sequencer, TokenTable};
-use crate::daemon_set::{DaemonSet, Slot};
-use crate::descriptor::{PayloadId, PayloadRef};
-use crate::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
-use crate::record::RecordType;
-use crate::routing::Route;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::descriptor::{PayloadId, PayloadRef};
+use crate::format::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
+use crate::format::record::RecordType;
+use crate::format::routing::Route;
 
 #[derive(Serialize, Deserialize)]
 struct UnreleasedMessage {

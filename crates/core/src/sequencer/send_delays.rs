@@ -1,8 +1,8 @@
 //! Tells every daemon which origins have reported that their sends are delayed.
 
 use super::Sequencer;
-use crate::daemon_set::Slot;
-use crate::item::ClusterItem;
+use crate::base::daemon_set::Slot;
+use crate::format::item::ClusterItem;
 
 impl Sequencer {
     pub(super) fn set_send_delay(&mut self, origin: Slot, is_delayed: bool) {

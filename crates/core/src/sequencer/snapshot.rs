@@ -7,9 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::*;
 use crate::VersionRange;
-use crate::datagram::Identity;
-use crate::host_change::HostListRecord;
-use crate::version::decode_versioned;
+use crate::format::datagram::Identity;
+use crate::format::version::decode_versioned;
+use crate::node::host_change::HostListRecord;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Sequencer")]

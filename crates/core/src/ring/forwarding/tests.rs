@@ -1,5 +1,5 @@
 use super::*;
-use crate::record::{RecordType, write_origin_record};
+use crate::format::record::{RecordType, write_origin_record};
 
 const SENDER_INDEX: usize = 5;
 

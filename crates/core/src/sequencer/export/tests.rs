@@ -3,9 +3,9 @@ use std::collections::BTreeMap;
 use ordercast_wire::event::Member;
 
 use super::*;
-use crate::datagram::Identity;
-use crate::host_list::HostList;
-use crate::routing::GroupName;
+use crate::format::datagram::Identity;
+use crate::format::host_list::HostList;
+use crate::format::routing::GroupName;
 use crate::sequencer::Corruption;
 use crate::sequencer::groups::Connections;
 

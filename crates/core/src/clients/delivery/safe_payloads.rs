@@ -1,0 +1,67 @@
+//! The payloads of safe messages that this daemon holds until their release. Releases are in the order of the ids.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use ordercast_wire::buffer::ByteQueue;
+use ordercast_wire::frame::write_frame;
+
+use crate::format::datagram::Malformed;
+
+/// The capacity that the frame buffer keeps when a small message follows a large one.
+const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
+
+/// Replaces `frame` with the frame for clients that has `body` after `position`.
+pub(super) fn write_event(frame_type: u8, position: u64, body: &[u8], frame: &mut Vec<u8>) {
+    frame.clear();
+    frame.shrink_to(MAX_RETAINED_FRAME_BYTES.max(4 * body.len()));
+    write_frame(frame, frame_type, |frame| {
+        frame.extend_from_slice(&position.to_le_bytes());
+        frame.extend_from_slice(body);
+    });
+}
+
+#[derive(Default)]
+pub(super) struct SafePayloads {
+    bodies: ByteQueue,
+    /// The total size of the bodies that have left `bodies`.
+    discarded_bytes: u64,
+    /// The id of each body, and its range in the sequence of all bodies.
+    index: VecDeque<(u64, Range<u64>)>,
+}
+
+impl SafePayloads {
+    /// Only daemons with a recipient get a release. The others free a payload once `oldest_id` has passed it.
+    #[inline]
+    pub fn store_payload(&mut self, id: u64, oldest_id: u64, body: &[u8]) {
+        self.discard_before(oldest_id);
+        let start = self.discarded_bytes + self.bodies.get_size() as u64;
+        self.bodies.get_tail().extend_from_slice(body);
+        self.index.push_back((id, start..start + body.len() as u64));
+    }
+
+    /// Iterates over the ids and bodies, oldest first.
+    pub fn iterate_bodies(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let get_offset = |total_bytes| (total_bytes - self.discarded_bytes) as usize;
+        let bodies = self.bodies.get_bytes();
+        self.index.iter().map(move |(id, range)| (*id, &bodies[get_offset(range.start)..get_offset(range.end)]))
+    }
+
+    /// Returns the body of payload `id`, and frees the earlier payloads.
+    pub fn release_payload(&mut self, id: u64) -> Result<&[u8], Malformed> {
+        self.discard_before(id);
+        let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
+        Ok(body)
+    }
+
+    #[inline]
+    fn discard_before(&mut self, id: u64) {
+        let mut end = self.discarded_bytes;
+        while let Some((_, range)) = self.index.front().filter(|(front_id, _)| *front_id < id) {
+            end = range.end;
+            self.index.pop_front();
+        }
+        self.bodies.discard((end - self.discarded_bytes) as usize);
+        self.discarded_bytes = end;
+    }
+}

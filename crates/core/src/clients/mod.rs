@@ -1,0 +1,5 @@
+//! Turns local clients' requests into records, and items into their events.
+
+pub(crate) mod delivery;
+pub(crate) mod retained_messages;
+pub(crate) mod submission;

@@ -1,0 +1,42 @@
+//! A connection's unordered joins and leaves.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+
+use crate::format::routing::GroupName;
+
+/// The send window bounds their number.
+#[derive(Default)]
+pub(super) struct PendingChanges {
+    /// The group of each change, oldest first.
+    groups: VecDeque<GroupName>,
+    /// For each of those groups, its number of changes and whether the last is a join.
+    outcomes: HashMap<GroupName, (u32, bool)>,
+}
+
+impl PendingChanges {
+    pub fn count_changes(&self) -> u32 {
+        self.groups.len() as u32
+    }
+
+    /// Returns whether the last change of `group` is a join, or `None` if it has no change.
+    pub fn find_outcome(&self, group: &str) -> Option<bool> {
+        self.outcomes.get(group.as_bytes()).map(|&(_, is_join)| is_join)
+    }
+
+    pub fn add_change(&mut self, group: &str, is_join: bool) {
+        self.groups.push_back(group.as_bytes().into());
+        let outcome = self.outcomes.entry(group.as_bytes().into()).or_default();
+        *outcome = (outcome.0 + 1, is_join);
+    }
+
+    pub fn remove_oldest_change(&mut self) {
+        let group = self.groups.pop_front().expect("a change is pending");
+        let (change_count, _) = self.outcomes.get_mut(&group).expect("each pending change has an outcome");
+        *change_count -= 1;
+        if *change_count == 0 {
+            self.outcomes.remove(&group);
+        }
+    }
+}

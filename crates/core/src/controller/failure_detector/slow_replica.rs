@@ -1,0 +1,197 @@
+//! The one rule by which a running replica loses its role: its score is far above the median of all replicas.
+//!
+//! Each replica reports its [`Lateness`] to the leader, which applies the rule and logs the score with its inputs.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::lateness::{Lateness, LatenessReport};
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::format::status::Event;
+use crate::format::timeouts::Timeouts;
+use crate::sequencer::Sequencer;
+use crate::transport::context::Context;
+
+/// A score is in percent of the lateness that a role tolerates among replicas that are not late at all.
+const TOLERATED_SCORE: u32 = 100;
+const TOLERATED_LOSS_PERMILLE: u32 = 30;
+/// A replica is slow above this multiple of the median, plus [`TOLERATED_SCORE`]. It recovers below half of that.
+const MEDIAN_FACTOR: u32 = 2;
+
+/// A replica that sends more than this percentage of its role's median may have a longer queue. Its load would move with
+/// the role, as for a large message, a busy origin or a leaf that catches up.
+const USUAL_RATE_PERCENT: u64 = 150;
+/// While most replicas have a queue, the same holds for a ring member that sends this percentage.
+const SATURATED_RATE_PERCENT: u64 = 95;
+/// In bytes per millisecond. The replies to pings alone differ by about this much.
+const NEGLIGIBLE_RATE: u32 = 1000;
+/// A full queue can drop every report. A replica counts as lossy once the others have each sent this many more.
+const MAX_MISSED_REPORT_COUNT: u64 = 5;
+/// A follower whose feed is silent reports only once per [`Timeouts::IDLE_PING_INTERVAL`], in which another sends up to six.
+const MAX_MISSED_FOLLOWER_REPORT_COUNT: u64 = 6;
+
+fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
+impl Lateness {
+    fn compute_loss_score(self) -> u32 {
+        TOLERATED_SCORE * u32::from(self.loss_permille) / TOLERATED_LOSS_PERMILLE
+    }
+
+    pub(super) fn compute_score(self, tolerated_delay: Duration) -> u32 {
+        let delay_score = u128::from(TOLERATED_SCORE) * u128::from(self.delay_us) / tolerated_delay.as_micros().max(1);
+        delay_score.min(u16::MAX.into()) as u32 + self.compute_loss_score()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SlowReplica {
+    pub slot: Slot,
+    /// Whether loss is the larger part of its score.
+    pub is_lossy: bool,
+}
+
+#[derive(Default)]
+struct Report {
+    lateness: LatenessReport,
+    /// The detector's `report_count` when it arrived.
+    number: u64,
+    /// The last period with an unusual load, and with samples from that load.
+    load_period: Range<Time>,
+    /// A `send_rate` that it has had in that period without a queue, after a whole window of pings, and the highest since.
+    steady_rates: Option<(u32, u32)>,
+    /// Since when the score has been above the threshold.
+    excess_since: Option<Time>,
+    is_slow: bool,
+}
+
+impl Report {
+    fn record_unusual_load(&mut self, context: &Context, tolerated_delay: Duration) {
+        let (now, window) = (context.now, context.get_duration(Timeouts::PING_WINDOW));
+        if !self.load_period.contains(&now) {
+            (self.load_period.start, self.steady_rates) = (now, None);
+        }
+        self.load_period.end = now + window;
+        let LatenessReport { sustained, send_rate, .. } = self.lateness;
+        if let Some((_, peak_rate)) = &mut self.steady_rates {
+            *peak_rate = send_rate.max(*peak_rate);
+        } else if now - self.load_period.start >= window
+            && Duration::from_micros(sustained.delay_us.into()) <= tolerated_delay / 2
+        {
+            self.steady_rates = Some((send_rate, send_rate));
+        }
+    }
+
+    /// A burst explains any queue, and a lasting load a short one beyond `common_delay`, which every replica may have.
+    /// Neither explains a loss without a queue.
+    fn does_load_explain_delay(&self, context: &Context, tolerated_delay: Duration, common_delay: Duration) -> bool {
+        let delay = Duration::from_micros(self.lateness.sustained.delay_us.into());
+        let is_burst = context.now - self.load_period.start < context.get_duration(Timeouts::MAX_LOAD_BURST);
+        // A load that has caused no queue explains none, until it rises by a quarter.
+        self.load_period.contains(&context.now)
+            && self.steady_rates.is_none_or(|(steady_rate, peak_rate)| peak_rate - steady_rate > steady_rate / 4)
+            && delay > tolerated_delay / 2
+            && (is_burst || delay < common_delay + context.get_duration(Timeouts::LOADED_LATENESS))
+    }
+}
+
+/// Belongs to the leader of one epoch.
+#[derive(Default)]
+pub(crate) struct SlowReplicaDetector {
+    reports: BTreeMap<Slot, Report>,
+    report_count: u64,
+}
+
+impl SlowReplicaDetector {
+    pub fn record_report(&mut self, slot: Slot, lateness: LatenessReport) {
+        let report = self.reports.entry(slot).or_default();
+        self.report_count += 1;
+        (report.lateness, report.number) = (lateness, self.report_count);
+    }
+
+    /// Orders the followers as candidates for the ring. One without a report is last.
+    pub fn get_score(&self, context: &Context, slot: Slot) -> u32 {
+        let tolerated_delay = context.get_duration(Timeouts::FOLLOWER_LATENESS);
+        self.reports.get(&slot).map_or(u32::MAX, |report| report.lateness.sustained.compute_score(tolerated_delay))
+    }
+
+    /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
+    pub fn list_slow_replicas(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        is_ring_busy: bool,
+    ) -> Vec<SlowReplica> {
+        self.reports.retain(|&slot, _| sequencer.replicas.all.contains(slot));
+        let replica_count = self.reports.len() as u64;
+        for (&slot, report) in &mut self.reports {
+            let is_follower = sequencer.replicas.followers.contains(slot);
+            let max_count = if is_follower { MAX_MISSED_FOLLOWER_REPORT_COUNT } else { MAX_MISSED_REPORT_COUNT };
+            if self.report_count - report.number > max_count * replica_count {
+                report.lateness.sustained.loss_permille = 1000;
+            }
+        }
+        // Of two replicas, each is as late as the other.
+        if self.reports.len() < (sequencer.replicas.all.count_slots() as usize / 2 + 1).max(3) {
+            return Vec::new();
+        }
+        // The replacement of a member stops the ring briefly, so it needs a clearer cause.
+        let roles = [(false, Timeouts::MEMBER_LATENESS), (true, Timeouts::FOLLOWER_LATENESS)];
+        let mut slow_replicas = Vec::new();
+        for (is_follower, tolerated_delay) in roles.map(|(role, timeout)| (role, context.get_duration(timeout))) {
+            let has_role = |slot: &Slot| sequencer.replicas.followers.contains(*slot) == is_follower;
+            let median_score = compute_median(
+                self.reports.values().map(|report| report.lateness.typical.compute_score(tolerated_delay)),
+            );
+            let threshold = MEDIAN_FACTOR * median_score + TOLERATED_SCORE;
+            let reports = self.reports.iter().filter(|(slot, _)| has_role(slot));
+            let median_rate = compute_median(reports.map(|(_, report)| report.lateness.send_rate));
+            for (&slot, report) in self.reports.iter_mut().filter(|(slot, _)| has_role(slot)) {
+                let LatenessReport { sustained, send_rate, .. } = report.lateness;
+                // Full links cap every rate, so the member with the most load sends no more than the others.
+                let is_saturated = !is_follower
+                    && median_score > TOLERATED_SCORE
+                    && 100 * u64::from(send_rate) >= SATURATED_RATE_PERCENT * u64::from(median_rate);
+                if is_saturated
+                    || 100 * u64::from(send_rate.saturating_sub(NEGLIGIBLE_RATE))
+                        > USUAL_RATE_PERCENT * u64::from(median_rate)
+                {
+                    report.record_unusual_load(context, tolerated_delay);
+                }
+                let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
+                let is_lossy = 2 * sustained.compute_loss_score() > score;
+                let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
+                let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
+                let is_excessive =
+                    score > threshold && !report.does_load_explain_delay(context, tolerated_delay, common_delay);
+                report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
+                let is_bottleneck = is_ring_busy && score > 3 * median_score;
+                let is_marginal = !is_follower && !is_bottleneck && !is_lossy && score < 2 * threshold;
+                let min_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION) * u32::from(is_marginal);
+                report.is_slow = report.excess_since.is_some_and(|since| context.now - since >= min_duration)
+                    || (was_slow && score > threshold / 2);
+                if report.is_slow && !was_slow {
+                    let daemon = sequencer.get_daemon(slot).identity.name.clone();
+                    let Lateness { delay_us, loss_permille } = sustained;
+                    context.output.report_event(Event::SlowReplica {
+                        daemon,
+                        score,
+                        threshold,
+                        delay_us,
+                        loss_permille,
+                    });
+                }
+                if report.is_slow {
+                    slow_replicas.push((score, SlowReplica { slot, is_lossy }));
+                }
+            }
+        }
+        slow_replicas.sort_by_key(|&(score, _)| std::cmp::Reverse(score));
+        slow_replicas.into_iter().map(|(_, replica)| replica).collect()
+    }
+}

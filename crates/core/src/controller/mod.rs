@@ -1,0 +1,4 @@
+//! Decides which daemons have failed, and which ones get a role.
+
+pub(crate) mod failure_detector;
+pub(crate) mod placement;

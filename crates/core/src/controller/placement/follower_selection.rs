@@ -1,0 +1,131 @@
+//! The leader's choice of the leaves that become followers. See `journal/replicas.md`.
+
+use hashbrown::{HashMap, HashSet};
+
+use super::demotions::Demotions;
+use crate::Config;
+use crate::base::daemon_set::Slot;
+use crate::base::failure_domains::count_by_domain;
+use crate::sequencer::{Daemon, Sequencer};
+use crate::transport::context::Context;
+
+/// With fewer hosts, the ring members' links are about half of all links, and the shorter path wins.
+const MIN_HOST_COUNT: usize = 20;
+/// More replicas make the batches of pushes smaller, and include more slow hosts. See `journal/replicas.md`.
+const MAX_AUTOMATIC_REPLICA_COUNT: usize = 75;
+/// Each member sends its entries to every learner.
+const MAX_LEARNER_COUNT: usize = 16;
+
+/// An unresolved name counts as a host of its own, so that a DNS fault on the sequencer demotes no follower.
+fn count_hosts(config: &Config) -> usize {
+    HashSet::<_>::from_iter(config.hosts.iter().map(|host| host.address.map(|address| address.ip()).ok_or(&host.name)))
+        .len()
+}
+
+/// Returns how many replicas, with the ring members, a cluster of enough daemons has. By default that is one for each
+/// host, because daemons on one host share its link.
+pub(crate) fn compute_replica_count(config: &Config) -> usize {
+    compute_count_for_hosts(config, || count_hosts(config))
+}
+
+fn compute_count_for_hosts(config: &Config, get_host_count: impl FnOnce() -> usize) -> usize {
+    let ring_size = config.settings.ring_size;
+    let get_automatic_count = || match get_host_count() {
+        host_count if host_count < MIN_HOST_COUNT.max(ring_size.saturating_mul(2)) => ring_size,
+        host_count => host_count.min(MAX_AUTOMATIC_REPLICA_COUNT),
+    };
+    config.tuning.replica_count.unwrap_or_else(get_automatic_count).max(ring_size)
+}
+
+/// At most a sixth of the replicas leave as slow. If more did, the load on the others would make those slow too.
+/// Ineligible replicas count as gone: copying their payloads makes the remaining ones late.
+pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool {
+    let replica_count = compute_replica_count(config).min(sequencer.voter_count);
+    sequencer.replicas.holders.iterate_slots().count() > replica_count - replica_count.div_ceil(6)
+}
+
+/// Returns the followers beyond the replica count, from the failure domains with the most replicas.
+pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -> Vec<Slot> {
+    let mut followers = Vec::from_iter(sequencer.replicas.followers.iterate_slots());
+    if followers.is_empty() {
+        return followers;
+    }
+    followers.retain(|&slot| sequencer.is_eligible(slot));
+    let replicas = Vec::from_iter(sequencer.replicas.all.iterate_slots().filter(|&slot| sequencer.is_eligible(slot)));
+    // An unresolved name can be a further host.
+    let get_host_count = || count_hosts(config) + config.hosts.iter().filter(|host| host.address.is_none()).count();
+    let surplus_count = replicas.len().saturating_sub(compute_count_for_hosts(config, get_host_count));
+    if surplus_count == 0 {
+        return Vec::new();
+    }
+    let get_domain = |slot| sequencer.get_daemon(slot).identity.failure_domain.as_str();
+    let mut counts = count_by_domain(&replicas, get_domain);
+    let select_next = || {
+        let index = (0..followers.len()).max_by_key(|&index| counts[get_domain(followers[index])])?;
+        *counts.get_mut(get_domain(followers[index]))? -= 1;
+        Some(followers.remove(index))
+    };
+    std::iter::from_fn(select_next).take(surplus_count).collect()
+}
+
+/// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
+pub(super) fn select_followers(
+    context: &Context,
+    sequencer: &Sequencer,
+    demotions: &Demotions,
+    replica_count: usize,
+) -> Vec<Slot> {
+    let present_count = sequencer.replicas.all.count_slots() as usize;
+    // An ineligible holder leaves only after the promotion of its successor.
+    let is_leaving = |&slot: &Slot| !sequencer.is_eligible(slot) && sequencer.get_handover_progress(slot).is_some();
+    let leaving_count = sequencer.replicas.all.iterate_slots().filter(is_leaving).count();
+    let mut max_count = replica_count.saturating_sub(present_count - leaving_count).min(MAX_LEARNER_COUNT);
+    // The snapshots and the learners' entries would compete with the clients' traffic.
+    if sequencer.has_client_groups() {
+        max_count = max_count.min(present_count.div_ceil(2));
+    }
+    if max_count == 0 {
+        return Vec::new();
+    }
+    // Unless `replica_count` demands it, a second replica on a host would only add to the load on its link.
+    let is_one_per_host = replica_count <= count_hosts(context.config);
+    let slow_hosts = demotions.list_slow_hosts(context, sequencer);
+    let is_in_backoff = |&(slot, daemon): &(Slot, &Daemon)| {
+        !demotions.can_promote(context, slot, daemon)
+            || (is_one_per_host && slow_hosts.contains(&daemon.identity.address.ip()))
+    };
+    // The former holders exit after `removal_timeout` without progress, so only the shortest backoff may delay these.
+    let missing_count = sequencer.count_missing_holders();
+    let mut candidates = Vec::from_iter((sequencer.iterate_daemons()).filter(|candidate @ &(slot, _)| {
+        sequencer.is_promotable_leaf(slot)
+            && (!is_in_backoff(candidate) || (missing_count > 0 && demotions.can_promote_early(context, slot)))
+    }));
+    let (mut host_counts, mut domain_counts) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
+    let mut counted = Vec::from_iter(sequencer.replicas.all.iterate_slots());
+    let mut selected = Vec::new();
+    while selected.len() < max_count {
+        for identity in counted.drain(..).map(|slot| &sequencer.get_daemon(slot).identity) {
+            *host_counts.entry(identity.address.ip()).or_default() += 1;
+            *domain_counts.entry(&identity.failure_domain).or_default() += 1;
+        }
+        let is_required = selected.len() < missing_count;
+        candidates.retain(|candidate| is_required || !is_in_backoff(candidate));
+        let rank_candidate = |&index: &usize| {
+            let daemon = candidates[index].1;
+            (
+                is_in_backoff(&candidates[index]),
+                host_counts.get(&daemon.identity.address.ip()).copied(),
+                daemon.failure_count,
+                domain_counts.get(&daemon.identity.failure_domain).copied(),
+            )
+        };
+        let Some(index) = (0..candidates.len()).min_by_key(rank_candidate) else { break };
+        let (slot, daemon) = candidates.remove(index);
+        if is_one_per_host && !is_required && host_counts.contains_key(&daemon.identity.address.ip()) {
+            break;
+        }
+        selected.push(slot);
+        counted.push(slot);
+    }
+    selected
+}

@@ -1,0 +1,610 @@
+//! The leader's choice of ring members: it promotes daemons, and takes stopping, slow or lossy members off the ring.
+
+use std::time::Duration;
+
+use super::demotions::Demotions;
+use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers, select_surplus_followers};
+use super::lease_expiry::LeaseExpiry;
+use super::promotion_checks::{CheckResults, PromotionChecks};
+use super::retirements::Retirements;
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::base::failure_domains::{count_by_domain, interleave_domains};
+use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
+use crate::format::datagram::{ChannelHeader, Malformed};
+use crate::format::record::{ControlRecord, StateChange};
+use crate::format::status::{DemotionReason, ReformationReason};
+use crate::format::timeouts::Timeouts;
+use crate::replica::{Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
+use crate::ring::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
+use crate::ring::{Circulation, Peer, Ring, RingConfig};
+use crate::sequencer::{Daemon, Sequencer};
+use crate::transport::context::Context;
+
+/// Further transfers wait while the snapshots in progress add up to this.
+const MAX_CONCURRENT_SNAPSHOT_BYTES: usize = 64 << 20;
+/// Snapshots wait while all transfers together have this much in flight, which bounds the queue on the leader's link.
+const MAX_IN_FLIGHT_BYTES: u64 = 1 << 20;
+/// Likewise while that queue is so long that retransmissions are limited.
+const LIMITED_IN_FLIGHT_BYTES: u64 = 16 << 10;
+/// Each member sends its entries to every learner, so the ring grows by at most this factor at a time.
+const MAX_LEARNERS_PER_MEMBER: usize = 8;
+/// The estimated size of a group that is not yet encoded.
+const TYPICAL_GROUP_BYTES: usize = 200;
+/// A transfer is abandoned once the log that is kept for it has this size.
+const MAX_PINNED_LOG_BYTES: usize = 160 << 20;
+
+#[derive(Default)]
+pub(crate) struct Planner {
+    pub checks: PromotionChecks,
+    transfers: Vec<Transfer>,
+    /// The incarnations whose transfer has given way to another. None gives way to them, or two would alternate for ever.
+    distant_learners: Vec<u64>,
+    /// When a learner last acknowledged a part of its snapshot, or a successor of the last members was catching up.
+    transfer_progress_at: Option<Time>,
+    /// Since when a member has been waiting for its removal, in this epoch.
+    stopping_since: Option<Time>,
+    /// Whether the learners become followers instead of members.
+    is_adding_followers: bool,
+    transfer_count: u64,
+    snapshot_bytes: usize,
+    pub demotions: Demotions,
+    retirements: Retirements,
+    lease_expiry: LeaseExpiry,
+    pub slow_replicas: SlowReplicaDetector,
+    stalled_members: StalledMemberDetector,
+    /// No further follower is demoted as slow before this, so that the last demotion is applied first.
+    follower_demotion_at: Time,
+    /// Since when a member has been slow.
+    slow_since: Option<Time>,
+    /// Whether a member was slow at the end of the previous epoch.
+    had_slow_member: bool,
+    /// When a learner was first ready in this epoch.
+    ready_at: Option<Time>,
+    /// The `seq` of an entry that some member has, and the deadline for its commit.
+    commit_target: Option<(u64, Time)>,
+    tick_at: Time,
+    /// The first tick of this epoch.
+    started_at: Option<Time>,
+    /// The sequencer's position at the last two samples, the older first. A daemon that keeps up has acknowledged that one.
+    sampled_positions: [u64; 2],
+    sample_at: Time,
+}
+
+fn get_peer(daemon: &Daemon) -> Peer {
+    Peer::from(&daemon.identity)
+}
+
+fn get_domain(sequencer: &Sequencer, peer: Peer) -> &str {
+    sequencer.find_slot(peer.incarnation).map_or("", |slot| &sequencer.get_daemon(slot).identity.failure_domain)
+}
+
+/// Spreads each domain's members evenly around the ring, and keeps the leader.
+fn order_members(sequencer: &Sequencer, members: &mut [Peer]) {
+    let leader = members[0];
+    interleave_domains(members, |peer| get_domain(sequencer, peer));
+    let leader_index = members.iter().position(|peer| *peer == leader).unwrap_or(0);
+    members.rotate_left(leader_index);
+}
+
+/// Returns the most members of one failure domain that are consecutive in token order.
+fn compute_max_run_length(sequencer: &Sequencer, members: &[Peer]) -> usize {
+    let domains = Vec::from_iter(members.iter().map(|&peer| get_domain(sequencer, peer))).repeat(2);
+    domains.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0).min(members.len())
+}
+
+/// Whether the failure of one domain would destroy every copy of an entry, and another order has shorter runs.
+fn needs_reordering(context: &Context, sequencer: &Sequencer, members: &[Peer]) -> bool {
+    let run_length = compute_max_run_length(sequencer, members);
+    (context.config.settings.commit_copies..members.len()).contains(&run_length) && {
+        let mut members = members.to_vec();
+        order_members(sequencer, &mut members);
+        compute_max_run_length(sequencer, &members) < run_length
+    }
+}
+
+/// Returns an active host to vote beside `members`, if those need one. The present witness is the first choice.
+fn select_witness(context: &Context, sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
+    needs_witness(&context.config.settings, members.len()).then(|| select_spare_host(sequencer, current, members))?
+}
+
+/// Returns the best witness beside `members`, or beside some of them. A suspended host is better than none, because its
+/// votes do not depend on its stream.
+pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, members: &[Peer]) -> Option<Peer> {
+    let select_host = |is_candidate: &dyn Fn(Slot, &Daemon) -> bool| {
+        (sequencer.iterate_daemons())
+            .filter(|&(slot, daemon)| is_candidate(slot, daemon) && !sequencer.stops.is_stopping(slot))
+            .map(|(slot, daemon)| (slot, get_peer(daemon)))
+            .filter(|(_, peer)| !members.contains(peer))
+            .min_by_key(|&(slot, peer)| (sequencer.suspended_daemons.contains(slot), Some(peer) != current.witness))
+            .map(|(_, peer)| peer)
+    };
+    let witness = current.witness.filter(|peer| !members.contains(peer));
+    select_host(&|slot, _| sequencer.is_voter(slot))
+        .or(witness.filter(|peer| sequencer.find_slot(peer.incarnation).is_some()))
+        .or_else(|| {
+            select_host(&|slot, daemon| daemon.is_configured && daemon.is_confirmed && !sequencer.is_responsive(slot))
+        })
+        .or(witness)
+}
+
+impl Planner {
+    pub fn begin_epoch(&mut self) {
+        let had_slow_member = self.slow_since.is_some();
+        *self = Self { demotions: std::mem::take(&mut self.demotions), had_slow_member, ..Self::default() };
+    }
+
+    /// The log must keep the entries after this one for the learners.
+    pub fn get_pinned_seq(&self) -> Option<u64> {
+        self.transfers.iter().filter_map(|transfer| transfer.consumed_seq).min()
+    }
+
+    pub fn list_learner_slots(&self) -> Vec<Slot> {
+        self.transfers.iter().filter(|transfer| transfer.consumed_seq.is_some()).map(|transfer| transfer.slot).collect()
+    }
+
+    /// Whether a snapshot is advancing, for which a stopping member waits.
+    pub fn is_transfer_advancing(&self, context: &Context) -> bool {
+        let max_age = context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
+        self.transfer_progress_at.is_some_and(|progress_at| context.now - progress_at < max_age)
+    }
+
+    pub fn handle_transfer_ack(
+        &mut self,
+        context: &mut Context,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let transfer = self.transfers.iter_mut().find(|transfer| transfer.channel.is_addressed_by(header));
+        transfer.map_or(Ok(()), |transfer| transfer.channel.handle_datagram(context, header, body))
+    }
+
+    /// Runs the transfers, and returns a reformation that is due.
+    pub fn poll_plan(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        upstream: &mut Upstream,
+        circulation: &mut Circulation,
+    ) -> Option<Plan> {
+        self.poll_transfers(context, ring, upstream, circulation);
+        let sequencer = &upstream.replicated.sequencer;
+        let interval = context.get_duration(Timeouts::PLAN_INTERVAL);
+        // The summary shows that every member of this epoch has caught up and passed the token.
+        if circulation.summary.is_none()
+            || sequencer.ring.epoch != ring.config.epoch
+            || !context.check_interval(&mut self.tick_at, interval)
+        {
+            return None;
+        }
+        if context.check_interval(&mut self.sample_at, circulation.get_token_timeout(context)) {
+            self.sampled_positions = [self.sampled_positions[1], sequencer.position];
+        }
+        if self.demotions.check_decay(context.now, sequencer) {
+            upstream.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
+        }
+        if let Some(record) = self.lease_expiry.poll_record(context.now, sequencer.iterate_removed_leases()) {
+            upstream.leaf_detector.queue_request(record);
+        }
+        let retired = self.retirements.list_due_slots(context, sequencer);
+        let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
+        // A former follower keeps its payloads until the other replicas have copied them.
+        for (reason, slots) in [
+            (DemotionReason::Retired, retired_followers.collect()),
+            (DemotionReason::Surplus, select_surplus_followers(context.config, sequencer)),
+        ] {
+            if !slots.is_empty() {
+                let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
+                upstream
+                    .leaf_detector
+                    .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
+            }
+        }
+        let is_retired = |peer: &Peer| {
+            sequencer
+                .find_slot(peer.incarnation)
+                .is_some_and(|slot| retired.contains(&slot) || sequencer.stops.must_leave_ring(slot))
+        };
+        let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
+        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
+            find_daemon(peer)
+                .is_some_and(|daemon| !is_retired(peer) && !daemon.is_stopping && !daemon.identity.is_leaf_only)
+        });
+        let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
+        let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
+        let fault = self.poll_faults(context, ring, upstream, circulation);
+        let replicated = &mut upstream.replicated;
+        let sequencer = &replicated.sequencer;
+        let faulty = fault.map(|(peer, _)| peer).filter(|peer| members.contains(peer));
+        members.retain(|&peer| Some(peer) != faulty);
+        let is_committing = self.check_commit_progress(context, ring, circulation);
+        let min_member_count = get_min_member_count(&context.config.settings, ring.get_member_count(), is_committing);
+        let max_lag = circulation.get_token_timeout(context) / 2;
+        self.drop_failed_transfers(context, ring, sequencer, max_lag);
+        if self.is_adding_followers {
+            if members.len() == ring.get_member_count() && !self.transfers.is_empty() {
+                self.request_followers(context, upstream, circulation);
+                return None;
+            }
+            self.transfers.clear();
+            (self.is_adding_followers, self.ready_at) = (false, None);
+        }
+        // After a failure, a snapshot would compete with the backlog that the stall has left. The replacement of a slow
+        // member by a follower needs none, and was already due.
+        let is_recovering = ring.config.reason == ReformationReason::TokenTimeout
+            && (!self.had_slow_member || sequencer.replicas.followers.is_empty())
+            && context.now - *self.started_at.get_or_insert(context.now)
+                < context.get_duration(Timeouts::PROMOTION_DELAY);
+        // The removal of stopping leaves can end the quorum before any transfer has begun.
+        let needs_successor = members.is_empty() && sequencer.stops.is_handing_over_ring();
+        let can_promote = (sequencer.has_quorum || needs_successor) && !is_recovering && !sequencer.is_exporting();
+        let candidates =
+            if can_promote { self.select_learners(context, ring, sequencer, &members, faulty) } else { Vec::new() };
+        let is_follower = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
+        };
+        // A leaf answers during its transfer, and its links are in doubt only after some daemon has failed.
+        let results = if candidates.iter().any(is_follower) || self.demotions.has_recent_failure(context.now) {
+            self.checks.poll_results(context, &members, &candidates, 2 * circulation.get_token_timeout(context))
+        } else {
+            self.checks = PromotionChecks::default();
+            CheckResults { passed: candidates.clone(), failed: Vec::new() }
+        };
+        for &(peer, is_answering) in &results.failed {
+            self.demotions.record_failed_check(context.now, peer.incarnation, is_answering);
+        }
+        // One reformation then removes members and adds their replacements. A repeated check delays nothing.
+        let is_first_check = |peer: Peer| self.demotions.get_failed_check_time(context.now, peer.incarnation).is_none();
+        let is_checking = !results.failed.is_empty() || self.checks.iterate_pending_candidates().any(is_first_check);
+        // A follower has the state of a member already.
+        let mut promoted = Vec::new();
+        if can_promote {
+            let mut learners = results.passed;
+            promoted.extend(learners.extract_if(.., |peer| is_follower(peer)));
+            if members.len() == ring.get_member_count() && candidates.is_empty() && self.transfers.is_empty() {
+                let replica_count = compute_replica_count(context.config);
+                let slots = select_followers(context, sequencer, &self.demotions, replica_count);
+                learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
+                self.is_adding_followers = !learners.is_empty();
+            }
+            self.begin_transfers(context, ring, upstream, learners);
+        }
+        let sequencer = &upstream.replicated.sequencer;
+        // A daemon that counts for quorum during its catch-up can take over after that. It ceases to count if it stalls.
+        if members.is_empty()
+            && sequencer.stops.is_minority()
+            && sequencer.waiting_daemons.iterate_slots().any(|slot| sequencer.is_eligible(slot))
+        {
+            self.transfer_progress_at = Some(context.now);
+        }
+        // Without a quorum, a member's request for its removal may never be ordered.
+        let must_leave = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.stops.must_leave_ring(slot))
+        };
+        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty() || leaving.iter().any(must_leave));
+        // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
+        // checkpoint that follows it, by about one rotation.
+        let max_wait = context.get_duration(Timeouts::REPLACEMENT_WAIT) + circulation.get_rotation_time();
+        let is_waiting = |since| context.now - since < max_wait;
+        let is_replacing = is_committing && !self.transfers.is_empty() && self.slow_since.is_some_and(is_waiting);
+        let is_waiting_for_check =
+            is_checking && is_committing && !is_stop_overdue && self.slow_since.is_none_or(is_waiting);
+        let min_member_count = if is_replacing { ring.get_member_count() } else { min_member_count };
+        let is_reforming = (min_member_count..ring.get_member_count()).contains(&members.len());
+        // Without any other successor, a distant one is better than the end of the generation.
+        let path_delays = self.transfers.iter().map(|transfer| transfer.get_overdue_round_trip(context));
+        let max_lag = max_lag + path_delays.min().filter(|_| members.is_empty()).unwrap_or_default();
+        let mut ready = self.take_ready_learners(context, max_lag, is_reforming || !promoted.is_empty());
+        ready.extend(promoted);
+        if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {
+            return None;
+        }
+        members.extend(&ready);
+        // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
+        let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
+        restore_members(&mut members, faulty.and_then(add_index), min_member_count);
+        let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
+        // Removed and restarted daemons join again, and can then replace the other members.
+        let can_return = |peer: &Peer| {
+            sequencer.find_slot(peer.incarnation).is_some_and(|slot| {
+                let daemon = sequencer.get_daemon(slot);
+                daemon.pending_removal.is_some()
+                    || (daemon.is_stopping && sequencer.stops.is_minority())
+                    || (must_leave(peer) && !sequencer.has_eligible_daemon())
+            })
+        };
+        if members.is_empty()
+            && (!can_replace || is_stop_overdue)
+            && leaving.len() > 1
+            && leaving.iter().all(can_return)
+        {
+            members.extend(&leaving[..leaving.len().div_ceil(2)]);
+        } else if (can_replace && !is_stop_overdue) || members.is_empty() {
+            if ready.is_empty() && members.len() < min_member_count {
+                return None;
+            }
+            restore_members(&mut members, leaving.into_iter().filter_map(add_index), min_member_count);
+        }
+        let witness = select_witness(context, sequencer, &ring.config, &members);
+        // A promotion would make the witness unnecessary.
+        let has_no_candidate = !results.failed.is_empty() || (can_promote && candidates.is_empty());
+        // The reformation restarts a transfer, so it is worth its cost only if that is long.
+        let has_long_transfer = (self.transfers.iter())
+            .any(|transfer| context.now - transfer.started_at > context.get_duration(Timeouts::PROMOTION_DELAY));
+        let is_witness_removed = ring.config.witness.is_none_or(|peer| sequencer.find_slot(peer.incarnation).is_none());
+        let has_new_witness = witness != ring.config.witness
+            && ((has_no_candidate && self.transfers.is_empty()) || (has_long_transfer && is_witness_removed));
+        let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
+        // A leader that receives nothing takes the others for lossy, and its ballot would preempt their reformation.
+        if context.now - ring.get_activity_time() > circulation.get_conditions(context).get_reformation_timeout() {
+            return None;
+        }
+        let reason = match fault {
+            Some((peer, reason)) if !members.contains(&peer) => {
+                self.demotions.record_replacement(context.now, ring.is_new_member(&peer));
+                reason
+            }
+            _ if stopping.iter().any(|peer| !members.contains(peer)) => ReformationReason::GracefulStop,
+            _ if ready.is_empty() && members.len() == ring.get_member_count() && !is_outdated => return None,
+            _ => ReformationReason::Promotion,
+        };
+        while members.len() > context.config.settings.ring_size {
+            let counts = count_by_domain(&members, |peer| get_domain(sequencer, peer));
+            members.remove((0..members.len()).max_by_key(|&index| counts[get_domain(sequencer, members[index])])?);
+        }
+        // The fault for which a learner was prepared has ended.
+        if members == ring.config.members && !is_outdated {
+            (self.transfers, self.ready_at) = (Vec::new(), None);
+            return None;
+        }
+        order_members(sequencer, &mut members);
+        Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
+    }
+
+    /// Returns whether a stopping member must leave without a replacement. It would otherwise exit as a member, after
+    /// twice this time.
+    fn check_stop_timeout(&mut self, context: &Context, has_stopping_member: bool) -> bool {
+        self.stopping_since = has_stopping_member.then(|| self.stopping_since.unwrap_or(context.now));
+        self.stopping_since.is_some_and(|since| {
+            context.now - since.max(self.transfer_progress_at.unwrap_or(since))
+                > context.config.settings.removal_timeout / 2
+        })
+    }
+
+    /// Demotes a slow follower, and returns a member that must leave the ring.
+    fn poll_faults(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        upstream: &mut Upstream,
+        circulation: &Circulation,
+    ) -> Option<(Peer, ReformationReason)> {
+        let sequencer = &upstream.replicated.sequencer;
+        let is_ring_busy = circulation.get_conditions(context).is_ring_busy;
+        let (followers, members): (Vec<_>, Vec<_>) =
+            (self.slow_replicas.list_slow_replicas(context, sequencer, is_ring_busy))
+                .into_iter()
+                .partition(|replica| sequencer.replicas.followers.contains(replica.slot));
+        if let Some(follower) = followers.first()
+            && context.now >= self.follower_demotion_at
+            && can_spare_replica(context.config, sequencer)
+        {
+            self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
+            let (change, attachment) =
+                (StateChange::Demote(DemotionReason::Slow), sequencer.get_attachment(follower.slot));
+            upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+        }
+        let slow_since = self.slow_since.take().unwrap_or(context.now);
+        for member in members {
+            let peer = get_peer(sequencer.get_daemon(member.slot));
+            if self.demotions.can_replace_member(context, ring.is_new_member(&peer)) {
+                self.slow_since = Some(slow_since);
+                return Some((
+                    peer,
+                    if member.is_lossy { ReformationReason::PacketLoss } else { ReformationReason::SlowMember },
+                ));
+            }
+        }
+        let index = self.stalled_members.find_stalled_index(context, ring, circulation, !self.transfers.is_empty())?;
+        Some((*ring.config.members.get(index)?, ReformationReason::SlowMember))
+    }
+
+    /// The transfers end once this member has applied the record.
+    fn request_followers(&mut self, context: &Context, upstream: &mut Upstream, circulation: &Circulation) {
+        let sequencer = &upstream.replicated.sequencer;
+        let ready = self.take_ready_learners(context, circulation.get_token_timeout(context) / 2, false);
+        let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
+        let attachments = Vec::from_iter(slots.map(|slot| sequencer.get_attachment(slot)));
+        if !attachments.is_empty() {
+            upstream.leaf_detector.queue_request(ControlRecord::AddFollowers(attachments));
+        }
+    }
+
+    fn poll_transfers(
+        &mut self,
+        context: &mut Context,
+        ring: &Ring,
+        upstream: &mut Upstream,
+        circulation: &Circulation,
+    ) {
+        if upstream.replicated.sequencer.is_exporting() {
+            self.snapshot_bytes += poll_export(context, ring, upstream, &mut self.transfers);
+        }
+        let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
+        let max_bytes = if context.is_retransmission_limited() { LIMITED_IN_FLIGHT_BYTES } else { MAX_IN_FLIGHT_BYTES };
+        for transfer in &mut self.transfers {
+            // The token shares the queue, so a longer delay than its timeout is that of the learner's path.
+            transfer.channel.sender.reports_queue_delay = ring.get_member_count() == 1
+                || circulation.get_token_timeout(context) > context.get_duration(Timeouts::LONG_QUEUE_DELAY);
+            let previous_bytes = transfer.get_in_flight_bytes();
+            transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < max_bytes);
+            in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
+            self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
+        }
+    }
+
+    /// Returns whether each entry is committed within two token timeouts.
+    fn check_commit_progress(&mut self, context: &Context, ring: &Ring, circulation: &Circulation) -> bool {
+        self.commit_target.take_if(|&mut (seq, _)| ring.commit_seq >= seq);
+        let max_seq = circulation.summary.map_or(0, |summary| summary.max_progress_seq);
+        let due_at = context.now + 2 * circulation.get_token_timeout(context);
+        context.now < self.commit_target.get_or_insert((max_seq, due_at)).1
+    }
+
+    /// Returns the learners to promote now. `is_reforming` is whether a reformation is due anyway.
+    fn take_ready_learners(&mut self, context: &Context, max_lag: Duration, is_reforming: bool) -> Vec<Peer> {
+        let now = context.now;
+        let ready: Vec<_> = self.transfers.iter().filter(|transfer| transfer.is_ready(now, max_lag)).collect();
+        let Some(started_at) = ready.iter().map(|transfer| transfer.started_at).min() else { return Vec::new() };
+        // A reformation ends the other transfers, so they get as much time again as the first one took.
+        let ready_at = *self.ready_at.get_or_insert(now);
+        let has_waited = now - ready_at > (ready_at - started_at).max(context.get_duration(Timeouts::MIN_LEARNER_WAIT));
+        let is_due = is_reforming || ready.len() == self.transfers.len() || has_waited;
+        ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
+    }
+
+    /// Returns whether the sole member has waited so long for a successor that a `leaf_only` daemon must take over. The
+    /// generation would otherwise end, and such a daemon would found the next one.
+    fn accepts_leaf_only(&self, context: &Context, ring: &Ring, sequencer: &Sequencer) -> bool {
+        let mut max_wait = context.config.settings.removal_timeout / 2;
+        if !sequencer.stops.is_minority() {
+            max_wait = max_wait.min(context.get_duration(Timeouts::MAX_STOP_WAIT));
+        }
+        ring.get_member_count() == 1
+            && (sequencer.stops.is_minority() || sequencer.stops.is_handing_over_ring())
+            && self.stopping_since.is_some_and(|since| context.now - since > max_wait)
+    }
+
+    fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer, max_lag: Duration) {
+        let (now, accepts_leaf_only) = (context.now, self.accepts_leaf_only(context, ring, sequencer));
+        let is_waiting = |(slot, daemon): (Slot, &Daemon)| {
+            sequencer.is_promotable_leaf(slot)
+                && self.demotions.can_promote(context, slot, daemon)
+                && self.transfers.iter().all(|transfer| transfer.slot != slot)
+                && self.distant_learners.iter().all(|&incarnation| sequencer.find_slot(incarnation) != Some(slot))
+        };
+        let is_blocking = self.transfers.iter().any(|transfer| transfer.is_too_distant(context, max_lag))
+            && sequencer.iterate_daemons().any(is_waiting);
+        self.transfers.retain(|transfer| {
+            let Some(slot) = sequencer.find_slot(transfer.learner.incarnation) else { return false };
+            if !sequencer.can_have_role(slot, accepts_leaf_only)
+                || (self.is_adding_followers && !sequencer.is_promotable_leaf(slot))
+            {
+                return false;
+            }
+            let gives_way = is_blocking && transfer.is_too_distant(context, max_lag);
+            if gives_way {
+                let incarnation = transfer.learner.incarnation;
+                self.distant_learners.retain(|&other| other != incarnation && sequencer.find_slot(other).is_some());
+                self.distant_learners.push(incarnation);
+            }
+            let has_expired = now - transfer.progress_at.unwrap_or(transfer.started_at)
+                > 3 * context.config.settings.removal_timeout
+                || transfer.get_lag(now) > context.get_duration(Timeouts::MAX_LEARNER_LAG)
+                || gives_way;
+            let has_failed =
+                sequencer.suspended_daemons.contains(slot) || has_expired || ring.log.byte_count > MAX_PINNED_LOG_BYTES;
+            let is_unreachable = transfer.get_silence(now) > context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
+            if has_failed || is_unreachable {
+                self.demotions.record_demotion(now, slot, false);
+            }
+            !has_failed && !is_unreachable
+        });
+    }
+
+    fn begin_transfers(&mut self, context: &mut Context, ring: &Ring, upstream: &mut Upstream, learners: Vec<Peer>) {
+        if learners.is_empty() || self.transfers.len() * self.snapshot_bytes >= MAX_CONCURRENT_SNAPSHOT_BYTES {
+            return;
+        }
+        let group_count = upstream.replicated.sequencer.begin_export();
+        self.snapshot_bytes = Snapshot::new(context, ring, upstream).byte_count;
+        let replicated = &upstream.replicated;
+        for learner in learners {
+            let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
+            self.transfer_count += 1;
+            let Some(slot) = replicated.sequencer.find_slot(learner.incarnation) else { continue };
+            let has_failed = replicated.sequencer.get_daemon(slot).failure_count > 0;
+            self.transfers.push(Transfer::new(context.now, learner, slot, number, has_failed));
+            if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
+                >= MAX_CONCURRENT_SNAPSHOT_BYTES
+            {
+                break;
+            }
+        }
+        context.wake_now();
+    }
+
+    /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.
+    /// `faulty` is a further member, which stays until it is replaced.
+    fn select_learners(
+        &self,
+        context: &Context,
+        ring: &Ring,
+        sequencer: &Sequencer,
+        members: &[Peer],
+        faulty: Option<Peer>,
+    ) -> Vec<Peer> {
+        let ring_size = context.config.settings.ring_size;
+        let min_count = get_min_member_count(&context.config.settings, ring_size, true) - usize::from(faulty.is_some());
+        let mut chosen: Vec<_> =
+            members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
+        let member_count = chosen.len() - self.transfers.len();
+        let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
+
+        let accepts_leaf_only = chosen.is_empty() && self.accepts_leaf_only(context, ring, sequencer);
+        let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
+            .filter(|&(slot, daemon)| {
+                let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
+                sequencer.is_voter(slot) && sequencer.can_have_role(slot, accepts_leaf_only) && !is_member
+            })
+            .filter(|(_, daemon)| {
+                self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
+            })
+            .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
+            .collect();
+        if candidates.iter().any(|&(slot, _)| sequencer.is_eligible(slot)) {
+            candidates.retain(|&(slot, _)| sequencer.is_eligible(slot));
+        }
+        let mut affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
+        affected_domains.extend(faulty.map(|peer| get_domain(sequencer, peer)));
+        let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
+        while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
+            // A backoff never keeps the ring below its minimum.
+            if chosen.len() >= min_count {
+                candidates.retain(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon));
+            }
+            let count_domain =
+                |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
+            let rank_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
+                let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
+                // No transfer shows whether a follower keeps up.
+                let is_lagging =
+                    daemon.feed.is_some() && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0];
+                let failure_rank = (
+                    daemon.failure_count,
+                    self.slow_replicas.get_score(context, slot),
+                    self.demotions.get_last_time(slot),
+                );
+                let retry_rank = (
+                    self.demotions.get_failed_check_time(context.now, daemon.identity.incarnation),
+                    disconnected_domains.contains(daemon.identity.failure_domain.as_str()),
+                    !self.demotions.can_promote(context, slot, daemon),
+                );
+                (retry_rank, is_lagging, count_domain(daemon), daemon.feed.is_none(), is_domain_affected, failure_rank)
+            };
+            let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
+                break;
+            };
+            let (_, daemon) = candidates.remove(index);
+            if chosen.len() == ring_size && counts.values().all(|&count| count <= count_domain(daemon) + 1) {
+                break;
+            }
+            chosen.push(get_peer(daemon));
+            if daemon.identity.is_leaf_only {
+                break;
+            }
+            *counts.entry(&daemon.identity.failure_domain).or_default() += 1;
+        }
+        chosen.split_off(member_count + self.transfers.len())
+    }
+}

@@ -1,0 +1,97 @@
+//! Names and descriptions of datagrams, for the simulator's faults and traces.
+
+use super::{Control, Datagram, Kind, Malformed, RingMessage};
+use crate::format::version::{VersionRange, decode_versioned};
+use crate::replica::origin_exchange::OriginMessage;
+use crate::ring::reformation::ReformationMessage;
+
+/// What [`get_datagram_kind`] returns in a cluster whose daemons have equal settings.
+#[rustfmt::skip]
+pub const DATAGRAM_KINDS: &[&str] = &[
+    "Probe", "Offer", "Join", "Reattach", "Removed", "Decided", "Token", "Progress", "RepairRequest", "PreVote",
+    "Prepare", "Promised", "Accept", "Accepted", "ControlFragment", "Entry", "StreamDown", "StreamUp", "TransferDown", "TransferUp",
+    "FeedDown", "FeedUp", "Link", "ForwardedRecords", "Heartbeat", "Ping", "LatenessReport",
+];
+
+/// Returns the name of a datagram's message type. Closely related types share one name.
+pub fn get_datagram_kind(bytes: &[u8]) -> &'static str {
+    match Datagram::decode(bytes) {
+        Ok(Datagram::Control(body)) => decode_control(body).map_or("Malformed", |body| get_control_kind(&body)),
+        Ok(Datagram::ControlFragment(..)) => "ControlFragment",
+        Ok(Datagram::Entry(..)) => "Entry",
+        Ok(Datagram::Channel(header, _)) => match header.kind {
+            Kind::StreamDown => "StreamDown",
+            Kind::StreamUp => "StreamUp",
+            Kind::TransferDown => "TransferDown",
+            Kind::FeedDown => "FeedDown",
+            Kind::FeedUp => "FeedUp",
+            Kind::Link => "Link",
+            _ => "TransferUp",
+        },
+        Err(Malformed) => "Malformed",
+    }
+}
+
+fn decode_control(body: &[u8]) -> Result<Control, Malformed> {
+    decode_versioned(body, VersionRange { min: 0, max: u8::MAX })
+}
+
+fn get_control_kind(message: &Control) -> &'static str {
+    match message {
+        Control::Probe { .. } | Control::Searching { .. } | Control::Refusal(_) => "Probe",
+        Control::Claim(_) | Control::Denial(_) | Control::HostListRequest => "Probe",
+        Control::PathProbe { .. } | Control::Candidacy { .. } => "Probe",
+        Control::Redirect(_) | Control::Offer { .. } => "Offer",
+        Control::Join { .. } | Control::JoinReply { .. } => "Join",
+        Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",
+        Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
+        Control::Origin(OriginMessage::Query { .. } | OriginMessage::OverLimit { .. }) => "StreamUp",
+        Control::Origin(OriginMessage::Page(_)) => "StreamDown",
+        Control::Origin(_) => "Link",
+        Control::RaiseTimeout(_) | Control::RoundReply(_) => "StreamUp",
+        Control::RoundQuery(_) => "StreamDown",
+        Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
+        Control::Ping(_) => "Ping",
+        Control::QueueProbe(_) => "QueueProbe",
+        Control::LatenessReport { .. } => "LatenessReport",
+        Control::Decided(_) => "Decided",
+        Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",
+        Control::PromotionCheck(_) => "Offer",
+        Control::Witness(request) => get_reformation_kind(&request.message),
+        Control::Ring { message, .. } => match message {
+            RingMessage::Token(_) => "Token",
+            RingMessage::Progress { .. } | RingMessage::TokenRequest | RingMessage::EpochQuery => "Progress",
+            RingMessage::RotationQuery | RingMessage::RotationReply => "Progress",
+            RingMessage::ForwardedRecords(_) => "ForwardedRecords",
+            RingMessage::Stall(_) => "Heartbeat",
+            RingMessage::RepairRequest(_) => "RepairRequest",
+            RingMessage::Reformation(message) => get_reformation_kind(message),
+        },
+    }
+}
+
+fn get_reformation_kind(message: &ReformationMessage) -> &'static str {
+    match message {
+        ReformationMessage::PreVote(_) | ReformationMessage::PreVoteGranted(_) => "PreVote",
+        ReformationMessage::Heartbeat(_) | ReformationMessage::HopMissing => "Heartbeat",
+        ReformationMessage::StoreHop(_) | ReformationMessage::HopStored(_) => "Heartbeat",
+        ReformationMessage::Prepare(_) => "Prepare",
+        ReformationMessage::Promised(..) | ReformationMessage::Rejected(_) => "Promised",
+        ReformationMessage::Accept { .. } => "Accept",
+        ReformationMessage::Accepted(_) => "Accepted",
+    }
+}
+
+/// Describes a datagram on one line, without its payload, for traces.
+pub fn describe_datagram(bytes: &[u8]) -> String {
+    match Datagram::decode(bytes) {
+        Ok(Datagram::Control(body)) => match decode_control(body) {
+            Ok(message) => format!("{message:?}"),
+            Err(_) => "Malformed".into(),
+        },
+        Ok(Datagram::ControlFragment(header, _)) => format!("{header:?}"),
+        Ok(Datagram::Entry(header, _)) => format!("{header:?}"),
+        Ok(Datagram::Channel(header, body)) => format!("{header:?} + {} bytes", body.len()),
+        Err(Malformed) => "Malformed".into(),
+    }
+}

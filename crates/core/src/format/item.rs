@@ -1,0 +1,403 @@
+//! Items: the frames of a daemon's stream. Each starts with its position, and ends with a checksum.
+//!
+//! Messages and views have the encoding that clients receive, apart from that and a message's
+//! [own checksum](crate::format::message_checksum).
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use ordercast_wire::Reader;
+use ordercast_wire::event::MESSAGE_FRAME;
+use ordercast_wire::frame::{HEADER_BYTES, split_frame, write_frame};
+use serde::{Deserialize, Serialize};
+
+use crate::base::daemon_set::DaemonSet;
+use crate::base::digest::{Digest, flip_last_bit};
+use crate::format::datagram::Malformed;
+use crate::format::descriptor::PayloadRef;
+use crate::format::dynamic_settings::SettingsState;
+use crate::format::host_list::HostList;
+use crate::format::routing::GroupName;
+use crate::format::status::{Event, ReformationReason};
+use crate::sequencer::Readiness;
+use crate::sequencer::TokenTable;
+
+/// A group's index, its name and its members. It precedes the first join on a daemon.
+pub(crate) const MEMBER_LIST_ITEM: u8 = 0x80;
+/// A connection id. The connection's oldest unordered request now has a position.
+pub(crate) const ORDERED_ITEM: u8 = 0x81;
+/// The id of a safe message, the id of the oldest unreleased one, and the body of the message frame after its position.
+pub(crate) const SAFE_PAYLOAD_ITEM: u8 = 0x82;
+/// The id of a safe message, which takes this item's position.
+pub(crate) const SAFE_RELEASE_ITEM: u8 = 0x83;
+/// A [`ClusterItem`].
+pub(crate) const CLUSTER_ITEM: u8 = 0x84;
+/// A connection id and a group name. The join exceeded `max_group_table_bytes`. Its [`ORDERED_ITEM`] follows.
+pub(crate) const JOIN_REFUSED_ITEM: u8 = 0x85;
+/// Like [`SAFE_RELEASE_ITEM`], for a claim whose request is already confirmed.
+pub(crate) const CLAIM_RELEASE_ITEM: u8 = 0x86;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct QuorumState {
+    pub has_quorum: bool,
+    /// Whether the generation can never have a quorum again, because another may have ordered meanwhile.
+    pub has_ended: bool,
+    pub host_count: usize,
+    pub hosts_digest: u64,
+    /// Whether the quorum also needs a majority of the founder's `previous_hosts`.
+    pub is_joint: bool,
+    /// Whether a minority of the hosts can commit. A request is then confirmed only by a [`ClusterItem::RoundEnd`].
+    pub needs_confirmation_round: bool,
+    /// The active daemons by host list. Empty if they all have the cluster's list.
+    pub host_list_users: Vec<HostListUsers>,
+}
+
+/// The active daemons that have one host list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HostListUsers {
+    pub hosts_digest: u64,
+    pub daemon_count: usize,
+    /// The names of the first few.
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RingState {
+    pub epoch: u32,
+    pub reason: ReformationReason,
+    /// Names and addresses, in token order.
+    pub members: Vec<(String, SocketAddr)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StopStage {
+    /// A stopping daemon has unordered requests.
+    Draining,
+    /// The last of those requests precedes this item, but some daemon has not acknowledged that.
+    Delivering,
+    /// The stopping daemons may leave.
+    Complete,
+    /// The quorum needs them, and the sequencer has granted the removal of one. No loss of the quorum is transient then.
+    Departing,
+}
+
+/// What the sequencer tells the stopping daemons at each change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StopState {
+    pub stage: StopStage,
+    /// The daemons that are not stopping.
+    pub running_count: usize,
+    /// Whether those are no quorum.
+    pub ends_quorum: bool,
+    /// Whether they include a majority of the hosts, if suspended ones count too.
+    pub is_minority: bool,
+    /// Whether they are no quorum, but include one that can keep the ring until the others return.
+    pub has_waiting_ring: bool,
+    /// Whether such a daemon is suspended in [`StopStage::Departing`], which no suspension interrupts, or all such
+    /// daemons are `leaf_only`. The members then wait longer for a successor.
+    pub has_suspended_successor: bool,
+    /// The suspensions of running daemons for which this stop has waited.
+    pub suspension_count: u64,
+    /// The running daemons that are suspended, and can thus be stopping without a report. It is 0 if `ends_quorum`,
+    /// because the stop then waits for each of them.
+    pub unreachable_count: u32,
+}
+
+impl StopState {
+    pub fn is_complete(self) -> bool {
+        matches!(self.stage, StopStage::Complete | StopStage::Departing)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AdmissionState {
+    /// See [`Identity::presence_position`](crate::format::datagram::Identity::presence_position).
+    pub presence_position: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ClusterItem {
+    /// The first item of each stream.
+    Admission(AdmissionState),
+    Quorum(QuorumState),
+    /// The list that the generation uses for quorum, after each change, and after the admission of a daemon with another.
+    Hosts(HostList),
+    Ring(RingState),
+    /// The names and addresses of the replicas outside the ring.
+    Followers(Vec<(String, SocketAddr)>),
+    /// A suspension, resumption, removal or demotion.
+    Event(Event),
+    /// A change of [`LargeGroups`](crate::sequencer::LargeGroups).
+    LargeGroup {
+        name: GroupName,
+        size: GroupSize,
+    },
+    /// Only to the daemons that have reported their stop.
+    Stop(StopState),
+    /// After each change, and after the admission of a daemon that proposes other values.
+    Settings(SettingsState),
+    /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::format::record::RecordType::SettingsProposal).
+    ProposalOrdered,
+    MemberStateChange(MemberStateChange),
+    /// After each change, and after an admission.
+    Readiness(Readiness),
+    /// To a former holder, at each change of its [`Sequencer::get_handover_progress`](crate::sequencer::Sequencer).
+    Handover(Option<u64>),
+    /// Every active daemon has its items up to this position. Only to the origins of the safe messages among those.
+    Acknowledged(u64),
+    /// The token of a claim, or the generation's tokens after an admission.
+    FencingTokens(TokenTable),
+    /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
+    /// [`Item::checksum`] over the daemon's earlier items.
+    PositionSum(u64),
+    /// Only causes an acknowledgement. See `sequencer/membership/confirmation_rounds.rs`.
+    RoundStart,
+    /// A quorum has acknowledged the `RoundStart` at this position. Only to the origins of the requests before that.
+    RoundEnd(u64),
+    Departure(crate::sequencer::DepartureUpdate),
+    /// A rival's lease message for one candidate alone. `body` is that of its message frame, after the position.
+    LongerLease {
+        connection_id: u64,
+        body: Vec<u8>,
+    },
+    /// After each [`RecordType::SendDelay`](crate::format::record::RecordType::SendDelay), and after an admission during a delay.
+    SendDelay {
+        daemon: String,
+        is_delayed: bool,
+    },
+    /// To the running daemons, before the removal of a stopping one. A daemon that is stopping repeats its report.
+    StopQuery,
+    /// Grants a [`RemovalRequest`](crate::sequencer::RemovalRequest) with `has_client_backlog`.
+    EndClients,
+    /// A quorum of hosts, by their indexes in the host list. Each has consumed an item that follows the first quorum and
+    /// the admissions of all of them.
+    WitnessedHosts(DaemonSet),
+    /// After an admission that has replaced the daemon's label with that of its previous incarnation.
+    InheritedFailureDomain(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GroupSize {
+    pub member_count: usize,
+    /// An upper bound of the members on one daemon, or 0 unless the group is dense.
+    pub local_count: usize,
+}
+
+/// Stands for one `suspended` or `resumed` view in each group with an affected member. Each daemon derives those of its
+/// own groups, and their positions precede this item's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MemberStateChange {
+    pub is_suspended: bool,
+    pub generation: u64,
+    /// The position of a group's view is this plus the group's index.
+    pub first_position: u64,
+    /// Sorted, disjoint and inclusive. They contain the connection ids of the affected members, and of no others.
+    pub id_ranges: Vec<(u64, u64)>,
+}
+
+/// `fields` and `body` are what follows the position in the frame, split anywhere. The body of a message does not count,
+/// because the sequencer only copies it, and it has a checksum of its own.
+#[inline]
+fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
+    let body_bytes = match item_type {
+        MESSAGE_FRAME => return position,
+        SAFE_PAYLOAD_ITEM => body.len().min(size_of::<[u64; 2]>() - size_of_val(fields)),
+        _ => body.len(),
+    };
+    let mut hasher = crc32fast::Hasher::new_with_initial(!u32::from(item_type));
+    fields.iter().for_each(|field| hasher.update(&field.to_le_bytes()));
+    hasher.update(&body[..body_bytes]);
+    position ^ (u64::from(hasher.finalize()) << 32)
+}
+
+#[inline]
+fn fold_checksum(checksum: u64) -> [u8; 4] {
+    ((checksum >> 32) as u32 ^ checksum as u32).to_le_bytes()
+}
+
+/// The parts of an item's frame.
+pub(crate) struct ItemFrame<'a> {
+    pub item_type: u8,
+    pub position: u64,
+    /// The bytes between the position and the checksum.
+    pub body: &'a [u8],
+    /// See [`Item::checksum`].
+    pub checksum: u64,
+}
+
+impl<'a> ItemFrame<'a> {
+    /// Fails if `frame` differs from its checksum.
+    #[inline]
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        let (frame, expected_checksum) = frame.split_last_chunk().ok_or(Malformed)?;
+        let (item_type, body) = split_frame(frame)?;
+        let mut reader = Reader(body);
+        let position = reader.read_u64()?;
+        let checksum = compute_item_checksum(item_type, position, &[], reader.0);
+        if fold_checksum(checksum) != *expected_checksum {
+            return Err(Malformed);
+        }
+        Ok(Self { item_type, position, body: reader.0, checksum })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    /// The frame has the position, the first `field_count` of `fields`, and `body`, which usually is part of a log entry.
+    /// Most replicas never write it.
+    Frame { item_type: u8, field_count: u8, fields: [u64; 2], body: Bytes },
+    /// A message frame whose body is outside the log.
+    Payload(PayloadRef),
+}
+
+/// An item as replicas retain it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub position: u64,
+    pub destinations: DaemonSet,
+    /// The [`compute_item_checksum`] at the item's creation, so that a recipient also detects a change during its retention.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+    content: Content,
+}
+
+impl Item {
+    /// At most two `fields` follow the position in the frame.
+    #[inline]
+    pub fn new(item_type: u8, position: u64, fields: &[u64], body: Bytes, destinations: DaemonSet) -> Self {
+        let (field_count, mut all_fields) = (fields.len() as u8, [0; 2]);
+        all_fields[..fields.len()].copy_from_slice(fields);
+        let checksum = compute_item_checksum(item_type, position, fields, &body);
+        Self {
+            position,
+            destinations,
+            checksum,
+            content: Content::Frame { item_type, field_count, fields: all_fields, body },
+        }
+    }
+
+    /// Wraps a complete `frame` for clients, which starts with `position`.
+    pub fn from_frame(position: u64, frame: &[u8], destinations: DaemonSet) -> Self {
+        let body = Bytes::copy_from_slice(&frame[HEADER_BYTES + size_of::<u64>()..]);
+        Self::new(frame[HEADER_BYTES - 1], position, &[], body, destinations)
+    }
+
+    #[inline]
+    pub fn from_payload(position: u64, payload: PayloadRef, destinations: DaemonSet) -> Self {
+        let checksum = compute_item_checksum(MESSAGE_FRAME, position, &[], &[]);
+        Self { position, destinations, checksum, content: Content::Payload(payload) }
+    }
+
+    #[inline]
+    pub fn get_payload_ref(&self) -> Option<&PayloadRef> {
+        match &self.content {
+            Content::Frame { .. } => None,
+            Content::Payload(payload) => Some(payload),
+        }
+    }
+
+    /// `payload` is what [`Self::get_payload_ref`] names, or empty if that is `None`.
+    #[inline]
+    pub fn write(&self, output: &mut Vec<u8>, payload: &[u8]) {
+        let (item_type, fields, body) = match &self.content {
+            Content::Frame { item_type, field_count, fields, body } => {
+                (*item_type, fields.get(..usize::from(*field_count)).unwrap_or(fields), &body[..])
+            }
+            Content::Payload(_) => (MESSAGE_FRAME, &[][..], payload),
+        };
+        write_frame(output, item_type, |output| {
+            output.extend_from_slice(&self.position.to_le_bytes());
+            fields.iter().for_each(|field| output.extend_from_slice(&field.to_le_bytes()));
+            output.extend_from_slice(body);
+            output.extend_from_slice(&fold_checksum(self.checksum));
+        });
+    }
+
+    /// A message counts with its size and its sender, because the sequencer only copies the rest.
+    #[inline]
+    pub fn hash_content(&self, digest: &mut Digest) {
+        match &self.content {
+            Content::Frame { item_type, fields, body, .. } => {
+                digest.add_words([(body.len() as u64) << 8 | u64::from(*item_type), fields[0], fields[1]]);
+                match *item_type {
+                    MESSAGE_FRAME | SAFE_PAYLOAD_ITEM => digest.add_prefix(body),
+                    _ if body.is_empty() => {}
+                    _ => digest.add_word(crc32fast::hash(body).into()),
+                }
+            }
+            Content::Payload(PayloadRef { id, .. }) => {
+                digest.add_word(id.incarnation);
+                digest.add_word(id.origin_seq);
+            }
+        }
+    }
+
+    pub fn is_message(&self) -> bool {
+        matches!(self.content, Content::Frame { item_type: MESSAGE_FRAME, .. } | Content::Payload(_))
+    }
+
+    /// For tests: changes the body if it is that of a message.
+    pub fn corrupt_message(&mut self) {
+        if let Content::Frame { item_type: MESSAGE_FRAME | SAFE_PAYLOAD_ITEM, body, .. } = &mut self.content {
+            flip_last_bit(body);
+        }
+    }
+
+    /// Copies the body, because a slice would keep its whole log entry allocated.
+    pub fn detach_from_entry(&mut self) {
+        if let Content::Frame { body, .. } = &mut self.content {
+            *body = Bytes::copy_from_slice(body);
+        }
+    }
+
+    /// Like [`Self::get_memory_bytes`], before [`Self::detach_from_entry`]. Each admission repeats every unreleased safe
+    /// payload, and all those items share one body.
+    #[inline]
+    pub fn get_unshared_bytes(&self) -> usize {
+        match &self.content {
+            // The id is the position of the payload's first item.
+            Content::Frame { item_type: SAFE_PAYLOAD_ITEM, fields: [id, _], .. } if *id != self.position => {
+                size_of::<Self>()
+            }
+            _ => self.get_memory_bytes(),
+        }
+    }
+
+    /// A payload outside the log counts too, so that the limits hold on each of its holders.
+    #[inline]
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.content {
+                Content::Frame { body, .. } => body.len(),
+                Content::Payload(payload) => payload.byte_count as usize,
+            }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ordercast_wire::event::VIEW_FRAME;
+
+    use super::*;
+
+    /// The messages have no body here, because that has its own checksum.
+    #[test]
+    fn each_changed_bit_after_the_length_of_a_frame_is_detected() {
+        let cases: [(u8, &[u64], &[u8]); 4] = [
+            (MESSAGE_FRAME, &[], b""),
+            (SAFE_PAYLOAD_ITEM, &[7, 6], b""),
+            (ORDERED_ITEM, &[9], b""),
+            (VIEW_FRAME, &[], b"view"),
+        ];
+        for (item_type, fields, body) in cases {
+            let mut frame = Vec::new();
+            Item::new(item_type, 7, fields, body.into(), DaemonSet::default()).write(&mut frame, &[]);
+            assert!(ItemFrame::decode(&frame).is_ok());
+            for bit_index in 8 * (HEADER_BYTES - 1)..8 * frame.len() {
+                let mut frame = frame.clone();
+                frame[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert!(ItemFrame::decode(&frame).is_err(), "item_type = {item_type}, bit_index = {bit_index}");
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! Everything that crosses a boundary: datagrams, records, items, the configuration, outputs and the status.
+
+pub(crate) mod config;
+pub(crate) mod datagram;
+pub(crate) mod descriptor;
+pub(crate) mod dynamic_settings;
+pub(crate) mod group_table;
+pub(crate) mod host_list;
+pub(crate) mod item;
+pub(crate) mod message_checksum;
+pub(crate) mod output;
+pub(crate) mod record;
+pub(crate) mod rollback;
+pub(crate) mod routing;
+pub mod status;
+pub(crate) mod timeouts;
+pub(crate) mod version;

@@ -1,0 +1,108 @@
+//! The interface through which a node acts on its environment.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ordercast_wire::event::NoticeReason;
+
+use crate::format::status::Event;
+use crate::{Time, TokenTable};
+
+/// The caller's handle for a client connection: a small index, which it may reuse once the connection has ended.
+pub type ClientKey = usize;
+
+/// How far the caller is behind with copying delivered frames. Frames that wait for a slow reader do not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyBacklog {
+    Low,
+    /// The cluster must stop ordering large messages, and requests to groups with many members on one daemon.
+    High,
+    /// The node must also stop delivering. The caller polls it again after it has copied some frames.
+    Full,
+}
+
+/// Receives the outputs of a [`Node`](crate::Node). No method may wait for a peer or a client.
+pub trait Output {
+    /// Sets the destinations of the following [`Output::push_datagram`] calls.
+    ///
+    /// The datagrams up to the next call form a batch. Usually all but its last have the maximum size, which suits GSO.
+    /// Their contents depend on no input after this call, because they can share the random part of their nonces.
+    fn begin_datagrams(&mut self, destinations: &[SocketAddr]);
+
+    /// Like [`Output::begin_datagrams`], for `byte_count` bytes of a leaf's stream. Another thread may send such
+    /// batches, in order, while other datagrams overtake them.
+    fn begin_stream_batch(&mut self, destination: SocketAddr, _byte_count: usize) {
+        self.begin_datagrams(&[destination]);
+    }
+
+    /// Sends the concatenation of `header` and `body` as one datagram to each current destination.
+    fn push_datagram(&mut self, header: &[u8], body: &[u8]);
+
+    /// Asks that the datagrams pushed so far leave now, because they include the token.
+    fn flush_datagrams(&mut self);
+
+    /// The total size of the pushed datagrams, once for each destination.
+    fn get_pushed_bytes(&self) -> u64;
+
+    /// A hint that [`Output::deliver_frame`] is about to be called for these clients.
+    fn prefetch_clients(&mut self, _clients: &[ClientKey]) {}
+
+    /// Appends one complete message, view or join refusal frame to a client's event stream.
+    ///
+    /// If the client is over its limit, discard this frame and all later ones, and call `Node::disconnect_client`.
+    fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]);
+
+    /// Called before each item. The default suits a caller that copies each frame in [`Output::deliver_frame`].
+    fn get_copy_backlog(&self) -> CopyBacklog {
+        CopyBacklog::Low
+    }
+
+    /// Reports that the client's oldest unordered request has a position. `is_safe` is true for a safe message.
+    fn record_request_position(&mut self, _client: ClientKey, _is_safe: bool) {}
+
+    /// Confirms the client's oldest unconfirmed request, so that a `flush` may return. It has a position, and a quorum has
+    /// been in this generation since its submission. `cost_bytes` is its `get_cost_bytes`.
+    fn confirm_request(&mut self, client: ClientKey, cost_bytes: usize);
+
+    /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.
+    fn record_delivery_latency(&mut self, _latency: Duration) {}
+
+    /// Reports whether the following messages from the clients of `daemon_name` are delayed, and may thus arrive in a
+    /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].
+    fn report_send_delay(&mut self, _daemon_name: &str, _is_delayed: bool) {}
+
+    /// Called for each datagram of the stream while this daemon is suspended. `is_low` states that the stream had no
+    /// delayed items when the datagram was sent. The last items of a catch-up can follow that by 0.5 s.
+    fn report_stream_lag(&mut self, _now: Time, _is_low: bool) {}
+
+    /// Whether the caller holds events that a client has no space for, and that would delay its exit after a stop.
+    fn has_client_backlog(&self) -> bool {
+        false
+    }
+
+    /// Ends a connection. The node has already forgotten `client`.
+    fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
+
+    /// Reports the tokens for this daemon's next process. Store them before a later datagram, which can acknowledge them.
+    fn record_fencing_tokens(&mut self, _tokens: &TokenTable) {}
+
+    /// Reports an event for logs and diagnosis.
+    fn report_event(&mut self, event: Event);
+
+    /// Reports that the token has just left. `received_at` is the `now` of the call that delivered it.
+    /// `rotation` is the time since the previous visit. A visit that follows an idle hold is not reported.
+    fn record_token_visit(&mut self, received_at: Time, rotation: Duration);
+}
+
+/// Inputs that need not wake the node, because it would not act on them sooner. Waking anyway is always correct.
+///
+/// Wake-ups are the largest cost when many daemons share a host. See `journal/batching.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InputDeferral {
+    /// Until then, read client requests only when something else has woken the node.
+    pub requests_until: Time,
+    /// Likewise for datagrams.
+    pub datagrams_until: Time,
+    /// Whether this member of a large ring can yield its CPU to those that are about to hold the token.
+    pub is_token_distant: bool,
+}

@@ -1,0 +1,196 @@
+//! A cluster's identity: the names and addresses in `hosts`.
+//!
+//! Lists change over time, so equality is too strict. A daemon belongs to a cluster that lists a majority of the
+//! daemon's own `hosts`: its list then has no quorum without a host of that cluster.
+
+use std::collections::BTreeMap;
+
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
+use serde::{Deserialize, Serialize};
+
+use super::Applicant;
+use crate::format::datagram::compute_digest;
+use crate::format::host_list::HostList;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
+use crate::{Host, Time};
+
+/// A longer list is represented by evenly spaced entries, so that a probe fits one datagram. The receiver asks for
+/// all entries unless it has the same names, and no entry of the sample differs.
+const MAX_SAMPLE_COUNT: usize = 31;
+
+type ShortDigest = [u8; 4];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct EntryDigest {
+    name: ShortDigest,
+    address: ShortDigest,
+}
+
+/// The entries of a daemon's `hosts` that its probes carry.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HostSample(Vec<EntryDigest>);
+
+#[derive(Default)]
+pub(super) struct Fingerprint {
+    /// Every entry of this daemon's `hosts` and `previous_hosts`, sorted.
+    entries: Vec<EntryDigest>,
+    host_count: usize,
+    hosts_digest: u64,
+    /// The results for complete lists, by the applicant's `process_id` and `hosts_digest`, each with its expiry.
+    results: BTreeMap<(u64, u64), (Membership, Time)>,
+}
+
+/// Whether an applicant belongs to this daemon's cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Membership {
+    SameCluster,
+    OtherCluster,
+    /// It depends on names that one of the two daemons has not resolved.
+    Unknown,
+}
+
+fn compute_short_digest(text: &str) -> ShortDigest {
+    let digest = compute_digest(text.bytes());
+    ((digest ^ (digest >> 32)) as u32).to_le_bytes()
+}
+
+fn compute_entry_digest(host: &Host) -> EntryDigest {
+    let address = host.address.map(|address| address.to_string()).unwrap_or_default();
+    EntryDigest { name: compute_short_digest(&host.name), address: compute_short_digest(&address) }
+}
+
+impl HostSample {
+    pub fn new(hosts: &[Host]) -> Self {
+        Self::select_entries(hosts, MAX_SAMPLE_COUNT)
+    }
+
+    /// Unresolved hosts fill the capacity that the others leave.
+    pub fn select_entries(hosts: &[Host], max_count: usize) -> Self {
+        let (hosts, unresolved_hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|host| host.address.is_some());
+        let sample_count = hosts.len().min(max_count);
+        let selected_hosts = (0..sample_count).map(|index| hosts[index * hosts.len() / sample_count]);
+        Self(selected_hosts.chain(unresolved_hosts).take(max_count).map(compute_entry_digest).collect())
+    }
+
+    fn iterate_resolved_entries(&self) -> impl Iterator<Item = EntryDigest> + Clone {
+        self.0.iter().copied().filter(|entry| entry.address != compute_short_digest(""))
+    }
+}
+
+impl Fingerprint {
+    pub fn new(hosts: &[Host], previous_hosts: &[Host]) -> Self {
+        let mut entries: Vec<_> = hosts.iter().chain(previous_hosts).map(compute_entry_digest).collect();
+        entries.sort_unstable();
+        Self { entries, host_count: hosts.len(), hosts_digest: HostList::new(hosts).digest, results: BTreeMap::new() }
+    }
+
+    /// Returns how many resolved entries of `sample` this daemon lists, and how many it may list once it has resolved every name.
+    fn count_common_entries(&self, sample: &HostSample) -> (usize, usize) {
+        let (is_listed, address) = (|entry| self.entries.binary_search(&entry).is_ok(), compute_short_digest(""));
+        let entries = sample.iterate_resolved_entries();
+        let possible_entries =
+            entries.clone().filter(|&entry| is_listed(entry) || is_listed(EntryDigest { address, ..entry }));
+        (entries.filter(|&entry| is_listed(entry)).count(), possible_entries.count())
+    }
+
+    pub fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
+        let (common_count, possible_count) = self.count_common_entries(sample);
+        let resolved_count = sample.iterate_resolved_entries().count();
+        let has_name = |entry: &&EntryDigest| self.entries.binary_search_by_key(&entry.name, |own| own.name).is_ok();
+        // One common entry can be a reused address, unless neither list has another.
+        let is_sufficient = |count: usize| count > resolved_count / 2 && count >= self.host_count.min(2);
+        match () {
+            // No lookup of the applicant can then give it a majority.
+            _ if sample.0.iter().filter(has_name).count() <= sample.0.len() / 2 => Membership::OtherCluster,
+            _ if is_sufficient(common_count) => Membership::SameCluster,
+            _ if is_sufficient(possible_count) => Membership::Unknown,
+            _ if has_same_names && possible_count == resolved_count => Membership::Unknown,
+            _ => Membership::OtherCluster,
+        }
+    }
+
+    /// Returns `None` if the result needs every entry of the applicant's list, which `has_all_hosts` states it to have.
+    pub fn find_membership(
+        &mut self,
+        context: &Context,
+        applicant: &Applicant,
+        has_all_hosts: bool,
+    ) -> Option<Membership> {
+        let (sample, key) = (&applicant.hosts, (applicant.process_id, applicant.hosts_digest));
+        let has_same_names = applicant.hosts_digest == self.hosts_digest;
+        let membership = self.compare_entries(sample, has_same_names);
+        if has_all_hosts {
+            if self.results.len() >= MAX_DAEMON_COUNT {
+                self.results.clear();
+            }
+            self.results.insert(key, (membership, context.now + context.get_duration(Timeouts::FIRST_QUORUM_WAIT)));
+        }
+        let is_decisive = has_all_hosts
+            || sample.0.len() < MAX_SAMPLE_COUNT
+            || (has_same_names && self.count_common_entries(sample).1 == sample.iterate_resolved_entries().count())
+            // Such a build is refused in any case, and may not know the request.
+            || !applicant.proposal.supported_versions.contains(context.config.settings.protocol_version);
+        let stored_result = self.results.get(&key).filter(|&&(_, expires_at)| expires_at > context.now);
+        is_decisive.then_some(membership).or(stored_result.map(|&(membership, _)| membership))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::ops::Range;
+
+    use super::*;
+
+    fn build_hosts(indexes: Range<u32>, address_offset: u32) -> Vec<Host> {
+        let build_host = |index: u32| Host {
+            name: format!("host-{index:04}"),
+            address: Some((Ipv4Addr::from_bits(index + address_offset), 4813).into()),
+        };
+        indexes.map(build_host).collect()
+    }
+
+    #[test]
+    fn cluster_must_list_a_majority_of_the_applicants_hosts() {
+        for (cluster_indexes, applicant_indexes, expected) in [
+            (0..1, 0..1, true),
+            (0..2, 0..3, true),
+            (0..40, 0..3, true),
+            (0..400, 150..550, true),
+            (0..400, 250..650, false),
+            (0..3, 0..40, false),
+            (0..3, 2..5, false),
+            (0..2, 1..3, false),
+            (0..5, 4..5, false),
+        ] {
+            let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0), &[]);
+            let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
+            let is_same_cluster = fingerprint.compare_entries(&sample, false) == Membership::SameCluster;
+            assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {applicant_indexes:?}");
+        }
+    }
+
+    #[test]
+    fn unresolved_names_that_the_cluster_lacks_count_against_the_applicant() {
+        let fingerprint = Fingerprint::new(&build_hosts(0..5, 0), &[]);
+        for (indexes, expected) in [(2..7, Membership::SameCluster), (3..8, Membership::OtherCluster)] {
+            let mut hosts = build_hosts(indexes, 0);
+            hosts[2..].iter_mut().for_each(|host| host.address = None);
+            assert_eq!(fingerprint.compare_entries(&HostSample::new(&hosts), false), expected);
+        }
+    }
+
+    #[test]
+    fn equal_names_need_a_majority_of_equal_addresses() {
+        let fingerprint = Fingerprint::new(&build_hosts(0..3, 0), &[]);
+        for (moved_count, expected) in [(1, Membership::SameCluster), (2, Membership::OtherCluster)] {
+            let hosts = [build_hosts(0..moved_count, 100), build_hosts(moved_count..3, 0)].concat();
+            assert_eq!(
+                fingerprint.compare_entries(&HostSample::new(&hosts), true),
+                expected,
+                "{moved_count} hosts moved"
+            );
+        }
+    }
+}

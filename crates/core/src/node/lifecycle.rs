@@ -1,0 +1,269 @@
+//! A daemon's phases: searching for a generation, participating in one, and stopping. It also routes datagrams.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ordercast_wire::event::NoticeReason;
+
+use crate::Time;
+use crate::clients::submission::Clients;
+use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
+use crate::format::host_list::HostList;
+use crate::format::status::Event;
+use crate::format::timeouts::Timeouts;
+use crate::format::version::decode_versioned;
+use crate::node::admission::Admission;
+use crate::node::discovery::Discovery;
+use crate::node::host_change::HostChange;
+use crate::node::participant::Participant;
+use crate::node::stop::Stop;
+use crate::transport::context::Context;
+
+/// How long a new connection can wait for [`Node::can_bind_connections`](crate::Node::can_bind_connections), however short
+/// `removal_timeout` is. The libraries' default timeout of 10 s must not expire first.
+pub const MAX_BIND_WAIT: Duration = Duration::from_secs(9);
+
+pub(crate) enum Phase {
+    Searching(Box<Discovery>),
+    Participating(Box<Participant>),
+    Stopped,
+}
+
+/// States that a daemon has been in no other generation since `position` of `generation`, except in one that `generation`
+/// has replaced. See `sequencer/membership/continuity.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Presence {
+    pub generation: u64,
+    pub position: u64,
+    /// After a stop that has ended the quorum, for how long other daemons still keep that generation. They may only be
+    /// paused, so the next process supports no founding beside a silent host for this time.
+    pub founding_delay: Duration,
+}
+
+impl Presence {
+    fn new(generation: u64, position: u64) -> Self {
+        Self { generation, position, founding_delay: Duration::ZERO }
+    }
+}
+
+pub(crate) struct Lifecycle {
+    pub phase: Phase,
+    pub hosts: HostList,
+    pub admission: Admission,
+    pub clients: Clients,
+    pub stop: Option<Stop>,
+    /// Whether the daemon is in contact with a working ring that has a quorum.
+    pub is_available: bool,
+    /// When it last was, or when its clients last got a notice.
+    pub available_at: Time,
+    /// When the daemon started, or its clients last got a notice.
+    notice_at: Time,
+    started_at: Time,
+    pub host_change: HostChange,
+    /// The presence of the last incarnation that has consumed an item, in this process or an earlier one.
+    pub previous_presence: Option<Presence>,
+    /// A generation that this daemon has left for its successor, and until when the remaining daemons can make offers.
+    replaced_generation: Option<(u64, Time)>,
+}
+
+impl Lifecycle {
+    pub fn new(now: Time, hosts: HostList, admission: Admission, clients: Clients) -> Self {
+        let phase = Phase::Searching(Box::new(Discovery::new(now, hosts.len())));
+        let host_change = HostChange::new(&hosts);
+        Self {
+            phase,
+            hosts,
+            admission,
+            clients,
+            stop: None,
+            is_available: false,
+            available_at: now,
+            notice_at: now,
+            started_at: now,
+            host_change,
+            previous_presence: None,
+            replaced_generation: None,
+        }
+    }
+
+    pub fn get_participant(&self) -> Option<&Participant> {
+        match &self.phase {
+            Phase::Participating(participant) => Some(participant),
+            _ => None,
+        }
+    }
+
+    /// See [`Node::get_presence`](crate::Node::get_presence).
+    #[inline]
+    pub fn get_presence(&self) -> Option<Presence> {
+        let Some(participant) = self.get_participant() else { return self.previous_presence };
+        let generation = participant.generation;
+        let presence = participant.delivery.presence_position.map(|position| Presence::new(generation, position));
+        (presence.or(self.previous_presence))
+            .filter(|presence| presence.generation == generation && !participant.is_rolled_back())
+    }
+
+    #[inline]
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        reassembly: &mut Reassembly,
+        source: SocketAddr,
+        bytes: &[u8],
+    ) -> Result<(), Malformed> {
+        let versions = context.config.tuning.supported_versions;
+        match (Datagram::decode(bytes)?, &mut self.phase) {
+            (Datagram::Control(body), _) => self.handle_control(context, source, decode_versioned(body, versions)?),
+            (Datagram::ControlFragment(header, fragment), _) => {
+                if let Some(body) = reassembly.add_fragment(header, fragment)? {
+                    self.handle_control(context, source, decode_versioned(&body, versions)?);
+                }
+            }
+            (Datagram::Entry(header, data), Phase::Participating(participant)) => {
+                participant.replica.handle_entry(context, source, header, data)?
+            }
+            (Datagram::Channel(header, body), Phase::Participating(participant)) => {
+                match (header.kind, participant.replica.get_upstream_mut()) {
+                    (Kind::StreamDown, _) => {
+                        participant.handle_stream_datagram(context, &mut self.clients, source, header, body)?
+                    }
+                    (Kind::StreamUp, Some(upstream)) => upstream.handle_stream_datagram(context, header, body)?,
+                    (Kind::StreamUp, None) => {}
+                    (Kind::FeedDown, _) if header.incarnation != participant.identity.incarnation => {
+                        participant.announce_generation(context, source)
+                    }
+                    _ => participant.replica.handle_channel_datagram(context, source, header, body)?,
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_control(&mut self, context: &mut Context, source: SocketAddr, message: Control) {
+        let Some(message) = self.handle_handshake(context, source, message) else { return };
+        let applicant = &self.admission.applicant;
+        match (message, &mut self.phase) {
+            (Control::Searching { name, hosts_digest, state, silent_hosts }, Phase::Searching(discovery)) => {
+                discovery.handle_searching(context, &self.hosts, source, &name, (hosts_digest, state.0), silent_hosts.0)
+            }
+            (Control::PathProbe { is_reply: false, padding }, Phase::Searching(_)) => {
+                context.send_control(source, &Control::PathProbe { is_reply: true, padding })
+            }
+            (Control::PathProbe { .. }, Phase::Searching(discovery)) => discovery.handle_path_reply(context, source),
+            (Control::Candidacy { index, hosts_digest }, Phase::Searching(discovery)) => {
+                discovery.handle_candidacy(context, &self.hosts, index, hosts_digest)
+            }
+            (Control::Redirect(member), Phase::Searching(discovery)) => {
+                discovery.handle_redirect(context, applicant, member)
+            }
+            // An admission there would end the presence in the successor.
+            (Control::Offer { generation, .. }, Phase::Searching(_))
+                if self.replaced_generation.is_some_and(|(id, end)| id == generation && context.now < end) => {}
+            (Control::Offer { generation, position }, Phase::Searching(_)) if !context.has_inherited_lease() => {
+                let mut participant = Participant::new(context, applicant, &self.clients, source, generation, position);
+                if let Some(presence) = self.previous_presence.filter(|presence| presence.generation == generation) {
+                    participant.identity.presence_position = presence.position;
+                }
+                self.phase = Phase::Participating(Box::new(participant));
+            }
+            (Control::QueueProbe(probe), _) => context.handle_queue_probe(source, probe),
+            (Control::Origin(message), Phase::Participating(participant)) => {
+                participant.handle_origin_message(context, &mut self.clients, source, message)
+            }
+            (message, Phase::Participating(participant)) => participant.handle_control(context, source, message),
+            _ => {}
+        }
+    }
+
+    pub fn poll_output(&mut self, context: &mut Context) {
+        self.admission.poll_output(context, &mut self.phase);
+        let applicant = &self.admission.applicant;
+        let awaits_silent_hosts =
+            self.previous_presence.is_some_and(|presence| context.now < self.started_at + presence.founding_delay);
+        if let Phase::Searching(discovery) = &mut self.phase
+            && discovery.poll_founding(context, &self.hosts, applicant, awaits_silent_hosts)
+        {
+            self.phase = Phase::Participating(Box::new(Participant::found_generation(
+                context,
+                &self.hosts,
+                applicant,
+                &self.clients,
+            )));
+        }
+        self.is_available = false;
+        if let Phase::Participating(participant) = &mut self.phase {
+            if let Err(error) = participant.poll_output(context, &mut self.clients) {
+                error.report_cause(context);
+                participant.is_removed = true;
+            }
+            if participant.has_quorum() {
+                self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
+                self.is_available =
+                    context.now - participant.heard_at < context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
+            }
+            let has_failed = !participant.delivery.has_seen_quorum
+                && context.check_deadline(participant.get_quorum_deadline(context));
+            // A stopping daemon can submit its requests to another generation only if this one has seen none.
+            let can_search = self.stop.is_none() || !participant.delivery.has_seen_quorum;
+            // The replicas first pass the item on.
+            let has_ended = (participant.delivery.ended_at)
+                .is_some_and(|time| context.check_deadline(time + context.get_duration(Timeouts::UPSTREAM_SILENCE)));
+            if (participant.is_removed || has_failed) && can_search {
+                self.abandon_generation(context, NoticeReason::DaemonRemoved);
+            } else if has_ended && can_search {
+                self.abandon_generation(context, NoticeReason::NoQuorum);
+            }
+        }
+        if self.stop.is_some() {
+            return self.poll_stop(context);
+        }
+        if let Phase::Participating(participant) = &mut self.phase
+            && participant.poll_replacement(context, self.available_at)
+        {
+            self.abandon_generation(context, NoticeReason::NoQuorum);
+        }
+        if context.check_deadline(self.available_at + context.get_absence_limit()) {
+            self.available_at = context.now;
+            if self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum) {
+                self.abandon_generation(context, NoticeReason::NoQuorum);
+            } else if context.now - self.notice_at >= MAX_BIND_WAIT {
+                self.clients.end_unsubmitted_clients(context.output);
+                self.notice_at = context.now;
+            }
+            context.wake_now();
+        }
+        if let Phase::Participating(participant) = &self.phase {
+            self.host_change.propose_hosts(context, &self.hosts, participant, &mut self.clients);
+        }
+        self.propose_settings(context);
+    }
+
+    /// Clients stay connected if the generation has seen none of their requests.
+    pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
+        let searching = Phase::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
+        let Phase::Participating(participant) = std::mem::replace(&mut self.phase, searching) else { return };
+        if participant.is_admitted() {
+            let (generation, was_removed) = (participant.generation, participant.is_removed);
+            context.output.report_event(Event::GenerationAbandoned { generation, was_removed });
+        }
+        if let Some(successor) = participant.replacement_survey.successor.filter(|_| !participant.is_rolled_back()) {
+            // The successor's proof extends beyond this daemon's admission here, so it covers every earlier position too.
+            self.previous_presence = Some(Presence::new(successor, 0));
+            self.replaced_generation = Some((participant.generation, context.now + context.get_absence_limit()));
+        } else if reason == NoticeReason::NoQuorum || participant.is_rolled_back() {
+            // Daemons that return after their timeout must not keep a generation without a quorum alive.
+            self.previous_presence = None;
+        } else if let Some(position) = participant.delivery.presence_position {
+            self.previous_presence = Some(Presence::new(participant.generation, position));
+        }
+        if participant.delivery.has_seen_quorum {
+            self.clients.end_clients(context.output, reason);
+            // The sequencer tells the connections of two incarnations apart by their ids.
+            self.clients.restart_ids(context.random.u64(..));
+            (self.available_at, self.notice_at) = (context.now, context.now);
+        }
+        self.is_available = false;
+        context.wake_now();
+    }
+}

@@ -1,0 +1,659 @@
+//! One daemon's protocol state: the public interface, and the changes between generations.
+
+pub(crate) mod admission;
+pub(crate) mod discovery;
+pub(crate) mod host_change;
+pub(crate) mod lifecycle;
+pub(crate) mod participant;
+pub(crate) mod settings_change;
+pub(crate) mod stop;
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use ordercast_wire::event::{NoticeReason, ViewCause};
+use ordercast_wire::request::{Content, Request};
+
+use crate::clients::submission::{Clients, ConnectError, JoinError};
+use crate::controller::placement::compute_replica_count;
+use crate::format::datagram::Reassembly;
+use crate::format::dynamic_settings::SettingsProposal;
+use crate::format::group_table::GroupCursor;
+use crate::format::host_list::HostList;
+use crate::format::record::RecordType;
+use crate::format::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
+use crate::format::timeouts::Timeouts;
+use crate::node::admission::Admission;
+use crate::node::discovery::{QuorumMark, compute_quorum_mark};
+use crate::node::host_change::{HostChangeError, find_mismatch};
+use crate::node::lifecycle::{Lifecycle, Phase, Presence};
+use crate::node::stop::Stop;
+use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
+use crate::transport::context::Context;
+use crate::transport::retransmission_limit::RetransmissionLimit;
+use crate::{
+    AwaitedPayload, ClientKey, Config, Corruption, Host, InputDeferral, Output, PayloadId, Settings,
+    SettingsChangeError, Time,
+};
+
+/// A longer delay is a pause or a step of the clock, and counts as this.
+const MAX_READ_DELAY: Duration = Duration::from_millis(5);
+
+/// Exceeds every lease, and keeps the sum of repeated clock steps far from overflow.
+const MAX_OMITTED_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// No daemon accepts connections faster. See [`Node::skip_connection_ids`].
+const MIN_CONNECTION_INTERVAL: Duration = Duration::from_micros(10);
+/// Keeps the ids of one process close to each other.
+const MAX_SKIPPED_ID_COUNT: u128 = 1 << 24;
+
+/// The protocol state of one daemon.
+///
+/// Pass any number of inputs, then call [`Node::poll_output`], and call it again by the deadline that it returns.
+pub struct Node {
+    /// Its dynamic settings are the effective ones. The applicant's proposal has the configured ones.
+    config: Config,
+    counters: Counters,
+    random: fastrand::Rng,
+    retransmission_limit: RetransmissionLimit,
+    /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
+    paused: Duration,
+    /// See [`Context::omitted`].
+    omitted: Duration,
+    /// The sum of `paused` and `omitted` when [`Node::skip_connection_ids`] last had an effect.
+    skipped_time: Duration,
+    /// The latest time at which the next call is expected.
+    expected_at: Time,
+    read_delay: Duration,
+    deferral: InputDeferral,
+    reassembly: Reassembly,
+    lifecycle: Lifecycle,
+}
+
+impl Node {
+    /// `seed` must differ for each process start: incarnations and connection ids derive from it.
+    pub fn new(mut config: Config, seed: u64, now: Time) -> Self {
+        config.hosts.sort_by(|first, second| first.name.cmp(&second.name));
+        let mut random = fastrand::Rng::with_seed(seed);
+        let clients = Clients::new(random.u64(..), config.initial_counter);
+        let admission = Admission::new(&config, seed);
+        let mut lifecycle = Lifecycle::new(now, HostList::new(&config.hosts), admission, clients);
+        lifecycle.previous_presence = config.tuning.inherited_presence;
+        Self {
+            config,
+            counters: Counters::default(),
+            random,
+            retransmission_limit: RetransmissionLimit::default(),
+            paused: Duration::ZERO,
+            omitted: Duration::ZERO,
+            skipped_time: Duration::ZERO,
+            expected_at: now,
+            read_delay: Duration::ZERO,
+            deferral: InputDeferral::default(),
+            reassembly: Reassembly::default(),
+            lifecycle,
+        }
+    }
+
+    /// Runs `action` with the clock corrected for pauses, and returns its deadline and deferral on that clock.
+    #[inline]
+    fn run_action(
+        &mut self,
+        now: Time,
+        output: &mut dyn Output,
+        action: impl FnOnce(&mut Lifecycle, &mut Reassembly, &mut Context),
+    ) -> (Time, InputDeferral) {
+        let delay = now - self.expected_at;
+        self.paused += delay.saturating_sub(Timeouts::MAX_POLL_DELAY.scale_to(self.config.settings.suspicion_timeout));
+        self.expected_at = self.expected_at.max(now);
+        let mut context = Context {
+            now: Time(now.0 - self.paused.as_nanos() as u64),
+            paused: self.paused,
+            omitted: self.omitted,
+            deadline: Time::NEVER,
+            read_delay: self.read_delay,
+            deferral: InputDeferral::default(),
+            config: &self.config,
+            output,
+            counters: &mut self.counters,
+            random: &mut self.random,
+            retransmission_limit: &mut self.retransmission_limit,
+        };
+        action(&mut self.lifecycle, &mut self.reassembly, &mut context);
+        self.omitted = context.omitted;
+        (context.deadline, context.deferral)
+    }
+
+    /// Handles one authenticated, decrypted datagram. `now` is the time at which it was read.
+    pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, datagram: &[u8], output: &mut dyn Output) {
+        self.run_action(now, output, |lifecycle, reassembly, context| {
+            if lifecycle.handle_datagram(context, reassembly, source, datagram).is_err() {
+                context.counters.malformed_datagram_count += 1;
+            }
+        });
+    }
+
+    /// Returns the [`Tuning::inherited_presence`](crate::Tuning::inherited_presence) of this daemon's next process. A caller
+    /// that stores the value must replace it after each [`Node::poll_output`] that changes it, before any further input.
+    #[inline]
+    pub fn get_presence(&self) -> Option<Presence> {
+        self.lifecycle.get_presence()
+    }
+
+    /// Returns what a daemon with a quorum states in plain text, to a peer whose datagrams it cannot decrypt.
+    pub fn get_quorum_mark(&self) -> Option<QuorumMark> {
+        self.lifecycle.is_available.then(|| compute_quorum_mark(&self.config.name))
+    }
+
+    /// Handles such a mark. It is not authentic, so it only delays a founding, and only from a host that `hosts` lists.
+    pub fn handle_quorum_mark(&mut self, source: SocketAddr, mark: QuorumMark) {
+        if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
+            discovery.handle_quorum_mark(&self.config.hosts, source, mark);
+        }
+    }
+
+    /// Does a bounded amount of pending work, the token first. Returns the next deadline, which is `now` if work remains.
+    pub fn poll_output(&mut self, now: Time, output: &mut dyn Output) -> Time {
+        self.set_time(now);
+        let (deadline, deferral) = self.run_action(now, output, |lifecycle, _, context| lifecycle.poll_output(context));
+        self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
+        self.deferral = InputDeferral {
+            requests_until: deferral.requests_until + self.paused,
+            datagrams_until: deferral.datagrams_until + self.paused,
+            ..deferral
+        };
+        self.expected_at = (deadline + self.paused).max(now);
+        self.expected_at
+    }
+
+    /// Sets the time of the following [`Node::submit_request`] calls, for [`Output::record_delivery_latency`].
+    pub fn set_time(&mut self, now: Time) {
+        let clients = &mut self.lifecycle.clients;
+        clients.caller_time = now;
+        clients.traffic.take_if(|traffic| traffic.has_expired(now));
+    }
+
+    /// Reports that the following requests may have waited for `delay`, because the caller was paused.
+    pub fn record_send_delay(&mut self, now: Time, delay: Duration) {
+        self.lifecycle.clients.record_send_delay(now, delay);
+    }
+
+    /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
+    pub fn record_read_delay(&mut self, delay: Duration) {
+        self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;
+    }
+
+    /// Reports that another clock has advanced by `duration` more than the one that gives `now`. The host may have been
+    /// paused for that long, so the quorum lease counts it. No timeout does.
+    pub fn record_omitted_time(&mut self, duration: Duration) {
+        self.omitted += duration.min(MAX_OMITTED_TIME);
+    }
+
+    /// Replaces the seed. Call it after each [`Node::poll_output`] that ends in `State::Searching`, because a process that
+    /// is restored from a memory snapshot would otherwise repeat incarnations, generations and connection ids.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.random.seed(seed);
+        // An incarnation has stated its first id.
+        if self.lifecycle.get_participant().is_none() {
+            self.lifecycle.clients.restart_ids(self.random.u64(..));
+        }
+    }
+
+    /// For tests: makes this replica differ from the others. It has no effect on a leaf.
+    pub fn corrupt_sequencer(&mut self, corruption: &Corruption) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.replicated.sequencer.apply_corruption(corruption);
+        }
+    }
+
+    /// For tests: changes the payloads that this daemon retains, as a replica and as an origin.
+    pub fn corrupt_payloads(&mut self) {
+        self.lifecycle.clients.origin.retained.corrupt_payloads();
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.corrupt_payloads();
+        }
+    }
+
+    /// For tests: clears the destinations of the last message that this replica retains for a suspended daemon.
+    pub fn corrupt_destinations(&mut self) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase
+            && let Some(upstream) = participant.replica.get_upstream_mut()
+        {
+            upstream.replicated.store.archive.corrupt_destinations();
+        }
+    }
+
+    /// For tests: changes the id of the first member in this daemon's own list for `group`.
+    pub fn corrupt_member_list(&mut self, group: &str) {
+        if let Phase::Participating(participant) = &mut self.lifecycle.phase {
+            participant.delivery.groups.corrupt_member_list(group);
+        }
+    }
+
+    /// The result of the last [`Node::poll_output`].
+    pub fn get_input_deferral(&self) -> InputDeferral {
+        self.deferral
+    }
+
+    /// Whether a new connection would be bound to this incarnation, whose stream has every later message for it.
+    /// That excludes a generation that is known to be replaced.
+    ///
+    /// An unbound connection can outlive a generation that has ordered a message for it. The caller therefore neither
+    /// tells a client its connection id nor accepts its requests before this holds.
+    #[inline]
+    pub fn can_bind_connections(&self) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| {
+            participant.delivery.has_seen_quorum && !participant.replacement_survey.is_replaced(self.config.hosts.len())
+        })
+    }
+
+    /// Whether connections of an earlier incarnation are still in groups. A new connection could have the name of one, so
+    /// the caller registers none meanwhile.
+    pub fn has_departing_predecessor(&self) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| participant.delivery.has_departing_predecessor)
+    }
+
+    /// Registers a connection, in any state but stopping, and returns its connection id. See [`Node::can_bind_connections`].
+    /// The caller has checked that `name` has 1 to `MAX_CLIENT_NAME_BYTES` bytes and no `@`.
+    pub fn connect_client(
+        &mut self,
+        client: ClientKey,
+        name: &str,
+        receives_own_messages: bool,
+    ) -> Result<u64, ConnectError> {
+        if self.lifecycle.stop.is_some() {
+            return Err(ConnectError::Stopping);
+        }
+        self.skip_connection_ids();
+        self.lifecycle.clients.connect_client(&self.config, client, name, receives_own_messages)
+    }
+
+    /// A restore of a memory snapshot looks like a pause, so this skips the ids that the process could have used in one.
+    fn skip_connection_ids(&mut self) {
+        let clients = &mut self.lifecycle.clients;
+        let total_time = self.paused + self.omitted + (clients.caller_time - self.expected_at);
+        let duration = total_time.saturating_sub(self.skipped_time);
+        if duration >= self.config.settings.suspicion_timeout {
+            self.skipped_time = total_time;
+            clients
+                .skip_ids((duration.as_nanos() / MIN_CONNECTION_INTERVAL.as_nanos()).min(MAX_SKIPPED_ID_COUNT) as u64);
+        }
+    }
+
+    /// Queues a request, even if the send buffer is full. [`Output::confirm_request`] follows for each `Ok`, in order.
+    /// Only a join can fail.
+    pub fn submit_request(&mut self, client: ClientKey, request: Request<'_>) -> Result<(), JoinError> {
+        self.queue_request(client, request, RecordType::Message)
+    }
+
+    /// Queues a safe claim like a send, but later requests may overtake it. It is confirmed before its delivery, which
+    /// happens only if the connection stays a member of its group until then.
+    /// An agreed one is ordered like a send, and the sequencer only records its lease.
+    pub fn submit_claim(&mut self, client: ClientKey, content: Content<'_>) {
+        self.queue_request(client, Request::Send(content), RecordType::Claim).expect("only a join can fail");
+    }
+
+    fn queue_request(
+        &mut self,
+        client: ClientKey,
+        request: Request<'_>,
+        send_type: RecordType,
+    ) -> Result<(), JoinError> {
+        let delivery = match &self.lifecycle.phase {
+            Phase::Participating(participant) => Some(&participant.delivery),
+            _ => None,
+        };
+        self.lifecycle.clients.submit_request(&self.config, client, request, send_type, delivery)
+    }
+
+    /// Returns at least the fencing token of each claim to `group` that precedes an event that this daemon has delivered.
+    pub fn get_highest_token(&self, group: &str) -> u64 {
+        self.lifecycle.clients.fencing_tokens.get_highest_token(group)
+    }
+
+    /// Call it before the first poll, so that the daemon states `tokens` at its admission.
+    pub fn inherit_tokens(&mut self, tokens: &crate::TokenTable) {
+        self.lifecycle.clients.fencing_tokens.merge_table(tokens);
+    }
+
+    /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.
+    pub fn is_joined(&self, client: ClientKey, group: &str) -> bool {
+        let delivery = self.lifecycle.get_participant().map(|participant| &participant.delivery);
+        self.lifecycle.clients.is_joined(client, group, delivery)
+    }
+
+    /// Ends a connection after its queued requests. The node does not use `client` again.
+    /// `cause` is `Disconnect` or `SlowReader`.
+    pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) {
+        let connection_id = self.lifecycle.clients.disconnect_client(client, cause);
+        if let (Some(connection_id), Phase::Participating(participant)) = (connection_id, &mut self.lifecycle.phase) {
+            participant.delivery.groups.close_connection(connection_id);
+        }
+    }
+
+    /// Whether unordered requests exceed `send_buffer_bytes`, or a 32nd of it while the oldest is over 5 s old.
+    /// The caller then refuses sends and stops reading requests.
+    pub fn is_send_buffer_full(&self) -> bool {
+        self.lifecycle.clients.is_send_buffer_full(self.config.tuning.send_buffer_bytes)
+    }
+
+    /// For a caller that treats its connections separately. Returns `None` while the send buffer has space for all of
+    /// them, and otherwise the unordered bytes that each may have. Closed connections have `waiting_bytes` left to submit.
+    #[inline]
+    pub fn get_fair_share(&self, waiting_bytes: usize) -> Option<usize> {
+        self.lifecycle.clients.get_fair_share(self.config.tuning.send_buffer_bytes, waiting_bytes)
+    }
+
+    /// Starts a graceful stop. The caller has submitted every accepted request, or calls [`Node::set_queued_requests`]
+    /// before the next poll. It continues while it makes progress, and ends in `end_client` for every connection and
+    /// `State::Stopped`.
+    pub fn begin_stop(&mut self) {
+        self.lifecycle.stop.get_or_insert_with(|| Stop::new(&self.lifecycle.clients));
+    }
+
+    /// States whether the caller has accepted requests left to submit during the stop, which does not succeed meanwhile.
+    /// After `false`, it submits no further request.
+    pub fn set_queued_requests(&mut self, has_queued_requests: bool) {
+        if let Some(stop) = &mut self.lifecycle.stop {
+            stop.has_queued_requests = has_queued_requests;
+        }
+    }
+
+    /// Returns the accepted requests that the stop has given up without a confirmation. If there are any, the notice
+    /// was not `DaemonStopped`.
+    pub fn count_discarded_requests(&self) -> usize {
+        self.lifecycle.stop.as_ref().map_or(0, |stop| stop.count_discarded_requests(&self.lifecycle.clients))
+    }
+
+    /// Replaces `Config::hosts` and `Config::previous_hosts`. The cluster adopts the list once every active daemon
+    /// has it. A refused list can become acceptable when this daemon has caught up with the cluster.
+    pub fn set_hosts(&mut self, mut hosts: Vec<Host>, previous_hosts: Vec<Host>) -> Result<(), HostChangeError> {
+        self.lifecycle.host_change.accept_hosts(&self.config, &hosts, &previous_hosts)?;
+        hosts.sort_by(|first, second| first.name.cmp(&second.name));
+        self.lifecycle.hosts = HostList::new(&hosts);
+        self.lifecycle.admission.set_hosts(&hosts, &previous_hosts);
+        if let Phase::Searching(discovery) = &mut self.lifecycle.phase {
+            discovery.change_hosts(&self.config.hosts, &hosts);
+        }
+        (self.config.hosts, self.config.previous_hosts) = (hosts, previous_hosts);
+        Ok(())
+    }
+
+    /// Decides whether [`Node::set_hosts`] accepts these lists.
+    pub fn check_hosts(&self, hosts: &[Host], previous_hosts: &[Host]) -> Result<(), HostChangeError> {
+        self.lifecycle.host_change.clone().accept_hosts(&self.config, hosts, previous_hosts)
+    }
+
+    /// Decides whether [`Node::set_settings`] accepts `config`. A refused one can become acceptable when the cluster
+    /// has completed a change.
+    pub fn check_settings(&self, config: &Config) -> Result<(), SettingsChangeError> {
+        self.lifecycle.check_settings(config)
+    }
+
+    /// Helps a `config` that [`Node::check_hosts`] or [`Node::check_settings`] refuses to become acceptable. Repeat the
+    /// call until it is, and end with [`Node::set_settings`] or [`Node::cancel_reload`].
+    pub fn prepare_reload(&mut self, config: &Config) {
+        if self.check_hosts(&config.hosts, &config.previous_hosts).is_ok() {
+            self.lifecycle.withdraw_proposal(config);
+        } else if matches!(self.lifecycle.phase, Phase::Searching(_)) {
+            self.lifecycle.admission.request_probes(&mut self.random, &self.config.name, &config.hosts);
+        }
+    }
+
+    /// Like [`Node::prepare_reload`], if only the reload's keys or hosts may allow an admission. No ring counts a daemon
+    /// that has searched for its longest lease, so it then accepts any timeouts, as its restart would.
+    pub fn prepare_reload_without_admission(&mut self, config: &Config) {
+        if let Phase::Searching(discovery) = &self.lifecycle.phase
+            && discovery.started_at + self.paused + self.get_lease_limit() < self.lifecycle.clients.caller_time
+            && self.check_settings(config).is_err()
+        {
+            let admission = &mut self.lifecycle.admission;
+            let proposal = std::mem::replace(&mut admission.applicant.proposal, SettingsProposal::from_config(config));
+            admission.withdrawn_proposal.get_or_insert(proposal);
+        }
+        self.prepare_reload(config);
+    }
+
+    /// Undoes the effect of [`Node::prepare_reload`].
+    pub fn cancel_reload(&mut self) {
+        let admission = &mut self.lifecycle.admission;
+        admission.applicant.proposal = admission.withdrawn_proposal.take().unwrap_or(admission.applicant.proposal);
+    }
+
+    /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
+    /// The cluster adopts them once every daemon proposes them, and the `failure_domain` of `config` at once.
+    pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
+        self.check_settings(config)?;
+        self.config.failure_domain.clone_from(&config.failure_domain);
+        self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
+        self.lifecycle.admission.withdrawn_proposal = None;
+        self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
+        Ok(())
+    }
+
+    /// Like [`Config::get_lease_limit`], for the present proposal, and also for the host list that the cluster uses.
+    pub fn get_lease_limit(&self) -> Duration {
+        let Lifecycle { admission, host_change, .. } = &self.lifecycle;
+        compute_lease_limit(&self.config, admission.applicant.proposal, host_change.cluster_hosts.len())
+    }
+
+    /// See [`Status::settings`].
+    pub fn get_settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
+    /// Replaces `Config::address`, which ends the incarnation. Connections that it has served get a notice.
+    pub fn set_address(&mut self, now: Time, address: SocketAddr, output: &mut dyn Output) {
+        self.config.address = address;
+        self.run_action(now, output, |lifecycle, _, context| {
+            if lifecycle.get_participant().is_some() {
+                lifecycle.abandon_generation(context, NoticeReason::DaemonRemoved);
+            }
+        });
+    }
+
+    /// Whether some client's request has no position yet.
+    pub fn has_pending_requests(&self) -> bool {
+        self.lifecycle.clients.pending_request_count > 0
+    }
+
+    pub fn get_role(&self) -> Role {
+        match self.lifecycle.get_participant().map(|participant| &participant.replica) {
+            Some(replica) if replica.get_member().is_some() => Role::RingMember,
+            Some(replica) if replica.get_upstream().is_some() => Role::Replica,
+            _ => Role::Leaf,
+        }
+    }
+
+    pub fn get_state(&self) -> State {
+        match &self.lifecycle.phase {
+            Phase::Stopped => State::Stopped,
+            _ if self.lifecycle.stop.is_some() => State::Stopping,
+            Phase::Participating(participant) if participant.is_admitted() => match () {
+                _ if !self.lifecycle.is_available => State::NoQuorum,
+                _ if participant.is_suspended() => State::Suspended,
+                _ => State::Active,
+            },
+            _ => State::Searching,
+        }
+    }
+
+    pub fn get_status(&self) -> Status {
+        let participant = self.lifecycle.get_participant().filter(|participant| participant.is_admitted());
+        let delivery = participant.map(|participant| &participant.delivery);
+        let (ring, quorum) = (
+            delivery.and_then(|delivery| delivery.ring.as_ref()),
+            delivery.and_then(|delivery| delivery.quorum.as_ref()),
+        );
+        let members = ring.map_or(&[][..], |ring| &ring.members);
+        let followers = delivery.map_or(&[][..], |delivery| &delivery.followers);
+        let roles = [(followers, Role::Replica), (members, Role::RingMember)].into_iter();
+        let roles: hashbrown::HashMap<_, _> =
+            roles.flat_map(|(replicas, role)| replicas.iter().map(move |(name, _)| (name.as_str(), role))).collect();
+        let state = self.get_state();
+        let daemons: Vec<_> = (delivery.into_iter().flat_map(|delivery| delivery.groups.iterate_daemons()))
+            .map(|(name, is_suspended)| {
+                let role = roles.get(name).copied().unwrap_or(Role::Leaf);
+                // The item of this daemon's own suspension can wait behind its backlog.
+                let is_suspended = is_suspended || (name == self.config.name && state == State::Suspended);
+                DaemonStatus { name: name.into(), role, is_suspended }
+            })
+            .collect();
+        let active_daemon_count = daemons.iter().filter(|daemon| !daemon.is_suspended).count();
+        let is_listed = |name: &str| delivery.is_some_and(|delivery| delivery.hosts.contains(name));
+        let active_host_count = daemons.iter().filter(|daemon| !daemon.is_suspended && is_listed(&daemon.name)).count();
+        let upstream_address = participant.and_then(|participant| participant.get_upstream_address());
+        let host_count = quorum.map_or(self.config.hosts.len(), |quorum| quorum.host_count);
+        let voter_wait = participant.and_then(|participant| {
+            let admitted_at = is_listed(&self.config.name).then_some(participant.started_at);
+            let started_at = admitted_at.max(participant.delivery.host_added_at)?;
+            let (settings, max_timeout) = (&self.config.settings, participant.identity.proposal.max_suspicion_timeout);
+            let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
+            Some(started_at + self.paused + duration - self.lifecycle.clients.caller_time)
+        });
+        let readiness = delivery.map(|delivery| delivery.readiness).unwrap_or_default();
+        let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
+        let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
+        let replica_names = members.iter().chain(followers).map(|(name, _)| name);
+        let inherited_label = delivery.and_then(|delivery| delivery.inherited_failure_domain.as_ref());
+        Status {
+            name: self.config.name.clone(),
+            failure_domain: inherited_label.unwrap_or(&self.config.failure_domain).clone(),
+            role: self.get_role(),
+            state,
+            generation: participant.map(|participant| participant.generation),
+            ring_epoch: ring.map_or(0, |ring| ring.epoch.into()),
+            position: delivery.map_or(0, |delivery| delivery.position),
+            upstream: members
+                .iter()
+                .chain(followers)
+                .find(|(_, address)| Some(*address) == upstream_address)
+                .map(|(name, _)| name.clone()),
+            ring: members.iter().map(|(name, _)| name.clone()).collect(),
+            retired_replicas: replica_names.filter(|name| !is_listed(name)).cloned().collect(),
+            has_retired_holder: readiness.has_retired_holder,
+            is_ring_complete: listed_member_count >= self.config.settings.ring_size.min(eligible_count).max(1),
+            is_ring_uneven: readiness.is_ring_uneven,
+            replica_count: roles.len(),
+            target_replica_count: compute_replica_count(&self.config).min(eligible_count),
+            active_daemon_count,
+            active_non_voter_count: active_daemon_count - active_host_count,
+            configured_daemon_count: host_count,
+            is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
+            host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
+            settings: self.config.settings.get_dynamic_settings(),
+            has_current_settings: self.lifecycle.has_current_settings(),
+            has_other_proposal: readiness.has_other_proposal,
+            voter_wait_ms: voter_wait.unwrap_or_default().as_millis() as u64,
+            daemons,
+            refusals: self.list_refusals(),
+        }
+    }
+
+    /// See [`Status::refusals`].
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        self.lifecycle.admission.list_refusals()
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        let replica = self.lifecycle.get_participant().map(|participant| &participant.replica);
+        let member = replica.and_then(Replica::get_member);
+
+        Counters {
+            send_buffer_bytes: self.lifecycle.clients.pending_bytes as u64,
+            group_table_bytes: member.map_or(0, |member| member.upstream.replicated.sequencer.group_table_bytes),
+            log_bytes: member.map_or(0, |member| member.ring.log.byte_count as u64),
+            retained_bytes: replica.and_then(Replica::get_upstream).map_or(0, Upstream::get_retained_bytes) as u64,
+            stored_payload_count: replica.and_then(Replica::get_upstream).map_or(0, Upstream::count_payloads) as u64,
+            ..self.counters.clone()
+        }
+    }
+
+    /// Whether this daemon stores the payload `id`, or is its origin and still has its record or its copy.
+    pub fn has_payload(&self, id: PayloadId) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| {
+            participant.replica.has_payload(id)
+                || (participant.identity.incarnation == id.incarnation && self.lifecycle.clients.origin.has_payload(id))
+        })
+    }
+
+    /// Returns `None` unless this daemon waits for a handover of payloads. The value changes while that advances.
+    pub fn get_handover_progress(&self) -> Option<u64> {
+        self.lifecycle.get_participant()?.get_handover_progress()
+    }
+
+    /// Whether the present incarnation has sent the message with the payload `id`.
+    pub fn is_origin(&self, id: PayloadId) -> bool {
+        self.lifecycle.get_participant().is_some_and(|participant| participant.identity.incarnation == id.incarnation)
+    }
+
+    /// The memory of this daemon's copies of its clients' ordered messages, without the payloads that it stores as a
+    /// replica too.
+    pub fn get_retained_message_bytes(&self) -> usize {
+        self.lifecycle.clients.origin.retained.get_unshared_bytes()
+    }
+
+    /// Iterates over the names of the daemons whose removal this replica requests, each with the payload that it lacks.
+    pub fn iterate_abandoned_payloads(&self) -> impl Iterator<Item = (&str, AwaitedPayload)> {
+        self.get_upstream().into_iter().flat_map(Upstream::iterate_abandoned_payloads)
+    }
+
+    /// Whether this daemon is a replica whose applied log lists a daemon called `name`.
+    pub fn has_admitted(&self, name: &str) -> bool {
+        let mut daemons =
+            self.get_upstream().into_iter().flat_map(|upstream| upstream.replicated.sequencer.iterate_daemons());
+        daemons.any(|(_, daemon)| daemon.identity.name == name)
+    }
+
+    fn get_upstream(&self) -> Option<&Upstream> {
+        self.lifecycle.get_participant()?.replica.get_upstream()
+    }
+
+    /// Equal on daemons whose `hosts` has the same names.
+    pub fn get_hosts_digest(&self) -> u64 {
+        self.lifecycle.hosts.digest
+    }
+
+    /// Returns the names and addresses that the cluster uses: of all daemons on a ring member, and else of the ring's.
+    pub fn list_daemon_addresses(&self) -> Vec<(String, SocketAddr)> {
+        let Some(participant) = self.lifecycle.get_participant() else { return Vec::new() };
+        match participant.replica.get_member() {
+            Some(member) => (member.upstream.replicated.sequencer.iterate_daemons())
+                .map(|(_, daemon)| (daemon.identity.name.clone(), daemon.identity.address))
+                .collect(),
+            None => participant.delivery.ring.as_ref().map_or(Vec::new(), |ring| ring.members.clone()),
+        }
+    }
+
+    /// Counts messages by group for some seconds: deliveries from `now`, and sends within `send_window`.
+    pub fn begin_traffic_counts(&mut self, now: Time, id: u64, send_window: Range<Time>) {
+        self.lifecycle.clients.traffic.get_or_insert_default().begin_measurement(now, id, send_window);
+    }
+
+    /// Returns `None` if the measurement `id` has not begun here, or has been discarded.
+    pub fn get_group_traffic(&self, now: Time, id: u64) -> Option<GroupTraffic> {
+        self.lifecycle.clients.traffic.as_ref()?.build_report(now, id)
+    }
+
+    pub fn count_local_members(&self, group: &str) -> usize {
+        self.lifecycle.get_participant().map_or(0, |participant| participant.delivery.groups.count_local_members(group))
+    }
+
+    /// Starts to list the groups that have a member on this daemon, in no particular order. Other calls may intervene.
+    pub fn begin_group_listing(&self) -> GroupCursor {
+        self.lifecycle
+            .get_participant()
+            .map(|participant| participant.delivery.groups.begin_listing())
+            .unwrap_or_default()
+    }
+
+    /// Skips the groups that have lost their last local member since the listing began.
+    pub fn describe_next_group(&self, cursor: &mut GroupCursor) -> Option<GroupStatus> {
+        self.lifecycle.get_participant()?.delivery.groups.describe_next_group(cursor)
+    }
+}

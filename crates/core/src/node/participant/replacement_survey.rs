@@ -1,0 +1,123 @@
+//! Tells a daemon without a working ring that another generation has replaced its own. See `journal/bug-417-replaced-generation.md`.
+//!
+//! Generations have no order, so one daemon of another generation may only be outdated itself. This generation has had a
+//! majority of the hosts, though. If a majority is now in another, that one is later, and this one never orders again.
+//! One reply proves the same if its host has been witnessed in this generation, and later in the other one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::clients::delivery::{Delivery, WitnessedHosts};
+use crate::format::datagram::Control;
+use crate::format::timeouts::Timeouts;
+use crate::node::admission::Applicant;
+use crate::transport::context::Context;
+
+/// The hosts that get a query in each [`Timeouts::REATTACHMENT_REQUEST_INTERVAL`].
+const MAX_QUERY_COUNT: usize = 128;
+
+/// Answers a [`Control::GenerationQuery`] or a [`Control::Reattach`], and repeats its `incarnation` and `position`.
+/// `sender` is in `generation`, which has had a quorum.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct GenerationReply {
+    pub incarnation: u64,
+    pub position: u64,
+    pub sender: Applicant,
+    pub generation: u64,
+    /// The time since the host asked for its admission there, without its pauses.
+    pub age: Duration,
+    /// The same by [`Context::get_lease_time`].
+    pub max_age: Duration,
+    pub witnessed_hosts: WitnessedHosts,
+}
+
+#[derive(Default)]
+pub(crate) struct ReplacementSurvey {
+    /// The entries of `hosts` that replies since `available_at` have shown to have left this generation.
+    departed_names: BTreeSet<String>,
+    /// A generation that has had a majority of the hosts at one time, after this one and after this daemon's admission.
+    pub successor: Option<u64>,
+    /// When this incarnation began, by [`Context::get_real_time`] and by [`Context::get_lease_time`].
+    real_started_at: Time,
+    pub lease_started_at: Time,
+    query_at: Time,
+    /// See [`Lifecycle::available_at`](crate::node::lifecycle::Lifecycle::available_at).
+    available_at: Time,
+    /// When the daemons that have not paused leave the generation, at the latest.
+    expires_at: Time,
+    /// When another daemon last supplied an item, or requested one that this daemon has.
+    pub exchanged_at: Time,
+}
+
+impl ReplacementSurvey {
+    pub fn new(context: &Context) -> Self {
+        Self { real_started_at: context.get_real_time(), lease_started_at: context.get_lease_time(), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn record_contact(&mut self, available_at: Time) {
+        if std::mem::replace(&mut self.available_at, available_at) != available_at {
+            self.departed_names.clear();
+            self.successor = None;
+        }
+    }
+
+    /// This generation has had no quorum since a majority left it.
+    pub fn record_reply(&mut self, context: &Context, delivery: &Delivery, reply: GenerationReply) {
+        if context.config.hosts.iter().all(|host| host.name != reply.sender.name) {
+            return;
+        }
+        if !self.is_replaced(context.config.hosts.len()) {
+            let timeout = context.get_absence_limit() + context.get_duration(Timeouts::UNAVAILABILITY_SILENCE);
+            self.expires_at = self.expires_at.max(context.now + timeout.saturating_sub(reply.age));
+        }
+        if self.successor != Some(reply.generation) && self.is_from_successor(context, delivery, &reply) {
+            self.successor = Some(reply.generation);
+            let names = context.config.hosts.iter().map(|host| &host.name);
+            for name in names.filter(|name| reply.witnessed_hosts.contains_host(&delivery.hosts, name)) {
+                self.departed_names.insert(name.clone());
+            }
+        }
+        self.departed_names.insert(reply.sender.name);
+    }
+
+    /// The sender was in this generation before the query, so its present incarnation began after this one. The last two
+    /// conditions follow from that, unless it was restored from a memory snapshot or two processes have its name.
+    fn is_from_successor(&self, context: &Context, delivery: &Delivery, reply: &GenerationReply) -> bool {
+        reply.position == delivery.position
+            && delivery.witnessed_hosts.contains_host(&delivery.hosts, &reply.sender.name)
+            && reply.witnessed_hosts.contains_host(&delivery.hosts, &reply.sender.name)
+            && !reply.witnessed_hosts.contains_host(&delivery.hosts, &context.config.name)
+            && reply.max_age < context.get_real_time() - self.real_started_at
+    }
+
+    /// Sends `query` to the hosts that have not replied, once one has.
+    pub fn send_queries(&mut self, context: &mut Context, query: &Control) {
+        let interval = context.get_duration(Timeouts::REATTACHMENT_REQUEST_INTERVAL);
+        if !self.departed_names.is_empty() && context.check_interval(&mut self.query_at, interval) {
+            let config = context.config;
+            let hosts = config.hosts.iter().filter(|host| self.may_remain(&config.name, &host.name));
+            let addresses = context.random.choose_multiple(hosts.filter_map(|host| host.address), MAX_QUERY_COUNT);
+            context.broadcast_control(&addresses, query);
+        }
+    }
+
+    /// Whether the daemon called `name` is another one that can still be in this generation.
+    pub fn may_remain(&self, own_name: &str, name: &str) -> bool {
+        name != own_name && !self.departed_names.contains(name)
+    }
+
+    #[inline]
+    pub fn is_replaced(&self, host_count: usize) -> bool {
+        2 * self.departed_names.len() > host_count
+    }
+
+    /// Returns when to leave although other daemons may remain. Those that have paused too first exchange their last items.
+    pub fn compute_deadline(&self, context: &Context) -> Time {
+        let contact_at = self.available_at.max(self.exchanged_at);
+        self.expires_at.max(contact_at + 2 * context.get_duration(Timeouts::ITEM_RECOVERY_DELAY))
+    }
+}

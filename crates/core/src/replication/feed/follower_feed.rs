@@ -1,0 +1,307 @@
+//! A feeder's end of the feed to one follower, and its rules for demoting that follower.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ordercast_wire::buffer::ByteQueue;
+use ordercast_wire::frame::{peek_frame, split_frame};
+
+use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::base::peak_delay::PeakDelay;
+use crate::controller::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
+use crate::format::datagram::{Kind, Malformed};
+use crate::format::record::{MAX_RECORD_BYTES, StateChange};
+use crate::format::status::{DemotionReason, SuspensionReason};
+use crate::format::timeouts::Timeouts;
+use crate::ring::{ChangeKind, ChangeRequests, Load, Ring, RingConditions};
+use crate::sequencer::{Feed, Sequencer};
+use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::context::Context;
+
+/// In silence limits: how long a follower may send no report, and how far it may lag.
+const LAG_LIMIT_COUNT: u32 = 3;
+
+pub(super) struct FollowerFeed {
+    pub channel: Channel,
+    slot: Slot,
+    /// See [`Feed::is_suspect`].
+    is_suspect: bool,
+    opened_at: Time,
+    peak_delay: PeakDelay,
+    silence_history: SilenceHistory,
+    /// The last entry that the follower has or is being sent. `None` until it has stated that.
+    sent_seq: Option<u64>,
+    /// Whether the next entry has left this replica's log.
+    is_entry_missing: bool,
+    sent_epoch: u32,
+    /// The last status in the channel, with its `taken_bytes` and its time.
+    sent_status: Option<(FeedStatus, u64, Time)>,
+    send_at: Time,
+    heartbeat_at: Time,
+    /// Complete client records, within [`RECORD_WINDOW_BYTES`] and one more message.
+    records: ByteQueue,
+    /// The epoch for which the follower has submitted them.
+    records_epoch: u32,
+    taken_bytes: u64,
+    pub report: FeedReport,
+    reported_at: Option<Time>,
+    /// Entries that the follower has not reported as applied, each with the time at which this replica applied it. They
+    /// are a silence limit apart, and the follower's demotion bounds their number.
+    checkpoints: VecDeque<(u64, Time)>,
+    /// An offset in the feed that the follower has not consumed, and since when it has been queued.
+    offset_checkpoint: Option<(u64, Time)>,
+    /// No timeout counts the time before this.
+    timers_started_at: Time,
+    /// Likewise for the lag.
+    lag_started_at: Time,
+}
+
+impl FollowerFeed {
+    pub fn new(now: Time, sequencer: &Sequencer, slot: Slot, feed: Feed) -> Self {
+        let identity = &sequencer.get_daemon(slot).identity;
+        Self {
+            channel: Channel::new(Kind::FeedDown, identity.address, identity.incarnation, feed.number),
+            slot,
+            is_suspect: feed.is_suspect,
+            opened_at: now,
+            peak_delay: PeakDelay::default(),
+            silence_history: SilenceHistory::default(),
+            sent_seq: None,
+            is_entry_missing: false,
+            sent_epoch: 0,
+            sent_status: None,
+            send_at: now,
+            heartbeat_at: now,
+            records: ByteQueue::default(),
+            records_epoch: 0,
+            taken_bytes: 0,
+            report: FeedReport::default(),
+            reported_at: None,
+            checkpoints: VecDeque::new(),
+            offset_checkpoint: None,
+            timers_started_at: now,
+            lag_started_at: now,
+        }
+    }
+
+    pub fn receive_messages(&mut self, now: Time, control_records: &mut ControlRecords) -> Result<(), Malformed> {
+        while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
+            match decode_message(frame)? {
+                UpMessage::Follow(seq) => self.sent_seq = Some(seq),
+                UpMessage::ClientRecords(..) if self.records.get_size() as u64 > 2 * RECORD_WINDOW_BYTES => {
+                    return Err(Malformed);
+                }
+                UpMessage::ClientRecords(epoch, records) => {
+                    if std::mem::replace(&mut self.records_epoch, epoch) != epoch {
+                        self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
+                    }
+                    self.records.get_tail().extend_from_slice(check_records(records)?)
+                }
+                UpMessage::ControlRecords(records) => {
+                    records.into_iter().for_each(|record| control_records.add_record(record))
+                }
+                UpMessage::Report(report) => (self.report, self.reported_at) = (report, Some(now)),
+            }
+            self.channel.consume(now, frame.len());
+        }
+        Ok(())
+    }
+
+    /// Discards the records of an earlier epoch, because their upstreams submit them again.
+    pub fn discard_records_before(&mut self, epoch: u32) {
+        if self.records_epoch < epoch {
+            self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
+        }
+    }
+
+    /// Records of a later epoch wait, because a relay would submit them under `epoch`, and its feeder discard them.
+    pub fn get_record_bytes(&self, epoch: u32) -> usize {
+        if self.records_epoch == epoch { self.records.get_size() } else { 0 }
+    }
+
+    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
+        let record = peek_frame(self.records.get_bytes())?;
+        let record_bytes = record.len();
+        add_record(record);
+        self.records.discard(record_bytes);
+        self.taken_bytes += record_bytes as u64;
+        Some(record_bytes)
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
+        if self.sent_epoch < ring.config.epoch {
+            self.sent_epoch = ring.config.epoch;
+            write_message(self.channel.sender.get_tail(), &DownMessage::Config(ring.config.clone()));
+        }
+        while let Some(seq) = self.sent_seq.map(|seq| seq + 1).filter(|&seq| seq <= applied_seq)
+            && let Some(output) = self.channel.sender.reserve_frame()
+        {
+            let Some(entry) = ring.log.get_entry(seq) else {
+                self.is_entry_missing = true;
+                break;
+            };
+            write_message(output, &DownMessage::Entry(seq, entry));
+            self.sent_seq = Some(seq);
+        }
+        self.checkpoints.drain(..self.checkpoints.partition_point(|&(seq, _)| seq <= self.report.applied_seq));
+        let interval = context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+        if applied_seq > self.report.applied_seq
+            && self.checkpoints.back().is_none_or(|&(seq, since)| seq < applied_seq && context.now - since >= interval)
+        {
+            self.checkpoints.push_back((applied_seq, context.now));
+        }
+        let end_offset = self.channel.sender.get_end_offset();
+        let consumed_offset = end_offset - self.channel.sender.get_unconsumed_bytes() as u64;
+        if let Some((_, queued_at)) = self.offset_checkpoint.take_if(|(offset, _)| *offset <= consumed_offset) {
+            self.peak_delay.record_delay(context.now, self.get_age(context, Some(queued_at)));
+        }
+        if end_offset > consumed_offset {
+            self.offset_checkpoint.get_or_insert((end_offset, context.now));
+        }
+        if self.is_status_due(context, status)
+            && let Some(output) = self.channel.sender.reserve_frame()
+        {
+            let conditions =
+                RingConditions { own_path_delay: self.peak_delay.get_delay(context.now), ..status.conditions };
+            write_message(output, &DownMessage::Status(FeedStatus { conditions, ..*status }, self.taken_bytes));
+            self.sent_status = Some((*status, self.taken_bytes, context.now));
+            context.wake_at(context.now + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL));
+        }
+        send_paced_data(context, &mut self.channel, &mut self.send_at);
+        // Its answer is short, so it passes a path that loses the acknowledgements in longer datagrams.
+        if self
+            .channel
+            .sender
+            .get_unanswered_since()
+            .is_some_and(|since| context.now - since > context.get_duration(Timeouts::FEED_HEARTBEAT_DELAY))
+            && context.check_interval(&mut self.heartbeat_at, context.get_duration(Timeouts::HEARTBEAT_INTERVAL))
+        {
+            self.channel.send_heartbeat(context);
+        }
+    }
+
+    /// The status is also the heartbeat of an idle feed.
+    fn is_status_due(&self, context: &mut Context, status: &FeedStatus) -> bool {
+        let Some((sent, taken_bytes, sent_at)) = self.sent_status else { return true };
+        let get_backpressure =
+            |status: &FeedStatus| status.conditions.load.map(|load| (load.is_overloaded(), load.is_delivery_behind));
+        sent.lease_round != status.lease_round
+            || get_backpressure(&sent) != get_backpressure(status)
+            || self.taken_bytes - taken_bytes > RECORD_WINDOW_BYTES / 8
+            || (sent.visit_count != status.visit_count
+                && context.check_deadline(sent_at + context.get_duration(Timeouts::STATUS_INTERVAL)))
+            || context.check_deadline(sent_at + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL))
+    }
+
+    pub fn record_ring_stall(&mut self, now: Time, stall_time: Duration) {
+        let silent_since = get_silence_start(now, &self.channel, self.opened_at);
+        self.timers_started_at = compute_timer_start(now, stall_time, silent_since, self.timers_started_at);
+        let lagging_since = self.checkpoints.front().map_or(now, |&(_, since)| since);
+        self.lag_started_at = compute_timer_start(now, stall_time, lagging_since, self.lag_started_at);
+    }
+
+    fn get_age(&self, context: &Context, time: Option<Time>) -> Duration {
+        context.now - time.unwrap_or_default().max(self.timers_started_at)
+    }
+
+    fn get_lag(&self, context: &Context) -> Duration {
+        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| context.now - since.max(self.lag_started_at))
+    }
+
+    /// How long the follower has left data unanswered. A status is always due soon.
+    fn measure_silence(&self, context: &Context, is_link_busy: bool) -> Duration {
+        let unanswered_time = self.get_age(context, self.channel.sender.get_unanswered_since().or(Some(context.now)));
+        let silence = unanswered_time.min(self.get_age(context, self.channel.heard_at));
+        // A daemon that answers but has never reported may only lack the state of a replica.
+        if self.reported_at.is_none() || is_link_busy {
+            return silence;
+        }
+        // One that sends but receives nothing counts as silent too.
+        silence.max(unanswered_time.saturating_sub(self.peak_delay.get_delay(context.now)))
+    }
+
+    fn is_report_current(&self, context: &Context, conditions: &RingConditions) -> bool {
+        self.reported_at.is_some_and(|time| !conditions.is_stall(context, context.now - time))
+    }
+
+    pub fn assess_follower(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        conditions: &RingConditions,
+        is_link_busy: bool,
+    ) -> ChangeRequests {
+        let mut requests = ChangeRequests::default();
+        if self.is_report_current(context, conditions) {
+            requests = self.report.requests.clone();
+        }
+        let silence = self.measure_silence(context, is_link_busy);
+        self.silence_history.record_sample(context, self.channel.heard_at, silence);
+        let limit = conditions.compute_silence_limit(context, &self.channel, self.opened_at, self.is_suspect);
+        let limit = limit.max(self.silence_history.get_min_limit(context));
+        let max_lag = (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::MAX_FOLLOWER_LAG));
+        // The daemons behind this feed count as lagging too, and do not excuse it.
+        let are_many_lagging = conditions.load.is_some_and(|load| {
+            Load { lagging_count: load.lagging_count.saturating_sub(self.report.load.daemon_count), ..load }
+                .are_many_lagging()
+        });
+        // A daemon that has lost its snapshot answers, but acknowledges nothing.
+        let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
+        // A report answers a status, which a stalled feed does not deliver.
+        let report_age = self.get_age(context, self.reported_at);
+        let is_stalled =
+            self.reported_at.is_some() && self.offset_checkpoint.is_some_and(|(_, since)| context.now - since > limit);
+        let change = match () {
+            _ if silence > limit => StateChange::Suspend(SuspensionReason::Silent),
+            _ if is_stateless && self.get_age(context, None) > conditions.silence_limit => {
+                StateChange::Demote(DemotionReason::Unresponsive)
+            }
+            _ if !is_stalled && report_age > LAG_LIMIT_COUNT * limit => {
+                StateChange::Demote(DemotionReason::Unresponsive)
+            }
+            _ if self.is_entry_missing
+                || report_age > max_lag
+                || (self.get_lag(context) > max_lag && !are_many_lagging) =>
+            {
+                StateChange::Demote(DemotionReason::Lagging)
+            }
+            _ => {
+                requests.is_imminent[ChangeKind::Suspend as usize] |= silence > limit * 2 / 3;
+                return requests;
+            }
+        };
+        requests.due.push((change, sequencer.get_attachment(self.slot)));
+        requests
+    }
+
+    /// A follower that has stopped reporting is about to be demoted, and must not delay the others until then.
+    pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
+        let mut load = self.report.load;
+        // Each daemon behind this feed gets its items that much later.
+        let peak_delay = self.peak_delay.get_delay(context.now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
+        let feed_delay_us = (peak_delay.as_micros() as u32).saturating_mul(load.daemon_count.into());
+        load.total_peak_delay_us = load.total_peak_delay_us.max(feed_delay_us);
+        match () {
+            _ if !self.is_report_current(context, conditions) => {
+                Load { daemon_count: load.daemon_count, ..Load::default() }
+            }
+            _ if conditions.is_stall(context, self.get_lag(context)) => {
+                Load { lagging_count: load.daemon_count, ..load }
+            }
+            _ => load,
+        }
+    }
+}
+
+/// Returns `records` if they are complete frames that each fit an entry.
+fn check_records(records: &[u8]) -> Result<&[u8], Malformed> {
+    let mut rest = records;
+    while !rest.is_empty() {
+        let record = peek_frame(rest).filter(|record| record.len() <= MAX_RECORD_BYTES).ok_or(Malformed)?;
+        split_frame(record)?;
+        rest = &rest[record.len()..];
+    }
+    Ok(records)
+}

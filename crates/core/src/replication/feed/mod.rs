@@ -1,0 +1,202 @@
+//! Feeds: the channels that carry the committed log to the replicas outside the ring, and their records back.
+//!
+//! A feeder is a ring member, or a follower that a member feeds. `replica::follower` is the other end.
+
+mod follower_feed;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ordercast_wire::limits::MAX_DAEMON_COUNT;
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::format::datagram::{ChannelHeader, Malformed};
+use crate::format::record::{Attachment, ControlRecord};
+use crate::ring::{ChangeRequests, Load, Ring, RingConditions, RingConfig};
+use crate::sequencer::Sequencer;
+use crate::transport::channel::Channel;
+use crate::transport::context::Context;
+use follower_feed::FollowerFeed;
+
+/// A follower submits no further client records while its feeder has yet to take this many bytes of them.
+pub(crate) const RECORD_WINDOW_BYTES: u64 = 512 << 10;
+
+const MAX_SEND_INTERVAL: Duration = Duration::from_micros(2500);
+
+/// What a feeder tells its followers about the ring.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct FeedStatus {
+    pub conditions: RingConditions,
+    /// It changes with each visit of the token to the member at the root of the feed.
+    pub visit_count: u64,
+    pub lease_round: u64,
+    /// See [`Streams::is_lease_lapsed`](crate::replication::stream::Streams::is_lease_lapsed).
+    pub is_lease_lapsed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum DownMessage<'a> {
+    /// Precedes every entry of its epoch.
+    Config(RingConfig),
+    /// A committed entry, with its `seq`.
+    Entry(u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Also the total size of the follower's client records that the feeder has taken.
+    Status(FeedStatus, u64),
+}
+
+/// The state of a follower, its leaves, and the followers that it feeds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FeedReport {
+    pub applied_seq: u64,
+    pub load: Load,
+    pub requests: ChangeRequests,
+    /// The last `lease_round` that each of those daemons has echoed.
+    pub echoes: Vec<(Attachment, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum UpMessage<'a> {
+    /// The first message: the follower has the entries up to this one.
+    Follow(u64),
+    /// With the epoch that the follower has applied. In the next one it submits again what the log lacks.
+    ClientRecords(u32, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// These need neither a lease nor room in the ring's window.
+    ControlRecords(Vec<ControlRecord>),
+    Report(FeedReport),
+}
+
+/// Sends the data of one end of a feed, at most once per round trip. `send_at` is the earliest time for that.
+pub(crate) fn send_paced_data(context: &mut Context, channel: &mut Channel, send_at: &mut Time) {
+    if channel.sender.get_sendable_bytes() > 0 && context.check_deadline(*send_at) {
+        channel.send_data(context);
+        let interval = channel.sender.round_trip.get_min() + 2 * context.read_delay;
+        *send_at = context.now + interval.min(MAX_SEND_INTERVAL);
+    }
+    channel.poll_timers(context);
+}
+
+/// The followers' control records that wait for the token, or for this replica's own feed.
+#[derive(Default)]
+struct ControlRecords {
+    /// The highest acknowledgement of each daemon.
+    acks: BTreeMap<Slot, (Slot, u64, u64)>,
+    /// Whoever caused one repeats it if it is lost.
+    requests: Vec<ControlRecord>,
+}
+
+impl ControlRecords {
+    fn add_record(&mut self, record: ControlRecord) {
+        match record {
+            ControlRecord::Acknowledge(acks) => {
+                for ack in acks {
+                    self.acks.entry(ack.0).and_modify(|highest| *highest = ack.max(*highest)).or_insert(ack);
+                }
+            }
+            _ if self.requests.len() < MAX_DAEMON_COUNT => self.requests.push(record),
+            _ => {}
+        }
+    }
+}
+
+/// The feeds that one replica sends.
+#[derive(Default)]
+pub(crate) struct Feeds {
+    feeds: Vec<FollowerFeed>,
+    /// Where the round-robin over the followers' records continues.
+    cursor: usize,
+    control_records: ControlRecords,
+    /// The epoch that this replica has applied.
+    epoch: u32,
+    assessed_at: Time,
+}
+
+impl Feeds {
+    /// Opens and closes feeds, until they are those that `sequencer` assigns to `incarnation`.
+    pub fn update_followers(&mut self, now: Time, sequencer: &Sequencer, incarnation: u64) {
+        self.epoch = sequencer.ring.epoch;
+        self.feeds.iter_mut().for_each(|feed| feed.discard_records_before(self.epoch));
+        let mut previous = std::mem::take(&mut self.feeds);
+        for slot in sequencer.replicas.followers.iterate_slots() {
+            if let Some(feed) = sequencer.get_daemon(slot).feed.filter(|feed| feed.feeder == incarnation) {
+                let index = previous.iter().position(|each| each.channel.number == feed.number);
+                let create_feed = || FollowerFeed::new(now, sequencer, slot, feed);
+                self.feeds.push(index.map_or_else(create_feed, |index| previous.swap_remove(index)));
+            }
+        }
+    }
+
+    pub fn find_channel(&mut self, source: SocketAddr, header: &ChannelHeader) -> Option<&mut Channel> {
+        let mut channels = self.feeds.iter_mut().map(|feed| &mut feed.channel);
+        channels.find(|channel| channel.peer == source && channel.is_addressed_by(header))
+    }
+
+    pub fn receive_messages(&mut self, context: &mut Context) {
+        for feed in &mut self.feeds {
+            if feed.receive_messages(context.now, &mut self.control_records) == Err(Malformed) {
+                context.counters.malformed_datagram_count += 1;
+            }
+            feed.discard_records_before(self.epoch);
+        }
+    }
+
+    /// Sends the entries up to `applied_seq`, and `status`.
+    pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
+        self.feeds.iter_mut().for_each(|feed| feed.send_messages(context, ring, applied_seq, status));
+    }
+
+    /// Whether a control record cannot wait for the next periodic one.
+    pub fn has_control_records(&self, sequencer: &Sequencer) -> bool {
+        let ControlRecords { acks, requests } = &self.control_records;
+        !requests.is_empty() || (!acks.is_empty() && sequencer.safe.get_urgent_positions().is_some())
+    }
+
+    pub fn take_control_records(&mut self) -> Vec<ControlRecord> {
+        let ControlRecords { acks, mut requests } = std::mem::take(&mut self.control_records);
+        requests.extend(ControlRecord::from_acks(&Vec::from_iter(acks.into_values())));
+        requests
+    }
+
+    pub fn get_record_bytes(&self) -> usize {
+        self.feeds.iter().map(|feed| feed.get_record_bytes(self.epoch)).sum()
+    }
+
+    /// Passes the next client record of the next follower that has one to `add_record`, and returns its size.
+    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
+        let feed_count = self.feeds.len();
+        let mut indexes = (1..=feed_count).map(|offset| (self.cursor + offset) % feed_count);
+        self.cursor = indexes.find(|&index| self.feeds[index].get_record_bytes(self.epoch) > 0)?;
+        self.feeds[self.cursor].take_record(add_record)
+    }
+
+    pub fn iterate_echoes(&self) -> impl Iterator<Item = (Attachment, u64)> {
+        self.feeds.iter().flat_map(|feed| feed.report.echoes.iter().copied())
+    }
+
+    /// Returns the followers' requests, and those about the followers. It runs each time that the ring has made progress.
+    /// `is_link_busy` is whether this replica's own bursts can delay its data.
+    pub fn assess_followers(
+        &mut self,
+        context: &Context,
+        sequencer: &Sequencer,
+        conditions: &RingConditions,
+        is_link_busy: bool,
+    ) -> ChangeRequests {
+        let elapsed = context.now - std::mem::replace(&mut self.assessed_at, context.now);
+        let has_stalled = conditions.is_stall(context, elapsed);
+        let mut requests = ChangeRequests::default();
+        for feed in &mut self.feeds {
+            if has_stalled {
+                feed.record_ring_stall(context.now, elapsed);
+            }
+            requests.merge(feed.assess_follower(context, sequencer, conditions, is_link_busy));
+        }
+        requests
+    }
+
+    pub fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
+        self.feeds.iter().map(|feed| feed.measure_load(context, conditions)).fold(Load::default(), Load::merge)
+    }
+}

@@ -1,0 +1,93 @@
+//! An upstream's choice of backups.
+//!
+//! The holders form fixed groups of `commit_copies`, and an upstream uses the others in its group. With few different
+//! sets, a large failure is unlikely to destroy one. A backup that is late is avoided for a while.
+//!
+//! A holder's index in its group is its *column*. Each holder of a batch pushes it to the replicas of one column, so a
+//! replica exchanges pushes with one holder of each group instead of with all.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::base::delay_estimator::DelayEstimator;
+use crate::format::timeouts::Timeouts;
+use crate::sequencer::Sequencer;
+use crate::transport::context::Context;
+
+/// The least time for which a backup may lag behind the first one that has answered.
+pub(super) const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
+
+pub(super) struct Candidate {
+    pub slot: Slot,
+    pub address: SocketAddr,
+    avoided_until: Time,
+    /// Whether it is a ring member that takes no payloads while the followers suffice.
+    is_spare: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Backups {
+    /// In the order of preference.
+    candidates: Vec<Candidate>,
+    /// By slot.
+    columns: Vec<u8>,
+    /// From sending a batch until its first acknowledgement.
+    pub ack_delay: DelayEstimator,
+}
+
+impl Backups {
+    pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, own_slot: Slot) {
+        let (order, group_size) = (&sequencer.replicas.holders.order, context.config.settings.commit_copies);
+        let index =
+            order.iter().position(|&slot| slot == own_slot).unwrap_or(usize::from(own_slot) % order.len().max(1));
+        let (before, after) = order.split_at(index / group_size * group_size);
+        let slot_count = sequencer.replicas.all.iterate_slots().last().map_or(0, |slot| usize::from(slot) + 1);
+        self.columns = (0..slot_count).map(|slot| (slot % group_size) as u8).collect();
+        order
+            .iter()
+            .enumerate()
+            .for_each(|(index, &slot)| self.columns[usize::from(slot)] = (index % group_size) as u8);
+        let mut spares = sequencer.replicas.holders.spares.clone();
+        let spare_index = index / group_size % spares.len().max(1);
+        spares.rotate_left(spare_index);
+        let create_candidate = |&slot: &Slot| {
+            let previous = self.candidates.iter().find(|candidate| candidate.slot == slot);
+            let avoided_until = previous.map_or(Time(0), |candidate| candidate.avoided_until);
+            let is_spare = spares.contains(&slot);
+            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until, is_spare }
+        };
+        let slots = after.iter().chain(before).chain(&spares);
+        self.candidates = slots.filter(|&&slot| slot != own_slot).map(create_candidate).collect();
+    }
+
+    pub fn get_column(&self, slot: Slot) -> u8 {
+        self.columns.get(usize::from(slot)).copied().unwrap_or(0)
+    }
+
+    /// Returns the best candidate that `is_usable` accepts. Avoided ones come after the others, and spares last.
+    pub fn select_backup(&self, now: Time, mut is_usable: impl FnMut(Slot) -> bool) -> Option<&Candidate> {
+        let iterate_rank = |rank| {
+            self.candidates.iter().filter(move |candidate| (candidate.is_spare, candidate.avoided_until > now) == rank)
+        };
+        let ranks = [(false, false), (false, true), (true, false), (true, true)];
+        ranks.into_iter().flat_map(iterate_rank).find(|candidate| is_usable(candidate.slot))
+    }
+
+    pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.slot == slot) {
+            candidate.avoided_until = context.now + context.get_duration(Timeouts::BACKUP_AVOIDANCE);
+        }
+    }
+
+    /// When a backup that was sent a batch at `sent_at` is late. `first_ack_delay` is that of the batch's first answer.
+    ///
+    /// Without any answer, this upstream's own link is the likelier cause, and further copies would add to its queue.
+    pub fn get_bypass_time(&self, context: &Context, sent_at: Time, first_ack_delay: Option<Duration>) -> Time {
+        match first_ack_delay {
+            Some(delay) => sent_at + 3 * delay.max(self.ack_delay.get_mean()) + MIN_BYPASS_DELAY,
+            None => sent_at + context.get_duration(Timeouts::FIRST_BACKUP_WAIT) + 2 * self.ack_delay.get_mean(),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! An upstream's path from its daemons' records to the log: it paces them into batches, and releases each once it is
+//! backed up and pushed. It keeps the order of each origin's records.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ordercast_wire::buffer::ByteQueue;
+use smallvec::SmallVec;
+
+use super::backups::Backups;
+use super::batch::{Batch, Peers};
+use super::splitter::{Splitter, Submission};
+use super::window::IntakeWindow;
+use crate::Time;
+use crate::base::daemon_set::Slot;
+use crate::base::delay_estimator::DelayEstimator;
+use crate::format::timeouts::Timeouts;
+use crate::replication::stream::Streams;
+use crate::ring::Load;
+use crate::sequencer::Sequencer;
+use crate::transport::context::Context;
+
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The origin of a larger message gets a batch of its own, because the pushes of that take long.
+const MAX_SHARED_MESSAGE_BYTES: usize = 64 << 10;
+/// No batch starts while the released records that wait for the log add up to this.
+const MAX_RELEASED_BYTES: usize = 256 << 10;
+/// How soon records that backpressure has held back are examined again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
+/// The interval between batches that is worth its delay, as a multiple of [`Context::read_delay`].
+const INTERVAL_PER_READ_DELAY: u32 = 16;
+
+/// A batch that has no position yet.
+struct UnorderedBatch {
+    /// See [`Submission::last_record`].
+    last_record: (u64, u64),
+    byte_count: usize,
+    taken_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    splitter: Splitter,
+    backups: Backups,
+    batches: VecDeque<Batch>,
+    batch_count: u64,
+    next_batch_at: Time,
+    /// Complete records for the log.
+    pub released: ByteQueue,
+    unordered: VecDeque<UnorderedBatch>,
+    /// From taking a batch until this replica has applied it.
+    ordering_delay: DelayEstimator,
+    /// The part of that until its release.
+    release_delay: DelayEstimator,
+    /// When this replica has last applied a batch.
+    ordered_at: Time,
+    window: IntakeWindow,
+}
+
+impl Intake {
+    /// Whether no record is on its way through the intake.
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.released.get_size() == 0 && self.splitter.is_empty()
+    }
+
+    /// For tests.
+    pub fn corrupt_group_names(&mut self) {
+        self.batches.iter_mut().for_each(Batch::corrupt_group_names);
+    }
+
+    pub(super) fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Slot) {
+        self.backups.update_replicas(context, sequencer, slot);
+    }
+
+    /// A batch waits for its pushes. So those wait for their own batches only as far as CPU time is scarce, and at most
+    /// for half of the time that the log takes.
+    pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
+        let log_delay = self.ordering_delay.get_mean().saturating_sub(self.release_delay.get_mean());
+        (log_delay / 2)
+            .min(INTERVAL_PER_READ_DELAY * context.read_delay)
+            .min(MAX_PUSH_INTERVAL)
+            .min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
+    }
+
+    /// Two batches per round trip to the backups. A host that is short of CPU time gains more from larger batches.
+    fn get_batch_interval(&self, context: &Context) -> Duration {
+        let round_trip = self.backups.ack_delay.get_mean();
+        let interval = (INTERVAL_PER_READ_DELAY * context.read_delay).clamp(round_trip / 2, round_trip);
+        interval.min(MAX_BATCH_INTERVAL).min(context.get_duration(Timeouts::MAX_INTAKE_INTERVAL))
+    }
+
+    pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        let batch = &mut self.batches[index];
+        if let Some(sent_at) = batch.record_ack(context.now, peer) {
+            let delay = context.now - sent_at;
+            self.backups.ack_delay.record_sample(delay);
+        }
+    }
+
+    pub(super) fn handle_push_ack(&mut self, peer: SocketAddr, number: u64, confirmed_slots: &[Slot]) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        self.batches[index].record_push_ack(peer, confirmed_slots);
+    }
+
+    pub(super) fn handle_backup_refusal(&mut self, context: &mut Context, peer: SocketAddr, number: u64) {
+        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
+        self.batches[index].handle_refusal(context, &mut self.backups, peer);
+    }
+
+    pub(super) fn poll_records(&mut self, context: &mut Context, peers: &mut Peers, streams: &mut Streams, load: Load) {
+        self.remove_ordered_batches(context, peers.sequencer);
+        self.splitter.retain_served_origins(peers.sequencer, &streams.served);
+        // Without followers, records go from the streams to the log once the intake has drained.
+        let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
+        if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
+            let is_ordering = context.now - self.ordered_at < context.get_duration(Timeouts::LOAD_FEEDBACK_DELAY);
+            self.window.update_size(context, load, is_ordering);
+            let budget_bytes = self.compute_batch_bytes();
+            if budget_bytes > 0 && !load.is_backlog_full {
+                self.take_batch(context, peers, streams, budget_bytes, load.is_delivery_behind);
+            }
+            if streams.has_records() {
+                context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
+            }
+        }
+        for batch in &mut self.batches {
+            batch.send_copies(context, peers, &mut self.backups);
+            batch.poll_pushes(context, peers, &mut self.backups);
+        }
+        let mut blocked_origins = SmallVec::<[u64; 16]>::new();
+        self.batches.retain(|batch| {
+            if !batch.origins.iter().any(|origin| blocked_origins.contains(origin))
+                && batch.release_records(context, peers.sequencer, self.released.get_tail())
+            {
+                self.release_delay.record_sample(context.now - batch.taken_at);
+                return false;
+            }
+            blocked_origins.extend_from_slice(&batch.origins);
+            true
+        });
+    }
+
+    /// Returns the size of the next batch, which is zero while the window is full.
+    fn compute_batch_bytes(&mut self) -> usize {
+        let window_bytes = self.window.byte_count;
+        // One large message must not hold back the other origins until it has its position.
+        let unordered_bytes: usize = self.unordered.iter().map(|batch| batch.byte_count.min(window_bytes / 2)).sum();
+        // Each byte that waits for its backups is on this host's link several times, so those get a part of the window.
+        let awaiting = self.batches.iter().filter(|batch| batch.is_awaiting_backups());
+        let batched_bytes: usize = awaiting.map(|batch| batch.byte_count).sum();
+        let free_bytes = window_bytes.saturating_sub(unordered_bytes.max(2 * batched_bytes));
+        self.window.is_limiting |= free_bytes < window_bytes / 8;
+        if self.released.get_size() >= MAX_RELEASED_BYTES {
+            0
+        } else {
+            free_bytes.min(window_bytes / 8).min(MAX_BATCH_BYTES)
+        }
+    }
+
+    /// A batch also stops counting after a timeout, because the sequencer may have dropped it.
+    fn remove_ordered_batches(&mut self, context: &Context, sequencer: &Sequencer) {
+        while let Some(&UnorderedBatch { last_record: (incarnation, origin_seq), taken_at, .. }) =
+            self.unordered.front()
+        {
+            let origin = sequencer.find_slot(incarnation).map(|slot| sequencer.get_daemon(slot));
+            if origin.is_none_or(|origin| origin.next_origin_seq > origin_seq) {
+                // After a stall, the mean would delay the pushes beyond their commit for many batches.
+                if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
+                    (self.ordering_delay, self.release_delay) = Default::default();
+                }
+                self.ordering_delay.record_sample(context.now - taken_at);
+                self.ordered_at = context.now;
+            } else if context.now - taken_at < context.get_duration(Timeouts::UNORDERED_BATCH_LIFETIME) {
+                break;
+            }
+            self.unordered.pop_front();
+        }
+    }
+
+    fn take_batch(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        streams: &mut Streams,
+        budget_bytes: usize,
+        is_bulk_paused: bool,
+    ) {
+        let sequencer = peers.sequencer;
+        let (mut submissions, mut malformed_count) = (Vec::new(), 0);
+        streams.take_records(context, sequencer, budget_bytes, is_bulk_paused, |record| {
+            match self.splitter.add_record(sequencer, record) {
+                Ok(submission) => submissions.extend(submission),
+                Err(_) => malformed_count += 1,
+            }
+        });
+        context.counters.malformed_datagram_count += malformed_count;
+        let large = submissions.iter().filter(|submission| submission.records.len() > MAX_SHARED_MESSAGE_BYTES);
+        let large_origins = Vec::from_iter(large.map(Submission::get_origin));
+        let large = Vec::from_iter(submissions.extract_if(.., |each| large_origins.contains(&each.get_origin())));
+        [submissions, large].into_iter().for_each(|submissions| self.send_batch(context, peers, submissions));
+    }
+
+    fn send_batch(&mut self, context: &mut Context, peers: &mut Peers, submissions: Vec<Submission>) {
+        let Some(&Submission { last_record, .. }) = submissions.last() else { return };
+        let now = context.now;
+        let batch = Batch::send_submissions(context, peers, &mut self.backups, self.batch_count, submissions);
+        let byte_count = batch.byte_count;
+        self.batch_count += 1;
+        self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
+        if batch.is_awaiting_backups() && byte_count < MAX_BATCH_BYTES / 2 {
+            self.next_batch_at = now + self.get_batch_interval(context);
+        }
+        self.batches.push_back(batch);
+    }
+}

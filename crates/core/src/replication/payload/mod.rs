@@ -1,0 +1,336 @@
+//! Payloads outside the log. See `journal/replicas.md`.
+//!
+//! An upstream's `intake` splits each agreed message into a descriptor and a payload. It submits the descriptor once
+//! its `backups` hold the payload, and have shared its `pushes` over `links` to the upstreams of the likely recipients.
+//! Each replica keeps what it gets in its `store`, and its `fetcher` asks the holders and the origin for what it lacks.
+
+mod backups;
+mod batch;
+mod downloads;
+mod fetcher;
+mod intake;
+mod links;
+mod pushes;
+mod replacement;
+mod search;
+mod splitter;
+mod store;
+mod window;
+
+use std::net::SocketAddr;
+
+use ordercast_wire::frame::peek_frame;
+
+use crate::Time;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::datagram::{ChannelHeader, Malformed};
+use crate::format::descriptor::{PayloadId, PayloadRef};
+use crate::format::item::Item;
+use crate::format::record::HandoverReport;
+use crate::format::timeouts::Timeouts;
+use crate::replica::origin_exchange::Chunk;
+use crate::replication::stream::{ItemStore, PayloadSource, Streams};
+use crate::ring::Load;
+use crate::sequencer::Sequencer;
+use crate::transport::context::Context;
+use fetcher::{Fetcher, Peer};
+pub(crate) use intake::Intake;
+pub(crate) use links::LinkMessage;
+use links::{Links, Recipients};
+use pushes::{BackupPushes, PushWait};
+use replacement::Replacement;
+use splitter::Splitter;
+pub(crate) use store::PayloadStore;
+
+/// One replica's payloads, and its exchange of them with the other replicas. It outlives the role of replica, because
+/// a suspended daemon can need a payload whose holders have all been demoted.
+pub(crate) struct PayloadExchange {
+    pub store: PayloadStore,
+    pub intake: Intake,
+    links: Links,
+    fetcher: Fetcher,
+    /// Joins the fragments of messages that their origins submit again although they are ordered.
+    duplicate_splitter: Splitter,
+    /// The payloads that have just arrived for a backup, each with its position and the replicas to push it to.
+    forwarded: Vec<(PayloadId, u64, Recipients)>,
+    backup_pushes: BackupPushes,
+    /// This daemon's slot, once the applied log lists it as a replica.
+    slot: Option<Slot>,
+    replacement: Replacement,
+    sweep_at: Time,
+    /// A position from which no batch names this replica as a holder, because it is no longer eligible.
+    stop_position: Option<u64>,
+}
+
+/// Adds the upstreams of `destinations` to `recipients`, and returns those that it lacked.
+fn add_recipients(sequencer: &Sequencer, destinations: &DaemonSet, recipients: &mut DaemonSet) -> Recipients {
+    let mut added = Recipients::new();
+    for daemon in destinations.iterate_slots().filter_map(|slot| sequencer.find_daemon(slot)) {
+        if !recipients.contains(daemon.upstream_slot) {
+            recipients.insert(daemon.upstream_slot);
+            added.push(daemon.upstream_slot);
+        }
+    }
+    added
+}
+
+impl PayloadExchange {
+    pub fn new(generation: u64) -> Self {
+        Self {
+            store: PayloadStore::default(),
+            intake: Intake::default(),
+            links: Links::new(generation),
+            fetcher: Fetcher::default(),
+            duplicate_splitter: Splitter::default(),
+            forwarded: Vec::new(),
+            backup_pushes: BackupPushes::default(),
+            slot: None,
+            replacement: Replacement::default(),
+            sweep_at: Time(0),
+            stop_position: None,
+        }
+    }
+
+    /// Takes over the payloads of this daemon's previous term until `expires_at`, and its links.
+    pub fn inherit_state(&mut self, former: Self, expires_at: Time) {
+        self.store.inherit_payloads(former.store, expires_at);
+        self.links.inherit_links(former.links);
+    }
+
+    /// Follows a change of the replicas. `slot` is this daemon's.
+    pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Option<Slot>) {
+        self.slot = slot.filter(|&slot| sequencer.replicas.all.contains(slot));
+        if let Some(slot) = self.slot {
+            self.links.update_replicas(sequencer, slot);
+            self.intake.update_replicas(context, sequencer, slot);
+            self.stop_position =
+                self.stop_position.or(Some(sequencer.position)).filter(|_| !sequencer.is_eligible(slot));
+        }
+        self.fetcher.handle_replica_change();
+        self.replacement.schedule_scan(context);
+    }
+
+    /// Like [`Sequencer::get_handover_progress`] for this replica. It also knows whether any daemon still needs one of
+    /// its payloads, and whether a descriptor on its way may name it. Without either, it still waits if the quorum needs it.
+    pub fn get_handover_progress(&self, sequencer: &Sequencer) -> Option<u64> {
+        let progress = sequencer.get_handover_progress(self.slot?);
+        match self.expects_descriptors() {
+            true => progress.or(Some(0)),
+            false => progress.filter(|_| self.store.has_duties() || sequencer.stops.ends_quorum()),
+        }
+    }
+
+    fn expects_descriptors(&self) -> bool {
+        self.stop_position.is_some_and(|position| self.store.has_unordered_payloads(position))
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        header: &ChannelHeader,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        self.links.handle_datagram(context, source, header, body)
+    }
+
+    /// Handles the messages that have arrived. A former replica, which has no `sequencer`, only answers fetches.
+    pub fn receive_messages(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
+        let Self { store, intake, links, fetcher, forwarded, .. } = self;
+        let mut pushed_batches = Vec::new();
+        links.receive_messages(context, |context, link, message| match message {
+            LinkMessage::Payload { id, position, recipients, bytes } => {
+                let (slots, byte_count) = &mut link.pushes;
+                if !recipients.is_empty() {
+                    for &slot in &recipients {
+                        if !slots.contains(&slot) {
+                            slots.push(slot);
+                        }
+                    }
+                    *byte_count += bytes.len();
+                    forwarded.push((id, position, recipients));
+                }
+                match position {
+                    0 => link.answered_at = context.now,
+                    _ => link.needs_ack = true,
+                }
+                if let Some(is_duty) = fetcher.finish_fetch(id) {
+                    store.insert_ordered(id, bytes, is_duty);
+                } else if sequencer.is_none() || store.unordered_bytes >= context.config.tuning.retention_bytes {
+                    link.has_refused_payload = true;
+                } else if sequencer.is_some_and(|sequencer| sequencer.can_order_payload(id, position)) {
+                    store.insert_unordered(id, position, bytes);
+                }
+            }
+            LinkMessage::BackupRequest(number) => {
+                let is_refused = std::mem::take(&mut link.has_refused_payload);
+                let (slots, byte_count) = std::mem::take(&mut link.pushes);
+                if !is_refused && !slots.is_empty() {
+                    pushed_batches.push((link.get_peer(), number, slots, byte_count));
+                }
+                link.send_now(&if is_refused {
+                    LinkMessage::BackupRefusal(number)
+                } else {
+                    LinkMessage::BackupAck(number)
+                });
+            }
+            LinkMessage::BackupRefusal(number) => intake.handle_backup_refusal(context, link.get_peer(), number),
+            LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
+            LinkMessage::PushAck(number, slots) => intake.handle_push_ack(link.get_peer(), number, &slots),
+            // That peer gets the payload in its stream. A further copy could fill its downlink.
+            LinkMessage::Fetch(_) if link.is_peer_demoted => {}
+            LinkMessage::Fetch(id) => match store.get_payload(id) {
+                Some(_) if link.is_window_full() => link.send_now(&LinkMessage::Deferred(id)),
+                Some(bytes) => {
+                    link.send_now(&LinkMessage::Payload { id, position: 0, recipients: Recipients::new(), bytes })
+                }
+                None => link.send_now(&LinkMessage::Absent(id)),
+            },
+            LinkMessage::Absent(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, true),
+            LinkMessage::Deferred(id) => fetcher.handle_refusal(context, Peer::Replica(link.get_peer()), id, false),
+        });
+        for (id, position, recipients) in forwarded.drain(..) {
+            if let (Some(sequencer), Some(bytes)) = (sequencer, store.get_payload(id)) {
+                links.push_payload(sequencer, (id, position), bytes, recipients.into_iter());
+            }
+        }
+        let Some(sequencer) = sequencer else { return };
+        for (upstream, number, slots, byte_count) in pushed_batches {
+            let wait = PushWait::new(context.now, sequencer, links, &slots, byte_count);
+            self.backup_pushes.add_wait(upstream, number, wait);
+        }
+        self.backup_pushes.send_acks(context, links);
+    }
+
+    pub fn handle_origin_data(&mut self, context: &mut Context, chunk: Chunk, bytes: &[u8]) {
+        if let Some(payload) = self.fetcher.downloads.add_chunk(context.now, chunk, bytes)
+            && let Some(is_duty) = self.fetcher.finish_fetch(chunk.id)
+        {
+            self.store.insert_ordered(chunk.id, &payload, is_duty);
+        }
+        context.wake_now();
+    }
+
+    pub fn handle_origin_denial(&mut self, context: &mut Context, id: PayloadId) {
+        self.fetcher.handle_refusal(context, Peer::Origin, id, true);
+    }
+
+    /// Returns the chunks to request now, each with its origin.
+    pub fn poll_origin_fetches(&mut self, context: &mut Context) -> Vec<(SocketAddr, Chunk)> {
+        self.fetcher.poll_downloads(context)
+    }
+
+    /// Precedes the calls of [`Self::handle_item`] for `items`.
+    pub fn prepare_items(&mut self, context: &Context, sequencer: &Sequencer, items: &[Item]) {
+        let (payloads, mut previous_holders) = (items.iter().filter_map(Item::get_payload_ref), None);
+        self.store.prefetch_entries(payloads.clone().map(|payload| payload.id));
+        for PayloadRef { holders, .. } in payloads {
+            if previous_holders.replace(holders) != Some(holders) && sequencer.are_holders_outdated(holders) {
+                self.replacement.schedule_scan(context);
+            }
+        }
+    }
+
+    /// Notes that `item` refers to `payload`, and returns the bytes if this replica has them.
+    /// `served` are the daemons whose streams it serves.
+    #[inline]
+    pub fn handle_item(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        item: &Item,
+        payload: &PayloadRef,
+        served: &DaemonSet,
+    ) -> Option<&[u8]> {
+        let is_duty = self.slot.is_some_and(|slot| payload.holders.slots.contains(&slot));
+        let Some((bytes, recipients)) = self.store.mark_ordered(payload.id, is_duty) else {
+            if item.destinations.iterate_intersection(served).next().is_some() {
+                self.fetcher.await_push(context, sequencer, payload);
+            }
+            return None;
+        };
+        // A join or a move since the first push can have added a destination.
+        if let Some(mut recipients) = recipients {
+            let added = add_recipients(sequencer, &item.destinations, &mut recipients);
+            self.links.push_payload(sequencer, (payload.id, 0), bytes, added.into_iter());
+        }
+        Some(bytes)
+    }
+
+    /// Frees the payloads of items that no daemon needs any more, and leaves `ids` empty.
+    pub fn free_payloads(&mut self, ids: &mut Vec<PayloadId>) {
+        self.store.prefetch_entries(ids.iter().copied());
+        for id in ids.drain(..) {
+            self.store.remove_payload(id);
+            self.fetcher.finish_fetch(id);
+        }
+    }
+
+    /// See [`Fetcher::cancel_stream_fetches`].
+    pub fn cancel_stream_fetches(&mut self) {
+        self.fetcher.cancel_stream_fetches();
+    }
+
+    /// Moves the records of `streams` through the intake, as far as the cluster's `load` allows.
+    pub fn poll_intake(&mut self, context: &mut Context, sequencer: &Sequencer, streams: &mut Streams, load: Load) {
+        if let Some(slot) = self.slot {
+            let mut peers = batch::Peers { sequencer, slot, store: &mut self.store, links: &mut self.links };
+            self.intake.poll_records(context, &mut peers, streams, load);
+        }
+    }
+
+    /// Keeps the payloads in `streams.duplicate_records`. An origin that has not seen its message's position submits it
+    /// to its next upstream, and has the only copy if the holders have failed before their pushes.
+    pub fn recover_payloads(&mut self, context: &Context, sequencer: &Sequencer, streams: &mut Streams) {
+        let mut records = &std::mem::take(&mut streams.duplicate_records)[..];
+        while let Some(record) = peek_frame(records) {
+            records = &records[record.len()..];
+            let submission = self.duplicate_splitter.add_record(sequencer, record).ok().flatten();
+            let Some(message) = submission.and_then(|submission| submission.message) else { continue };
+            match self.fetcher.finish_fetch(message.id) {
+                Some(is_duty) => self.store.insert_ordered(message.id, &message.payload, is_duty),
+                None => self.store.insert_recovered(context, message.id, message.payload),
+            }
+        }
+        self.duplicate_splitter.retain_served_origins(sequencer, &streams.served);
+    }
+
+    /// Fetches missing payloads, and frees those that the log will never order. Returns a report for the log.
+    pub fn poll_timers(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        items: &ItemStore,
+    ) -> Option<HandoverReport> {
+        let slot = self.slot?;
+        self.replacement.scan_items(context, (sequencer, slot), items, &mut self.store, &mut self.fetcher);
+        self.fetcher.poll_fetches(context, sequencer, slot, &mut self.links);
+        if self.store.needs_sweep()
+            && context.check_interval(&mut self.sweep_at, context.get_duration(Timeouts::PAYLOAD_SWEEP_INTERVAL))
+        {
+            self.store.sweep_payloads(context.now, sequencer, sequencer.get_handover_progress(slot).is_some());
+        }
+        let round = self.replacement.poll_round(context, sequencer, slot)?;
+        let expects_descriptors = self.expects_descriptors();
+        self.replacement.build_report(sequencer.get_daemon(slot), round, &self.fetcher, expects_descriptors)
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context) {
+        self.links.send_messages(context, self.intake.get_push_interval(context));
+    }
+}
+
+impl PayloadSource for PayloadExchange {
+    #[inline]
+    fn get_payload(&self, id: PayloadId) -> Option<&[u8]> {
+        self.store.get_payload(id)
+    }
+
+    fn request_payload(&mut self, payload: &PayloadRef) -> bool {
+        !self.store.has_payload(payload.id) && self.fetcher.request_payload(payload, false)
+    }
+
+    fn is_lost(&self, id: PayloadId) -> bool {
+        self.fetcher.is_lost(id)
+    }
+}

@@ -1,0 +1,89 @@
+//! What the sequencer's [`Digest`] covers: its output and its state.
+
+use crate::base::digest::Digest;
+use crate::format::item::Item;
+use crate::sequencer::Sequencer;
+
+impl Digest {
+    /// Each item has a hash of its own, so that only one multiplication depends on the previous item.
+    #[inline]
+    pub fn add_item(&mut self, item: &Item) {
+        let mut digest = Self(item.position);
+        digest.add_words(item.destinations.iterate_words());
+        item.hash_content(&mut digest);
+        self.add_word(digest.0);
+    }
+}
+
+impl Sequencer {
+    /// Adds the state that decides which records are accepted and who serves a daemon, and returns the result. The
+    /// groups count through their checksums, and through the items that they cause.
+    pub(in crate::sequencer) fn update_digest(&mut self) -> Digest {
+        let mut digest = self.digest;
+        digest.add_words([self.position, self.attachment_count, self.acked_floor, self.group_table_bytes]);
+        digest.add_words([self.groups.count_groups() as u64, self.voter_count as u64, self.has_quorum.into()]);
+        digest.add_word(self.group_table_checksum.into());
+        digest.add_words(self.suspended_daemons.iterate_words().chain(self.replicas.all.iterate_words()));
+        digest.add_words(self.waiting_daemons.iterate_words());
+        digest.add_words(self.replicas.holders.iterate_slots().map(u64::from));
+        digest.add_words(self.acked_positions.iter().chain(&self.ring_members).copied());
+        for (_, daemon) in self.iterate_daemons() {
+            digest.add_words([daemon.identity.incarnation, daemon.upstream, daemon.attachment_number]);
+            digest.add_words([daemon.next_origin_seq, daemon.origin_checksum.into()]);
+            digest.add_words(daemon.feed.into_iter().flat_map(|feed| [feed.feeder, feed.number]));
+        }
+        self.digest = digest;
+        digest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use bytes::Bytes;
+    use ordercast_wire::event::MESSAGE_FRAME;
+
+    use super::*;
+    use crate::base::daemon_set::{DaemonSet, Slot};
+    use crate::format::descriptor::{Holders, PayloadId, PayloadRef};
+    use crate::format::item::{CLUSTER_ITEM, ORDERED_ITEM, SAFE_RELEASE_ITEM};
+
+    fn build_item(item_type: u8, position: u64, fields: &[u64], body: &'static [u8], slot: Slot) -> Item {
+        Item::new(item_type, position, fields, Bytes::from_static(body), DaemonSet::from_slot(slot))
+    }
+
+    fn build_payload_item(incarnation: u64, origin_seq: u64) -> Item {
+        let (id, holders) =
+            (PayloadId { incarnation, origin_seq, checksum: 0 }, Holders { position: 0, slots: Default::default() });
+        Item::from_payload(1, PayloadRef { id, byte_count: 100, holders }, DaemonSet::from_slot(0))
+    }
+
+    #[test]
+    fn each_field_of_an_item_changes_the_digest() {
+        let items = [
+            build_item(ORDERED_ITEM, 1, &[7], b"", 0),
+            build_item(ORDERED_ITEM, 2, &[7], b"", 0),
+            build_item(ORDERED_ITEM, 1, &[8], b"", 0),
+            build_item(ORDERED_ITEM, 1, &[7], b"", 1),
+            build_item(ORDERED_ITEM, 1, &[7], b"", 64),
+            build_item(SAFE_RELEASE_ITEM, 1, &[7], b"", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"sender 1 text", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"sender 2 text", 0),
+            build_item(MESSAGE_FRAME, 1, &[], b"sender 1 longer text", 0),
+            build_item(CLUSTER_ITEM, 1, &[], b"a long body, 1, of an event", 0),
+            build_item(CLUSTER_ITEM, 1, &[], b"a long body, 2, of an event", 0),
+            Item::from_frame(1, b"a long frame, 1, of a view", DaemonSet::from_slot(0)),
+            Item::from_frame(1, b"a long frame, 2, of a view", DaemonSet::from_slot(0)),
+            build_payload_item(1, 1),
+            build_payload_item(1, 2),
+            build_payload_item(2, 1),
+        ];
+        let hash_item = |item| {
+            let mut digest = Digest::default();
+            digest.add_item(item);
+            digest.0
+        };
+        assert_eq!(BTreeSet::from_iter(items.iter().map(hash_item)).len(), items.len());
+    }
+}

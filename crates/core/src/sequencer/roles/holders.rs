@@ -1,0 +1,122 @@
+//! Which replicas hold payloads, and which ones replace a holder that has left.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::base::failure_domains::{count_by_domain, interleave_domains};
+use crate::format::descriptor::Holders;
+use crate::sequencer::{Change, Sequencer};
+
+/// The eligible replicas.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HolderTable {
+    /// Those that take new payloads. Consecutive ones are in different failure domains where possible.
+    pub order: Vec<Slot>,
+    /// The ring members outside `order`. They take the copies for which it has no suitable replica.
+    pub spares: Vec<Slot>,
+    /// Those of both lists whose failure domain must not have every copy of a payload. Ascending.
+    minority_slots: Vec<Slot>,
+}
+
+impl HolderTable {
+    pub fn iterate_slots(&self) -> impl Iterator<Item = Slot> + '_ {
+        self.order.iter().chain(&self.spares).copied()
+    }
+}
+
+impl Sequencer {
+    /// Whether `slot` has been a replica since `position`, and is eligible.
+    #[inline]
+    pub fn is_holder_since(&self, slot: Slot, position: u64) -> bool {
+        self.replicas.all.contains(slot) && self.get_daemon(slot).replica_position <= position && self.is_eligible(slot)
+    }
+
+    fn get_domain(&self, slot: Slot) -> &str {
+        &self.get_daemon(slot).identity.failure_domain
+    }
+
+    /// Whether `slot` and the `holders` in its failure domain would be `copy_count` copies that one failure can destroy.
+    pub fn fills_domain(&self, slot: Slot, holders: impl Iterator<Item = Slot>, copy_count: usize) -> bool {
+        let is_in_domain = |&holder: &Slot| self.get_domain(holder) == self.get_domain(slot);
+        self.replicas.holders.minority_slots.binary_search(&slot).is_ok()
+            && holders.filter(is_in_domain).count() + 1 >= copy_count
+    }
+
+    /// Lists the replicas that must copy a payload: one for each of its `holders` that has left, and one more if a
+    /// minority domain would have every copy.
+    pub fn list_replacements(&self, holders: &Holders) -> SmallVec<[Slot; 8]> {
+        let is_present = |&slot: &Slot| self.is_holder_since(slot, holders.position);
+        let mut slots = SmallVec::from_iter(holders.slots.iter().copied().filter(is_present));
+        let (copy_count, present_count) = (holders.slots.len(), slots.len());
+        let is_complete = |slots: &[Slot]| {
+            slots.len() >= copy_count
+                && (slots.len() < 2 || !self.fills_domain(slots[0], slots[1..].iter().copied(), slots.len()))
+        };
+        // This start is independent of the number of replicas, so most changes of those move no copy.
+        let (HolderTable { order, spares, .. }, first_slot) = (&self.replicas.holders, holders.slots.first());
+        let start = (0..order.len()).min_by_key(|&index| order[index].wrapping_sub(*first_slot.unwrap_or(&0)));
+        let (before, after) = order.split_at(start.unwrap_or(0));
+        for &slot in after.iter().chain(before).chain(spares) {
+            if is_complete(&slots) {
+                break;
+            }
+            if !slots.contains(&slot) && !self.fills_domain(slot, slots.iter().copied(), copy_count.max(2)) {
+                slots.push(slot);
+            }
+        }
+        slots.drain(..present_count);
+        slots
+    }
+
+    /// Whether the ring members serve leaves and back up payloads, because few followers are eligible.
+    pub fn are_members_upstreams(&self) -> bool {
+        let follower_count = self.replicas.followers.iterate_slots().filter(|&slot| self.is_eligible(slot)).count();
+        follower_count < 2 * self.ring_members.len().max(1)
+    }
+
+    /// A domain is a minority among the admitted daemons or among `hosts`. The latter does not depend on which of the
+    /// other hosts run. If it has all `holders`, no copy can be outside it.
+    fn list_minority_slots(&self, holders: &[Slot]) -> Vec<Slot> {
+        let get_domain = |slot| self.get_domain(slot);
+        if count_by_domain(holders, get_domain).len() < 2 {
+            return Vec::new();
+        }
+        let daemons = Vec::from_iter(self.all_daemons.iterate_slots());
+        let hosts = Vec::from_iter(daemons.iter().copied().filter(|&slot| self.get_daemon(slot).is_configured));
+        let [daemon_counts, host_counts] = [&daemons, &hosts].map(|slots| count_by_domain(slots, get_domain));
+        let is_minority = |&slot: &Slot| {
+            2 * daemon_counts[get_domain(slot)] < daemons.len() || 2 * host_counts[get_domain(slot)] < self.hosts.len()
+        };
+        holders.iter().copied().filter(is_minority).collect()
+    }
+
+    fn build_holder_table(&self) -> HolderTable {
+        let slots = Vec::from_iter(self.replicas.all.iterate_slots().filter(|&slot| self.is_eligible(slot)));
+        let are_members_upstreams = self.are_members_upstreams();
+        let (mut order, spares): (Vec<_>, _) =
+            slots.iter().partition(|&&slot| are_members_upstreams || self.replicas.followers.contains(slot));
+        interleave_domains(&mut order, |slot| self.get_domain(slot));
+        HolderTable { order, spares, minority_slots: self.list_minority_slots(&slots) }
+    }
+
+    fn set_holder_table(&mut self, table: HolderTable) {
+        let previous_table = std::mem::replace(&mut self.replicas.holders, table);
+        self.restart_handover(&DaemonSet::from_iter(previous_table.iterate_slots()));
+        self.effects.changes.push(Change::ReplicasChanged);
+    }
+
+    /// Follows a change of the replicas, of their feeds, or of a failure domain.
+    pub(in crate::sequencer) fn update_holder_order(&mut self) {
+        self.set_holder_table(self.build_holder_table());
+    }
+
+    /// Follows a change of the daemons or of `hosts`, which usually leaves the holders as they are.
+    pub(in crate::sequencer) fn refresh_holders(&mut self) {
+        let table = self.build_holder_table();
+        if table != self.replicas.holders {
+            self.set_holder_table(table);
+        }
+        self.complete_handover();
+    }
+}

@@ -1,0 +1,7 @@
+//! The assignment of followers, feeders, upstreams and holders.
+
+pub(super) mod eligibility;
+pub(super) mod handover;
+pub(super) mod holders;
+pub(super) mod replicas;
+pub(super) mod topology;

@@ -1,0 +1,182 @@
+//! The replicas: which daemons follow the log outside the ring, and who feeds it to each.
+
+use serde::{Deserialize, Serialize};
+
+use super::handover::Handover;
+use super::holders::HolderTable;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::item::ClusterItem;
+use crate::format::record::Attachment;
+use crate::format::status::{DemotionReason, Event};
+use crate::sequencer::{Daemon, Sequencer};
+
+/// A member feeds this many followers. Each further one is fed by one of those, so that no link carries many copies of
+/// the log. See `journal/replicas.md`.
+const FEEDS_PER_MEMBER: usize = 4;
+const MAX_FAILED_FEEDER_COUNT: usize = 16;
+
+/// The channel on which a follower gets the committed log, and submits its records.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    /// A ring member, or a follower that a member feeds.
+    pub feeder: u64,
+    /// From the same counter as the attachments.
+    pub number: u64,
+    /// Whether the failure of the previous feeder caused it, and may have affected the follower too.
+    pub is_suspect: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Replicas {
+    /// The replicas outside the ring. None is suspended.
+    pub followers: DaemonSet,
+    /// Those and the ring members.
+    pub all: DaemonSet,
+    pub holders: HolderTable,
+    pub(in crate::sequencer) handover: Handover,
+}
+
+impl Sequencer {
+    /// Returns the daemon in `slot`, if it had that slot at `position` too.
+    #[inline]
+    pub fn find_daemon_at(&self, slot: Slot, position: u64) -> Option<&Daemon> {
+        self.find_daemon(slot).filter(|daemon| daemon.admitted_position <= position)
+    }
+
+    /// Whether the daemon in `slot` is a leaf that may become a replica.
+    pub fn is_promotable_leaf(&self, slot: Slot) -> bool {
+        self.is_voter(slot)
+            && !self.suspended_daemons.contains(slot)
+            && !self.replicas.all.contains(slot)
+            && self.is_eligible(slot)
+    }
+
+    pub(in crate::sequencer) fn add_followers(&mut self, attachments: &[Attachment]) {
+        for &attachment @ Attachment { slot, .. } in attachments {
+            if self.is_current(attachment) && self.is_promotable_leaf(slot) {
+                self.replicas.followers.insert(slot);
+                self.begin_replication(slot);
+            }
+        }
+        self.update_topology();
+    }
+
+    /// Makes the daemon in `slot` its own upstream, unless it is a replica already.
+    pub(in crate::sequencer) fn begin_replication(&mut self, slot: Slot) {
+        if !self.replicas.all.contains(slot) {
+            self.replicas.all.insert(slot);
+            self.checkpoints.add_replica(self.get_daemon(slot).identity.incarnation);
+            self.is_topology_stale = true;
+            // The item of this change has that position at the earliest.
+            self.get_daemon_mut(slot).replica_position = self.position + 1;
+        }
+        let Daemon { identity, upstream, .. } = self.get_daemon(slot);
+        if *upstream != identity.incarnation {
+            self.attach_daemon(slot, identity.incarnation);
+        }
+    }
+
+    /// Precedes the suspension of the daemon in `slot`, so that its next promotion selects another feeder.
+    pub(in crate::sequencer) fn record_feed_failure(&mut self, slot: Slot) {
+        let Daemon { feed: Some(feed), failed_feeders, .. } = self.get_daemon_mut(slot) else { return };
+        failed_feeders.retain(|&feeder| feeder != feed.feeder);
+        failed_feeders.truncate(MAX_FAILED_FEEDER_COUNT - 1);
+        failed_feeders.insert(0, feed.feeder);
+    }
+
+    /// Makes a follower a leaf. [`Self::update_topology`] must follow.
+    pub(in crate::sequencer) fn remove_follower(&mut self, slot: Slot) {
+        if self.replicas.followers.contains(slot) {
+            self.replicas.followers.remove(slot);
+            self.end_replication(slot);
+            self.get_daemon_mut(slot).feed = None;
+            self.is_topology_stale = true;
+        }
+    }
+
+    pub(in crate::sequencer) fn demote_followers(&mut self, slots: &DaemonSet, reason: DemotionReason) {
+        for slot in Vec::from_iter(slots.iterate_intersection(&self.replicas.followers)) {
+            let daemon = self.get_daemon(slot).identity.name.clone();
+            self.emit_cluster_item(ClusterItem::Event(Event::Demotion { daemon, reason }), None);
+            self.remove_follower(slot);
+            self.demote_daemon(slot, reason == DemotionReason::Slow);
+        }
+        self.update_topology();
+    }
+
+    /// Gives every follower a feeder and every leaf an upstream, if the followers have changed.
+    pub(in crate::sequencer) fn update_topology(&mut self) {
+        if self.is_topology_stale {
+            self.assign_feeders(false);
+            self.balance_leaves();
+        }
+    }
+
+    /// Keeps each feed whose feeder still qualifies. A new epoch may also move a feed from one member to another.
+    pub(in crate::sequencer) fn assign_feeders(&mut self, is_new_epoch: bool) {
+        let followers = Vec::from_iter(self.replicas.followers.iterate_slots());
+        let list_fed = |sequencer: &Self, feeder: u64| {
+            let is_fed = |&slot: &Slot| sequencer.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder);
+            Vec::from_iter(followers.iter().copied().filter(is_fed))
+        };
+        let get_incarnation = |sequencer: &Self, slot| sequencer.get_daemon(slot).identity.incarnation;
+        let max_feed_count = FEEDS_PER_MEMBER.min(followers.len().div_ceil(self.ring_members.len().max(1)));
+        let mut members = Vec::from_iter(self.ring_members.iter().map(|&member| (member, list_fed(self, member))));
+        if is_new_epoch {
+            members.iter_mut().for_each(|(_, fed)| fed.truncate(max_feed_count));
+        }
+        let is_direct = |members: &[(u64, Vec<Slot>)], slot| members.iter().any(|(_, fed)| fed.contains(&slot));
+        let count_fed = |sequencer: &Self, slot| list_fed(sequencer, get_incarnation(sequencer, slot)).len();
+        // Followers that feed others come first, because they need a member.
+        let mut others = Vec::from_iter(followers.iter().copied().filter(|&slot| !is_direct(&members, slot)));
+        others.sort_by_cached_key(|&slot| count_fed(self, slot) == 0);
+        for slot in others {
+            let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
+            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
+                continue;
+            }
+            let relays = members.iter().flat_map(|(_, fed)| fed.iter().copied());
+            // It is `None` for a feeder without a failure, and highest for that of the latest one.
+            let rank_failure =
+                |feeder| self.get_daemon(slot).failed_feeders.iter().rev().position(|&each| each == feeder);
+            let relay = relays
+                .min_by_key(|&relay| (rank_failure(get_incarnation(self, relay)), count_fed(self, relay)))
+                .filter(|_| count_fed(self, slot) == 0);
+            let Some((member, fed)) = members.iter_mut().min_by_key(|(member, fed)| (rank_failure(*member), fed.len()))
+            else {
+                break;
+            };
+            let feeder = match relay {
+                Some(relay) if fed.len() >= FEEDS_PER_MEMBER => get_incarnation(self, relay),
+                _ => {
+                    fed.push(slot);
+                    *member
+                }
+            };
+            self.set_feeder(slot, feeder);
+        }
+        self.publish_replicas();
+    }
+
+    fn set_feeder(&mut self, slot: Slot, feeder: u64) {
+        if self.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder) {
+            return;
+        }
+        self.attachment_count += 1;
+        let previous_feeder = self.get_daemon(slot).feed.map(|feed| self.find_slot(feed.feeder));
+        let is_suspect = previous_feeder.flatten().is_some_and(|previous| self.suspended_daemons.contains(previous));
+        let feed = Feed { feeder, number: self.attachment_count, is_suspect };
+        self.get_daemon_mut(slot).feed = Some(feed);
+    }
+
+    fn publish_replicas(&mut self) {
+        self.is_topology_stale = false;
+        self.emit_cluster_item(self.describe_followers(), None);
+        self.update_holder_order();
+    }
+
+    pub(in crate::sequencer) fn describe_followers(&self) -> ClusterItem {
+        let identities = self.replicas.followers.iterate_slots().map(|slot| &self.get_daemon(slot).identity);
+        ClusterItem::Followers(identities.map(|identity| (identity.name.clone(), identity.address)).collect())
+    }
+}
