@@ -111,7 +111,7 @@ def measure_operations(description: str) -> Iterator[tuple[str, str]]:
         for index in range(1, daemon_count):
             upgrade_daemon(cluster, index)
         yield "Upgrade every daemon in turn, s", f"{time.monotonic() - start_time:.1f}"
-        yield "Raise the protocol version, s", f"{reload_daemons(cluster, '# version', 'protocol_version = 7'):.2f}"
+        yield "Raise the protocol version, s", f"{reload_daemons(cluster, '# version', 'protocol_version = 9'):.2f}"
         is_finished.set()
         thread.join()
         yield "Longest safe round trip during both, ms", f"{max(round_trips) * 1000:.0f}"
