@@ -1,12 +1,21 @@
 //! Checks that a graceful stop of every daemon loses nothing (P4.6), although no recipient survives it.
 
-use ordercast_wire::event::NoticeReason;
+use ordercast_wire::event::{NoticeReason, ViewCause};
 
 use crate::faults::{FaultEntry, FaultIndex, has_overlap};
 use crate::history::{ConnectionInfo, History};
 use crate::memberships::{Interval, Memberships};
 use crate::violation::Findings;
-use crate::{End, FaultKind};
+use crate::{Analysis, End, FaultKind};
+
+impl Analysis {
+    /// Returns the cause of a view that has removed the connection without its request, if anybody has received one.
+    pub fn find_removal_cause(&self, connection_index: usize) -> Option<ViewCause> {
+        let views = self.history.connections[connection_index].changing_views.iter();
+        let mut causes = views.map(|&view_index| self.history.views[view_index].cause);
+        causes.find(|&cause| cause.is_removal() && cause != ViewCause::Leave)
+    }
+}
 
 /// Returns the stop of every daemon that began while the connection was open, unless another fault can affect it.
 fn find_cluster_stop<'a>(faults: &'a FaultIndex, info: &ConnectionInfo) -> Option<&'a FaultEntry> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use ordercast_core::status::Event;
-use ordercast_sim::{Report, TraceLevel, run_seed};
+use ordercast_sim::{Report, TraceLevel, run_operations, run_seed};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -23,6 +23,9 @@ struct Arguments {
     /// 22 those with slow links, and 15 those with faults of followers. With 64, 5 selects those with broken links at the founding.
     #[arg(long, default_value_t = 1)]
     step: u64,
+    /// Runs restarts, stops, changes of the host list and reloads, instead of the general faults.
+    #[arg(long)]
+    operations: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -63,6 +66,7 @@ impl Totals {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let trace_level = arguments.trace.unwrap_or_default();
+    let run_simulation = if arguments.operations { run_operations } else { run_seed };
     if arguments.count > 1 {
         // Each failure gets one line, below.
         std::panic::set_hook(Box::new(|_| {}));
@@ -73,7 +77,7 @@ fn main() -> ExitCode {
             && index < arguments.count
         {
             let (seed, seed_start) = (arguments.first + index * arguments.step, Instant::now());
-            let result = std::panic::catch_unwind(|| run_seed(seed, trace_level));
+            let result = std::panic::catch_unwind(|| run_simulation(seed, trace_level));
             let mut totals = totals.lock().expect("no thread panics with the lock");
             totals.slowest_run = totals.slowest_run.max((seed_start.elapsed(), seed));
             match result {

@@ -20,6 +20,7 @@ mod faults;
 mod founding_faults;
 mod limits;
 mod network;
+mod operations;
 mod ordering_intervals;
 mod output;
 mod parameters;
@@ -49,6 +50,7 @@ pub use faults::{Fault, FaultId};
 pub use network::{
     Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, LinkUsage, MULTICAST_ADDRESS, NetworkParameters,
 };
+pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};
 pub use random_run::{run_seed, run_seed_with_bulk_clients};
 pub use simulation::{Report, Simulation};

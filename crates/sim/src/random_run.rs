@@ -16,13 +16,18 @@ use crate::slow_link_faults::run_slow_link_faults;
 use crate::{NetworkParameters, Parameters, Report, Simulation, TraceLevel, WorkloadParameters};
 
 /// Prints the command that replays a seed, if it is dropped during a panic.
-struct ReplayHint(u64);
+pub(crate) struct ReplayHint {
+    pub seed: u64,
+    /// The further options of that command, each after a space.
+    pub options: &'static str,
+}
 
 impl Drop for ReplayHint {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let command = "cargo run --profile simulation -p ordercast-sim --example campaign --";
-            eprintln!("seed {0} failed; replay it with: {command} --first {0} --trace events", self.0);
+            let Self { seed, options } = self;
+            eprintln!("seed {seed} failed; replay it with: {command}{options} --first {seed} --trace events");
         }
     }
 }
@@ -32,7 +37,7 @@ impl Drop for ReplayHint {
 /// # Panics
 /// If the run violates a guarantee, or a node panics.
 pub fn run_seed(seed: u64, trace_level: TraceLevel) -> Report {
-    let _hint = ReplayHint(seed);
+    let _hint = ReplayHint { seed, options: "" };
     run_seed_with_bulk_clients(seed, seed % 16 == 11, trace_level)
 }
 
