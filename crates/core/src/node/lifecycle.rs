@@ -12,6 +12,7 @@ use crate::format::host_list::HostList;
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::format::version::decode_versioned;
+use crate::node::absence_timer::AbsenceTimer;
 use crate::node::admission::Admission;
 use crate::node::discovery::Discovery;
 use crate::node::host_change::HostChange;
@@ -56,6 +57,7 @@ pub(crate) struct Lifecycle {
     pub is_available: bool,
     /// When it last was, or when its clients last got a notice.
     pub available_at: Time,
+    pub absence_timer: AbsenceTimer,
     /// When the daemon started, or its clients last got a notice.
     notice_at: Time,
     started_at: Time,
@@ -78,6 +80,7 @@ impl Lifecycle {
             stop: None,
             is_available: false,
             available_at: now,
+            absence_timer: AbsenceTimer::default(),
             notice_at: now,
             started_at: now,
             host_change,
@@ -223,7 +226,7 @@ impl Lifecycle {
         {
             self.abandon_generation(context, NoticeReason::NoQuorum);
         }
-        if context.check_deadline(self.available_at + context.get_absence_limit()) {
+        if self.absence_timer.check_timeout(context, self.available_at) {
             self.available_at = context.now;
             if self.get_participant().is_some_and(|participant| participant.delivery.has_seen_quorum) {
                 self.abandon_generation(context, NoticeReason::NoQuorum);

@@ -1,5 +1,6 @@
 //! One daemon's protocol state: the public interface, and the changes between generations.
 
+mod absence_timer;
 pub(crate) mod admission;
 pub(crate) mod discovery;
 pub(crate) mod host_change;

@@ -218,7 +218,7 @@ impl Lifecycle {
         let Some(stop) = &mut self.stop else { return false };
         let is_drained = stop.is_drained(&self.clients);
         // A daemon that is not stopping would discard its requests at the same time.
-        let has_lost_quorum = context.check_deadline(self.available_at + context.get_absence_limit());
+        let has_lost_quorum = self.absence_timer.check_timeout(context, self.available_at);
         let participant = match &mut self.phase {
             Phase::Participating(participant) if participant.delivery.has_seen_quorum => participant,
             _ => return is_drained || has_lost_quorum,

@@ -47,6 +47,7 @@ mod slow_members;
 mod snapshots;
 mod stalled_recovery;
 mod support;
+mod throttled_daemons;
 mod timeout_changes;
 #[cfg(feature = "next-version")]
 mod upgrades;

@@ -145,18 +145,3 @@ fn daemon_that_fails_after_its_removal_request_does_not_give_daemon_stopped() {
         vec![(Fault::Partition(vec![leaf]), SECOND), (Fault::Pause(vec![leaf]), 12 * SECOND)]
     });
 }
-
-/// Bug 1504. No timer counts a daemon's own pauses.
-#[test]
-#[should_panic(expected = "the client is still connected")]
-fn throttled_daemon_that_is_cut_off_gives_its_notice_within_twice_removal_timeout() {
-    let mut simulation = Simulation::form_cluster(build_parameters(3));
-    let client = simulation.cluster.connect_client(0, "client").unwrap();
-    simulation.run_for(SECOND);
-    simulation.cluster.inject_fault(Fault::Partition(vec![0]));
-    let (run_time, stall_time) = (100 * MILLISECOND, 500 * MILLISECOND);
-    let pattern = StallPattern { run_time: run_time..=run_time, stall_time: stall_time..=stall_time };
-    simulation.cluster.inject_fault(Fault::Stalls(vec![0], pattern));
-    simulation.run_for(2 * simulation.cluster.parameters.settings.removal_timeout);
-    assert!(!simulation.cluster.is_open(client), "the client is still connected");
-}
