@@ -76,7 +76,7 @@ async def time_exchange(connection: Any, group: str, payload_bytes: int, batch_s
 
 
 async def run_commands(connect: Any, reconnecting_class: Any) -> None:
-    connection = None
+    connection: Any = None
     for line in sys.stdin:
         arguments = json.loads(line)
         command = arguments.pop("command")
@@ -91,6 +91,8 @@ async def run_commands(connect: Any, reconnecting_class: Any) -> None:
                 connection, result = reconnecting_class(**arguments), None
             elif command == "time_exchange":
                 result = await time_exchange(connection, **arguments)
+            elif command == "close":
+                result = await resolve_result(getattr(connection, "aclose", connection.close)(**arguments))
             else:
                 result = await resolve_result(getattr(connection, command)(**arguments))
             reply: dict[str, object] = {"result": convert_to_json(result)}

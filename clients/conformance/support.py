@@ -128,6 +128,9 @@ class Client:
     def flush(self, timeout=TIMEOUT):
         self.run_command("flush", timeout=timeout)
 
+    def close(self, timeout=TIMEOUT):
+        self.run_command("close", timeout=timeout)
+
     def receive(self, timeout=TIMEOUT):
         """Returns the next event, with a message's payload as bytes."""
         event = self.run_command("receive", timeout=timeout)

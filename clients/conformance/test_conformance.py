@@ -110,7 +110,7 @@ def test_views_and_current_members(start_cluster, connect_client):
     assert (first.get_member_names("g"), second.get_member_names("g")) == (["first@d0"], None)
 
     second.join_group("g")
-    second.run_command("close")
+    second.close()
     assert [first.receive_event()["cause"] for _ in range(2)] == ["join", "disconnect"]
     assert first.get_member_names("g") == ["first@d0"]
 
@@ -204,7 +204,7 @@ def test_name_is_exclusive_until_closed(start_cluster, connect_client):
     first.join_group("g")
     with expect_error("rejected", "name_in_use"):
         connect_client(socket_path, name="c")
-    first.run_command("close")
+    first.close()
     second = connect_client(socket_path, name="c")
     assert second.member["connection_id"] != first.member["connection_id"]
     assert second.join_group("g")["snapshot"] == [second.member]

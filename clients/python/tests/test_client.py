@@ -123,8 +123,18 @@ def daemon():
             daemon.socket.close()
 
 
+@contextlib.contextmanager
+def close_unconfirmed(connection):
+    """Closes `connection` without waiting, for a script that does not confirm every send."""
+    try:
+        yield connection
+    finally:
+        with contextlib.suppress(TimeoutError, ordercast.ConnectionEndedError):
+            connection.close(timeout=0)
+
+
 def test_requests_match_protocol_example(daemon):
-    with daemon.connect_client() as connection:
+    with close_unconfirmed(daemon.connect_client()) as connection:
         connection.join("g")
         connection.send("g", b"hi")
         assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 1d000000")
@@ -320,7 +330,7 @@ def test_silence_counts_from_first_poll_after_last_heartbeat(daemon, monkeypatch
 
 
 def test_payload_size_counts_bytes(daemon):
-    with daemon.connect_client() as connection:
+    with close_unconfirmed(daemon.connect_client()) as connection:
         connection.send(iter(["g"]), memoryview(b"12345678").cast("I"))
         assert daemon.read_frame() == encode_frame(SEND, b"\0\1\1g12345678")
 
@@ -372,7 +382,7 @@ def test_close_ends_receive_of_another_thread(daemon):
 
 def test_cancelled_send_is_completed_before_next_frame(daemon):
     async def run_client():
-        async with await daemon.connect_async_client() as connection:
+        with close_unconfirmed(await daemon.connect_async_client()) as connection:
             payload = random.Random(1).randbytes(ordercast.MAX_PAYLOAD_BYTES)
             task = asyncio.create_task(connection.send("g", payload))
             await asyncio.sleep(0)
@@ -461,7 +471,7 @@ def test_full_socket_buffer_refuses_only_if_daemon_does_not_read(daemon, monkeyp
         for _ in range(5000):
             connection.send("g", b"")
 
-    with daemon.connect_client() as connection:
+    with close_unconfirmed(daemon.connect_client()) as connection:
         with monkeypatch.context() as patch:
             patch.setattr("ordercast._channel._BLOCKED_WRITE_TIMEOUT", TIMEOUT)
             sent = daemon.executor.submit(send_messages)
@@ -507,7 +517,7 @@ def test_close_ends_receive_of_another_thread_during_reconnection(tmp_path):
 
 def test_requests_of_tasks_keep_call_order_behind_a_full_socket(daemon, monkeypatch):
     async def run_client():
-        async with await daemon.connect_async_client() as connection:
+        with close_unconfirmed(await daemon.connect_async_client()) as connection:
             payloads = [str(index).encode().ljust(1000) for index in range(1000)]
             tasks = [asyncio.create_task(connection.send("g", payload)) for payload in payloads]
             await asyncio.sleep(0)
@@ -550,7 +560,7 @@ def test_requests_and_flush_wait_behind_a_send_that_waits_for_the_daemon(daemon)
 
 
 def test_request_of_thread_does_not_overtake_a_waiting_send(daemon):
-    with daemon.connect_client() as connection:
+    with close_unconfirmed(daemon.connect_client()) as connection:
         daemon.socket.sendall(encode_frame(CREDIT, struct.pack("<Q?", 0, True)) + encode_message(1))
         connection.receive()
         sent = daemon.executor.submit(connection.send, "g", b"", timeout=None)
@@ -607,7 +617,7 @@ def test_send_that_waits_without_a_free_descriptor_succeeds(daemon, monkeypatch)
     def raise_descriptor_error(*arguments):
         raise OSError(errno.EMFILE, "Too many open files")
 
-    with daemon.connect_client() as connection:
+    with close_unconfirmed(daemon.connect_client()) as connection:
         received = daemon.executor.submit(connection.receive)
         while not connection._scheduler._waiting_signals:
             futures.wait([received], timeout=0.001)
@@ -663,7 +673,7 @@ def test_interrupt_at_any_point_of_a_receive_leaves_no_gap(daemon, method, is_as
     async def run_client():
         for interrupter in iterate_interrupters():
             connection = await daemon.connect_async_client() if is_async else daemon.connect_client()
-            with daemon.socket, contextlib.closing(connection), contextlib.suppress(ordercast.ClosedError):
+            with daemon.socket, close_unconfirmed(connection), contextlib.suppress(ordercast.ClosedError):
                 positions = []
                 for count in (2, 4):
                     with contextlib.suppress(BrokenPipeError):
@@ -702,7 +712,7 @@ def test_interrupt_at_any_point_of_a_reconnecting_receive_leaves_no_unreported_g
 def test_interrupted_send_is_not_delivered_on_an_open_connection(daemon, is_async):
     async def run_client(interrupter):
         connection = await daemon.connect_async_client() if is_async else daemon.connect_client()
-        with daemon.socket, contextlib.closing(connection), contextlib.suppress(ordercast.ClosedError):
+        with daemon.socket, close_unconfirmed(connection), contextlib.suppress(ordercast.ClosedError):
             interrupter.run_call(connection.send, "g", b"")
             _result = await connection.join("g") if is_async else connection.join("g")
             assert daemon.read_frame()[4] == (JOIN if interrupter.has_interrupted else SEND)
@@ -713,7 +723,7 @@ def test_interrupted_send_is_not_delivered_on_an_open_connection(daemon, is_asyn
 
 def test_interrupt_at_any_point_of_a_wait_leaves_other_threads_working(daemon):
     for interrupter in iterate_interrupters():
-        with daemon.connect_client(send_window_bytes=1) as connection, daemon.socket:
+        with close_unconfirmed(daemon.connect_client(send_window_bytes=1)) as connection, daemon.socket:
             connection.send("g", b"")
             received = daemon.executor.submit(connection.receive, TIMEOUT)
             with contextlib.suppress(ordercast.RefusedError):

@@ -106,6 +106,16 @@ connection.flush().await?;
         self.wait_until(Connection::is_flushed).await
     }
 
+    /// Like [`Connection::close`]. Dropping the future disconnects at once.
+    ///
+    #[doc = example!(async r#"
+connection.send(Service::Agreed, &["depot/7"], b"last update").await?;
+connection.close().await?;
+"#)]
+    pub async fn close(mut self) -> Result<()> {
+        self.wait_until(Connection::poll_close).await
+    }
+
     /// Like [`Connection::receive`].
     ///
     #[doc = example!(async r#"

@@ -22,6 +22,8 @@ use crate::{Error, RawDescriptors, Refusal, Result, Transport};
 
 /// A request examines the socket for the daemon's exit, unless one has done so this recently.
 const HANGUP_CHECK_INTERVAL: Duration = Duration::from_micros(100);
+/// One call discards at most this many events, so that its caller can check a timeout.
+const MAX_DISCARDED_EVENT_COUNT: usize = 4096;
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to each shared-memory receive")]
@@ -43,6 +45,8 @@ pub struct Channel {
     ending: Option<Ending>,
     /// The error that a receive has returned. No event follows it.
     final_ending: Option<Ending>,
+    /// Whether a request or a flush has failed because of the ending.
+    has_failed_request: bool,
     /// Whether the previous `poll_event` found an event. The daemon is then alive, and the clock need not be read.
     has_recent_event: bool,
     refused_count: u64,
@@ -82,6 +86,7 @@ impl Channel {
             next_hangup_check_at: Instant::now(),
             ending: None,
             final_ending: None,
+            has_failed_request: false,
             has_recent_event: false,
             refused_count: 0,
             received_denial_count: 0,
@@ -198,6 +203,34 @@ impl Channel {
         }
     }
 
+    /// Discards the available events, and signals the wakeup if some remain. Their denials stay unreported.
+    pub fn discard_events(&mut self) {
+        for _ in 0..MAX_DISCARDED_EVENT_COUNT {
+            if !self.poll_frame() {
+                return self.release_events();
+            }
+            let result = match &mut self.carrier {
+                Carrier::SharedMemory(memory) => memory.take_frame(),
+                Carrier::Socket(socket) => Ok(socket.take_frame()),
+            };
+            if let Err(error) = result {
+                return self.end_connection(Ending::InvalidQueue(error));
+            }
+        }
+        self.get_wakeup().signal();
+    }
+
+    /// Returns `error`, with which a request or a flush fails.
+    pub fn record_error(&mut self, error: Error) -> Error {
+        self.has_failed_request |= error.is_ending();
+        error
+    }
+
+    /// Whether a call has failed because of the ending.
+    pub fn has_reported_end(&self) -> bool {
+        self.has_failed_request || self.final_ending.is_some()
+    }
+
     /// Returns the ending, whether or not events precede it. A notice takes precedence over the hang-up after it.
     #[inline]
     pub fn get_ending(&self) -> Option<Ending> {
@@ -226,12 +259,10 @@ impl Channel {
             self.check_socket();
         }
         self.sample_liveness(now);
-        match self.get_ending() {
-            None => Ok(()),
-            // An application that stopped at the final error would skip the remaining events.
-            Some(ending) if self.final_ending.is_none() && self.poll_remaining_frame(ending) => Err(Error::Closing),
-            Some(ending) => Err(ending.into()),
-        }
+        let Some(ending) = self.get_ending() else { return Ok(()) };
+        // An application that stopped at the final error would skip the remaining events.
+        let has_events = self.final_ending.is_none() && self.poll_remaining_frame(ending);
+        Err(self.record_error(if has_events { Error::Closing } else { ending.into() }))
     }
 
     #[inline]

@@ -71,6 +71,16 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl Error {
+    /// Whether it reports that a connection has ended or is ending.
+    pub(crate) fn is_ending(&self) -> bool {
+        matches!(
+            self,
+            Self::Closing | Self::Disconnected(_) | Self::DaemonLost | Self::DaemonSilent | Self::Protocol(_)
+        )
+    }
+}
+
 /// Written out because `#[from]` would report the cause twice: in the message and as the source.
 impl From<DecodeError> for Error {
     fn from(error: DecodeError) -> Self {

@@ -88,7 +88,10 @@ fn check_child_cannot_use_connection(options: &ConnectOptions, method: ForkMetho
         ];
         assert!(errors.iter().all(|error| matches!(error, Some(Error::InheritedConnection))), "{errors:?}");
         match own_connection {
-            Some(own_connection) => own_connection.unwrap().join("other").unwrap(),
+            Some(own_connection) => {
+                own_connection.unwrap().join("other").unwrap();
+                connection.close(None).unwrap();
+            }
             None => std::mem::forget(connection),
         }
     }));

@@ -51,7 +51,9 @@ enum Command {
         name: String,
     },
     TimeExchange(Exchange),
-    Close,
+    Close {
+        timeout: f64,
+    },
 }
 
 #[derive(Deserialize)]
@@ -217,6 +219,13 @@ impl<'a> Client<'a> {
         }
     }
 
+    fn close(self, timeout: Duration) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) => connection.close(Some(timeout)),
+            Self::Tokio(connection, runtime) => run_future(runtime, timeout, connection.close()),
+        }
+    }
+
     fn receive_event(&mut self, timeout: Duration) -> Result<Event, Error> {
         match self {
             Self::Blocking(connection) => connection.receive(Some(timeout)),
@@ -262,7 +271,7 @@ fn run_command<'a>(
                 Client::receive_event,
             );
         }
-        Command::Close => *slot = None,
+        Command::Close { timeout } => slot.take().expect("it is open").close(Duration::from_secs_f64(timeout))?,
         _ => return Err(Error::InvalidArgument("only a reconnecting connection has this command".into())),
     }
     Ok(Value::Null)
@@ -286,6 +295,9 @@ fn main() -> io::Result<()> {
                 ReconnectingClient::new(runtime.as_ref(), &endpoint.socket_path, endpoint.build_options(transport))
                     .map(|new_client| *slot = Some(new_client))
                     .map(Value::from)
+            }
+            (Command::Close { timeout }, slot @ Some(_)) => {
+                slot.take().expect("it is open").close(Duration::from_secs_f64(timeout)).map(Value::from)
             }
             (command, Some(reconnecting_client)) => reconnecting_client.run_command(command),
             (command, None) => run_command(&mut client, runtime.as_ref(), transport, command),

@@ -53,6 +53,13 @@ impl<'a> ReconnectingClient<'a> {
         Ok(Value::Null)
     }
 
+    pub fn close(self, timeout: Duration) -> Result<(), Error> {
+        match self {
+            Self::Blocking(connection) => connection.close(Some(timeout)),
+            Self::Tokio(connection, runtime) => run_future(runtime, timeout, connection.close()),
+        }
+    }
+
     fn get_inner(&mut self) -> &mut ReconnectingConnection {
         match self {
             Self::Blocking(connection) => connection,

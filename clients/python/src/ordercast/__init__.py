@@ -44,11 +44,13 @@ from ._events import (
     View,
     ViewCause,
 )
+from ._mixins import DEFAULT_CLOSE_TIMEOUT
 from ._reconnecting import AsyncReconnectingConnection, ReconnectingConnection
 from ._reconnector import DEFAULT_LEASE
 
 __all__ = [
     "DAEMON_GROUP",
+    "DEFAULT_CLOSE_TIMEOUT",
     "DEFAULT_LEASE",
     "MAX_CLIENT_NAME_BYTES",
     "MAX_GROUPS_PER_SEND",

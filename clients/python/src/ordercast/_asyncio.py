@@ -59,9 +59,8 @@ class AsyncConnection(Channel, AsyncMixin[Event]):
         self._socket.require_owner()
         return self._session.get_members(group)
 
-    def close(self) -> None:
-        """See `Connection.close`."""
-        self._close_connection()
+    def _get_close_operation(self, timeout: float | None) -> Operation | None:
+        return None if self._socket.is_inherited() else self._confirm_last_sends(timeout)
 
     async def _prepare_receive(self) -> None:
         if not self._session.events:
@@ -88,6 +87,6 @@ async def connect_async(
     try:
         await connection._run_operation(connection._connect(socket_path, hello, timeout))
     except BaseException:
-        connection.close()
+        connection._disconnect()
         raise
     return connection

@@ -29,7 +29,7 @@ class Connection(Channel, BlockingMixin[Event]):
         service: Service = Service.AGREED,
         timeout: float | None = 0,
     ) -> None:
-        """Sends one message to groups and direct addresses. Once this returns, the message survives `close` or exit.
+        """Sends one message to groups and direct addresses. Once this returns, the local daemon has it.
 
         Raises `RefusedError` if the daemon's buffer or the send window is still full after `timeout`.
         """
@@ -63,14 +63,17 @@ class Connection(Channel, BlockingMixin[Event]):
         with self._lock:
             return self._session.get_members(group)
 
-    def close(self) -> None:
-        """Disconnects and discards unreceived events. Accepted requests still take effect."""
+    def _wait_for_close(self, timeout: float | None) -> None:
+        if not self._socket.is_inherited():
+            self._scheduler.run_operation(self._confirm_last_sends(timeout))
+
+    def _disconnect(self) -> None:
         if self._socket.is_inherited():
             # A thread of the parent may have held the lock, and its wake-up descriptor is shared.
             self._socket.close()
             return
         with self._lock:
-            self._close_connection()
+            super()._disconnect()
 
     def _run_operation(self, operation: Operation) -> None:
         self._socket.require_owner()
@@ -95,6 +98,6 @@ def connect(
     try:
         connection._run_operation(connection._connect(socket_path, hello, timeout))
     except BaseException:
-        connection.close()
+        connection._disconnect()
         raise
     return connection

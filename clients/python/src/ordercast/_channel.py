@@ -29,7 +29,7 @@ from ._errors import (
 )
 from ._events import Member, Refusal, Service
 from ._fork import ProcessSocket, peek_passed_file, use_spare_descriptor
-from ._session import Session
+from ._session import Session, get_cost_bytes
 
 _READ_BYTES: Final = 1 << 16
 _DESCRIPTOR_FIELD: Final = struct.Struct("i")
@@ -102,6 +102,10 @@ class Channel:
         self._written_frame_count = 0
         self._write_blocked_time: float | None = None
         self._is_write_closed = False
+        # Whether a call has raised an error because of the connection's end.
+        self._is_end_reported = False
+        # The total request cost up to the application's last send, even if that is only partly written.
+        self._last_send_bytes = 0
         self._flush_requested_bytes = 0
         self._refused_count = 0
         # The last events from a stopping daemon, and the notice that follows them, once the socket has delivered it.
@@ -199,7 +203,7 @@ class Channel:
         if monotonic() - self._last_read_attempt_time > _SENDER_READ_INTERVAL:
             self._poll_socket()
         while True:
-            if self._is_write_closed:
+            if self._is_write_closed or session.is_closing:
                 raise self._get_request_error()
             earlier_frame = self._write_backlog()
             refusal = session.get_refusal(earlier_frame or frame)
@@ -226,6 +230,8 @@ class Channel:
             calls.enqueue_request()
             calls.set_refusal(refusal)
             yield self._create_wait(wakeup_time, needs_write)
+        if frame[_codec.LENGTH_BYTES] == _codec.SEND:
+            self._last_send_bytes = session.sent_bytes + (get_cost_bytes(frame) if self._unwritten else 0)
         if on_write is not None:
             on_write()
         calls.dequeue_request(call)
@@ -265,13 +271,7 @@ class Channel:
         ):
             raise timeout_error
         target_bytes = session.sent_bytes
-
-        def write_flush_frame() -> bool:
-            if self._flush_requested_bytes < target_bytes and self._write_frame(
-                _codec.encode_flush(self._refused_count)
-            ):
-                self._flush_requested_bytes = session.sent_bytes
-            return self._flush_requested_bytes >= target_bytes or self._is_write_closed
+        write_flush_frame = partial(self._request_confirmation, target_bytes)
 
         def is_confirmed() -> bool:
             return session.confirmed_bytes >= target_bytes
@@ -282,12 +282,39 @@ class Channel:
         # Another task can report a denial during the wait, and this one must still learn of it.
         session.check_denials(reported_count)
 
+    def _request_confirmation(self, target_bytes: int) -> bool:
+        """Returns False if the FLUSH frame for `target_bytes` must wait for space in the socket."""
+        if self._flush_requested_bytes < target_bytes and self._write_frame(_codec.encode_flush(self._refused_count)):
+            self._flush_requested_bytes = self._session.sent_bytes
+        return self._flush_requested_bytes >= target_bytes or self._is_write_closed
+
+    def _confirm_last_sends(self, timeout: float | None) -> Operation:
+        """The wait of `close`. From its start, no request is accepted and every event is discarded."""
+        session, deadline, target_bytes = self._session, get_deadline(timeout), self._last_send_bytes
+        session.is_closing = True
+        session.events.clear()
+        self._wake_waiters()
+        if self._is_end_reported:
+            return
+        is_expired = False
+        while session.confirmed_bytes < target_bytes:
+            if session.end_error is not None:
+                raise session.end_error.with_traceback(None)
+            if is_expired:
+                raise TimeoutError(f"the accepted sends were not confirmed within timeout={timeout} s, and can be lost")
+            is_expired = monotonic() >= deadline
+            needs_write = not self._request_confirmation(target_bytes)
+            # Other calls run even while events keep arriving.
+            yield self._create_idle_wait(0) if self._poll_socket() else self._create_wait(deadline, needs_write)
+        session.check_denials(session.reported_denial_count)
+
     def _wait_until(
         self, condition: Callable[[], object], deadline: float, needs_write: bool = False
     ) -> Generator[Wait, None, bool]:
         """Returns whether `condition` held by `deadline`. Raises the connection's end error if it never can."""
         while not condition():
             if self._session.end_error is not None:
+                self._is_end_reported = True
                 raise self._session.end_error.with_traceback(None)
             self._require_buffer_space()
             if not self._poll_socket():
@@ -302,6 +329,9 @@ class Channel:
             raise ReceiveBufferFullError(f"{count} unreceived events reach receive_limit_bytes; receive some first")
 
     def _get_request_error(self) -> OrdercastError:
+        if self._session.is_closing:
+            return ClosedError("the connection is closed")
+        self._is_end_reported = True
         while self._poll_socket():
             pass
         if self._session.end_error is None or self._session.events:
@@ -436,6 +466,11 @@ class Channel:
         self._session.reported_denial_count = reported_denial_count
         self._session.end_error = None
         self._abort_connection(error)
+
+    def _disconnect(self) -> None:
+        """Ends the connection at once, so that a later `close` has nothing to report."""
+        self._is_end_reported = True
+        self._close_connection()
 
     def _close_connection(self) -> None:
         error = ClosedError("the connection is closed")

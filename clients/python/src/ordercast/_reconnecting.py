@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from . import _codec
 from ._calls import Calls
-from ._channel import Payload, SocketPath, Wait
+from ._channel import Operation, Payload, SocketPath, Wait
 from ._election import GROUP_SUFFIX
 from ._events import Member, ReconnectingEvent, Service
 from ._mixins import AsyncMixin, BlockingMixin
@@ -101,8 +101,11 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
         """Ends the candidacy and any term in the election `name`. A successor need not wait for the lease."""
         self._run_operation(self._reconnector.change_membership(_codec.LEAVE, name + GROUP_SUFFIX, timeout))
 
-    def close(self) -> None:
-        """Disconnects permanently, and ends every term. Accepted requests still take effect."""
+    def _wait_for_close(self, timeout: float | None) -> None:
+        if not self._reconnector.channel._socket.is_inherited():
+            self._scheduler.run_operation(self._reconnector.confirm_last_sends(timeout))
+
+    def _disconnect(self) -> None:
         if self._reconnector.channel._socket.is_inherited():
             self._reconnector.channel._socket.close()
             return
@@ -167,8 +170,11 @@ class AsyncReconnectingConnection(_ReconnectingBase, AsyncMixin[ReconnectingEven
         """See `ReconnectingConnection.leave_election`."""
         await self._run_operation(self._reconnector.change_membership(_codec.LEAVE, name + GROUP_SUFFIX, timeout))
 
-    def close(self) -> None:
-        """See `ReconnectingConnection.close`."""
+    def _get_close_operation(self, timeout: float | None) -> Operation | None:
+        is_inherited = self._reconnector.channel._socket.is_inherited()
+        return None if is_inherited else self._reconnector.confirm_last_sends(timeout)
+
+    def _disconnect(self) -> None:
         self._reconnector.close_connection()
 
     def _create_scheduler(self) -> Calls:

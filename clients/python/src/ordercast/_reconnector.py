@@ -36,7 +36,6 @@ from ._events import (
     Service,
 )
 from ._memberships import Memberships
-from ._session import get_cost_bytes
 
 DEFAULT_LEASE: Final = 0.3
 _MIN_RETRY_DELAY, _MAX_RETRY_DELAY = 0.01, 0.5
@@ -139,12 +138,21 @@ class Reconnector:
         return None if self._member is None else self.channel._session.get_members(group)
 
     def get_fencing_token(self, name: str) -> int | None:
-        return self._elections.get_token(name) if self.channel._session.end_error is None else None
+        is_open = self._member is not None and self.channel._session.end_error is None
+        return self._elections.get_token(name) if is_open else None
+
+    def confirm_last_sends(self, timeout: float | None) -> Operation:
+        """The wait of `close`, which ends every term first."""
+        self._is_closed, self._member = True, None
+        for event in self._events:
+            if type(event) is ConnectionLost and event.unknown_sends and not self.channel._is_end_reported:
+                raise event.cause.with_traceback(None)
+        yield from self.channel._confirm_last_sends(timeout)
 
     def close_connection(self) -> None:
         self._is_closed, self._member, self._handshake = True, None, None
         self._events.clear()
-        self.channel._close_connection()
+        self.channel._disconnect()
 
     def receive_event(self, timeout: float | None) -> Generator[Wait, None, ReconnectingEvent]:
         deadline, call = get_deadline(timeout), self._calls.current
@@ -199,10 +207,9 @@ class Reconnector:
 
         def record_send() -> None:
             nonlocal send_id
-            session, offsets = self.channel._session, self._unconfirmed_offsets
-            while offsets and offsets[0] <= session.confirmed_bytes:
+            offsets, offset = self._unconfirmed_offsets, self.channel._last_send_bytes
+            while offsets and offsets[0] <= self.channel._session.confirmed_bytes:
                 offsets.popleft()
-            offset = session.sent_bytes + (get_cost_bytes(frame) if self.channel._unwritten else 0)
             send_id, self._next_send_id = self._next_send_id, self._next_send_id + 1
             offsets.append(offset)
 
@@ -238,11 +245,13 @@ class Reconnector:
         self._require_open()
         # The daemon can refuse a repeated join although the connection stays a member.
         while self._member is not None and not (is_join and memberships.is_joined(group)):
-            channel = self.channel
+            channel, was_end_reported = self.channel, self.channel._is_end_reported
             try:
                 return (yield from self._run_request(channel._write_request(frame, deadline, record_change)))
             except NotConnectedError:
                 channel.has_unsent_change = True
+                # This call succeeds, so it reports nothing.
+                channel._is_end_reported = was_end_reported
                 if is_recorded:
                     return
                 # If another thread has reconnected during the wait, the new connection needs the request.
@@ -266,6 +275,7 @@ class Reconnector:
     def _get_open_channel(self) -> Channel:
         self._require_open()
         if self._member is None:
+            self.channel._is_end_reported = True
             raise NotConnectedError(_NOT_CONNECTED_MESSAGE)
         return self.channel
 
@@ -319,7 +329,7 @@ class Reconnector:
         self._elections.withdraw_candidacies()
         event, no_offsets = ConnectionLost(cause, range(start_id, end_id)), deque[int]()
         # No signal handler can run between these two statements.
-        self._member, self._unconfirmed_offsets = None, no_offsets
+        self._member, self._unconfirmed_offsets, self.channel._last_send_bytes = None, no_offsets, 0
         self._events.append(event)
         self._schedule_attempt()
 
@@ -348,6 +358,7 @@ class Reconnector:
                 self._events.append(ConnectFailed(error))
             return None
         self._retry_delay, self._reported_failure = _MIN_RETRY_DELAY, None
+        self.channel._is_end_reported = False
         self._memberships.start_rejoin()
         member = self.channel.member
         event = Connected(member)

@@ -18,6 +18,13 @@ _Result = TypeVar("_Result")
 _UNSIGNALED_POLL_INTERVAL: Final = 0.002
 
 
+def _create_socket_poller(wait: Wait) -> "select.poll":
+    poller = select.poll()
+    if wait.needs_read or wait.needs_write:
+        poller.register(wait.socket, select.POLLIN * wait.needs_read | select.POLLOUT * wait.needs_write)
+    return poller
+
+
 class ThreadScheduler(Calls):
     """Runs each step of an operation under `lock`. Only `with` takes the lock, so no exception can unbalance it."""
 
@@ -83,9 +90,7 @@ class ThreadScheduler(Calls):
 
     def _create_poller(self, call: Call, wait: Wait) -> tuple["select.poll", float]:
         """Returns the poller and its timeout. It must not fail, because a request can be partly written."""
-        poller = select.poll()
-        if wait.needs_read or wait.needs_write:
-            poller.register(wait.socket, select.POLLIN * wait.needs_read | select.POLLOUT * wait.needs_write)
+        poller = _create_socket_poller(wait)
         if not self._idle_signals:
             try:
                 self._idle_signals.append(FileIO(os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)))
@@ -146,6 +151,13 @@ class TaskScheduler(Calls):
             self._interrupted_calls.append(call)
             self._recover_calls()
             raise
+
+    def block_on_operation(self, operation: Generator[Wait, None, None]) -> None:
+        """Runs `operation` without the event loop. It must not wait for another call."""
+        self._recover_calls()
+        self.current = Call()
+        for wait in operation:
+            _create_socket_poller(wait).poll(wait.timeout * 1000)
 
     async def _wait_for_wakeup(self, wait: Wait) -> None:
         waiter = self._loop.create_future()

@@ -35,6 +35,8 @@ class Session:
         self.events: deque[Event | SendDeniedError] = deque()
         self.end_error: OrdercastError | None = None
         """What to raise after the last event."""
+        self.is_closing = False
+        """Whether the application has called `close`, so that events are discarded."""
         self.taken_bytes = 0
         """A lower bound of the size of the events that the application has taken since the last input."""
         self.sent_bytes = 0
@@ -68,7 +70,9 @@ class Session:
         except _codec.DECODE_ERRORS as error:
             self.end_error = ProtocolError(f"the daemon sent an invalid frame: {error}")
         self._is_refill_due = self._has_backlog or bool(self._incomplete_frame)
-        if len(self.events) > queued_count:
+        if self.is_closing:
+            self.events.clear()
+        elif len(self.events) > queued_count:
             self._decoded_count += len(self.events) - queued_count
             self._batches.append((self._decoded_count, len(data) + fragment_bytes))
             self._buffered_bytes += len(data) + fragment_bytes

@@ -1,5 +1,6 @@
 //! A connection: its identity, its descriptors and how it waits.
 
+mod close;
 mod receive;
 mod send;
 
@@ -18,7 +19,8 @@ use crate::{ConnectOptions, Error, Member, Result, example};
 
 /// A client's connection to its local daemon.
 ///
-/// Dropping it disconnects the client. Its accepted requests are still ordered, before it leaves its groups.
+/// Dropping it disconnects the client without waiting. The daemon still submits its accepted requests, but only
+/// [`Connection::close`] reports whether they were ordered.
 ///
 /// In a child of `fork`, its methods return [`Error::InheritedConnection`], and dropping it does not affect the parent.
 #[derive(Debug)]
@@ -34,6 +36,8 @@ pub struct Connection {
     identity: Member,
     /// Total cost of the accepted requests.
     sent_bytes: u64,
+    /// The value of `sent_bytes` after the last accepted send.
+    last_send_bytes: u64,
     send_window_bytes: u64,
     receive_limit_bytes: usize,
     /// Holds a request frame without its payload.
@@ -68,6 +72,7 @@ let connection = Connection::connect(socket_path)?;
             views: tracks_views.then(Box::default),
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
             sent_bytes: 0,
+            last_send_bytes: 0,
             send_window_bytes: welcome.send_window_bytes.into(),
             receive_limit_bytes: welcome.receive_limit_bytes as usize,
             frame_head: Vec::new(),
@@ -214,7 +219,11 @@ assert!(connection.try_receive_ref()?.is_none());
     }
 
     /// Blocks until `condition` holds. Whenever it returns false, it has arranged for an edge.
-    fn wait_until(&mut self, timeout: Option<Duration>, condition: fn(&mut Self) -> Result<bool>) -> Result<()> {
+    pub(crate) fn wait_until(
+        &mut self,
+        timeout: Option<Duration>,
+        condition: impl Fn(&mut Self) -> Result<bool>,
+    ) -> Result<()> {
         if condition(self)? {
             return Ok(());
         }

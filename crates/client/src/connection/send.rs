@@ -33,7 +33,9 @@ match connection.send(Service::Safe, &["depot/7", "audit"], b"load 42 assigned")
         self.frame_head.clear();
         write_header(&mut self.frame_head, SEND_FRAME, body_bytes);
         Content::write(&mut self.frame_head, service, groups, &[]);
-        self.submit_frame(payload, true)
+        self.submit_frame(payload, true)?;
+        self.last_send_bytes = self.sent_bytes;
+        Ok(())
     }
 
     /// Like [`Connection::send`], but waits and retries while the message is refused, for at most `timeout`.
@@ -121,17 +123,7 @@ assert!(connection.is_flushed()?);
 "#)]
     pub fn is_flushed(&mut self) -> Result<bool> {
         self.require_owner()?;
-        if self.get_unordered_bytes() == 0 {
-            return self.channel.check_denials().map(|()| true);
-        }
-        let watch_result = self.channel.watch_confirmations(self.sent_bytes, self.sent_bytes);
-        // The daemon confirms before it ends a connection, so the ending is read first.
-        self.channel.sample_liveness(Instant::now());
-        let ending = self.channel.get_ending();
-        if self.get_unordered_bytes() == 0 {
-            return self.channel.check_denials().map(|()| true);
-        }
-        ending.map_or(watch_result.map(|()| false), |ending| Err(ending.into()))
+        self.poll_confirmation(self.sent_bytes)
     }
 
     /// Waits until [`Connection::is_flushed`], for at most `timeout`. Events stay queued meanwhile.
@@ -153,6 +145,21 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
     #[inline]
     pub fn prefetch_requests(&self) {
         self.channel.prefetch_requests();
+    }
+
+    /// Like [`Connection::is_flushed`], for the requests up to the total cost `awaited_bytes`.
+    pub(super) fn poll_confirmation(&mut self, awaited_bytes: u64) -> Result<bool> {
+        if self.get_confirmed_bytes() >= awaited_bytes {
+            return self.channel.check_denials().map(|()| true);
+        }
+        let watch_result = self.channel.watch_confirmations(awaited_bytes, self.sent_bytes);
+        // The daemon confirms before it ends a connection, so the ending is read first.
+        self.channel.sample_liveness(Instant::now());
+        let ending = self.channel.get_ending();
+        if self.get_confirmed_bytes() >= awaited_bytes {
+            return self.channel.check_denials().map(|()| true);
+        }
+        ending.map_or(watch_result.map(|()| false), |ending| Err(self.channel.record_error(ending.into())))
     }
 
     pub(crate) fn check_denials(&mut self) -> Result<()> {
@@ -186,7 +193,7 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         match result {
             Ok(()) => self.sent_bytes += get_frame_cost_bytes(self.frame_head.len() + payload.len()) as u64,
             Err(Error::Refused(refusal)) => return Err(self.channel.record_refusal(refusal)),
-            Err(error) => return Err(error),
+            Err(error) => return Err(self.channel.record_error(error)),
         }
         Ok(())
     }

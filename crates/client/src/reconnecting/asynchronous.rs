@@ -70,6 +70,17 @@ impl AsyncReconnectingConnection {
         Ok(())
     }
 
+    /// Like [`ReconnectingConnection::close`]. Dropping the future disconnects at once.
+    pub async fn close(mut self) -> Result<()> {
+        let Some(awaited_bytes) = self.inner.prepare_close()? else { return Ok(()) };
+        while let Some(connection) = &mut self.inner.connection
+            && !connection.poll_last_confirmation(awaited_bytes)?
+        {
+            self.wait_for_credit().await?;
+        }
+        Ok(())
+    }
+
     async fn wait_for_credit(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.has_unconsumed_edge) {
             self.registration.wait_for_edge().await?;

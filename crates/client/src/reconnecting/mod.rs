@@ -2,6 +2,7 @@
 
 #[cfg(feature = "tokio")]
 mod asynchronous;
+mod close;
 mod connector;
 mod election;
 mod elections;
@@ -79,6 +80,8 @@ pub struct ReconnectingConnection {
     memberships: Memberships,
     /// Whether the current connection has ended before it accepted a join or leave, which no flush can then confirm.
     has_unsent_change: bool,
+    /// Whether a call has failed with `NotConnected` since the last connection was opened.
+    has_reported_end: bool,
     next_send_id: u64,
     /// For each of the latest sends that is not known to be ordered, the connection's total request cost after it.
     /// The send window bounds their number.
@@ -98,6 +101,7 @@ impl ReconnectingConnection {
             is_descriptor_exported: AtomicBool::new(false),
             memberships: Memberships::default(),
             has_unsent_change: false,
+            has_reported_end: false,
             next_send_id: 0,
             unconfirmed_offsets: VecDeque::new(),
             elections: Elections::default(),
@@ -215,6 +219,7 @@ impl ReconnectingConnection {
             Some(Ok(connection)) => {
                 let (connection_id, name) = (connection.get_connection_id(), connection.get_name().to_owned());
                 (self.connection, self.reported_failure, self.has_unsent_change) = (Some(connection), None, false);
+                self.has_reported_end = false;
                 self.memberships.start_rejoin();
                 let _ = self.submit_pending_joins(false);
                 Ok(Some(ReconnectingEvent::Connected { member: Member { connection_id, is_suspended: false, name } }))

@@ -130,7 +130,9 @@ while connection.get_fencing_token("dispatch").is_none() {
         if is_join && self.memberships.is_joined(group) {
             return self.owner.require_owner();
         }
-        match self.run_request(|connection| if is_join { connection.join(group) } else { connection.leave(group) }) {
+        let request =
+            |connection: &mut Connection| if is_join { connection.join(group) } else { connection.leave(group) };
+        match self.submit_pending_joins(true).and_then(request).map_err(replace_ending) {
             Ok(()) => {}
             Err(Error::NotConnected) => self.has_unsent_change = true,
             Err(error) => return Err(error),
@@ -144,7 +146,14 @@ while connection.get_fencing_token("dispatch").is_none() {
 
     /// Runs `request` after the pending joins, so that a send follows the joins that the application made before it.
     fn run_request<T>(&mut self, request: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
-        self.submit_pending_joins(true).and_then(request).map_err(replace_ending)
+        self.submit_pending_joins(true).and_then(request).map_err(|error| self.record_error(error))
+    }
+
+    /// Returns the error with which a send or a flush fails.
+    fn record_error(&mut self, error: Error) -> Error {
+        let error = replace_ending(error);
+        self.has_reported_end |= matches!(error, Error::NotConnected);
+        error
     }
 
     fn retry_refusals<T>(
@@ -162,19 +171,14 @@ while connection.get_fencing_token("dispatch").is_none() {
             let connection = self.connection.as_mut().ok_or(Error::NotConnected)?;
             connection
                 .wait_until_sendable(timeout.map(|timeout| timeout.saturating_sub(elapsed)))
-                .map_err(replace_ending)?;
+                .map_err(|error| self.record_error(error))?;
         }
     }
 }
 
 /// The `ConnectionLost` event has the cause, in its position in the stream.
 fn replace_ending(error: Error) -> Error {
-    match error {
-        Error::Closing | Error::Disconnected(_) | Error::DaemonLost | Error::DaemonSilent | Error::Protocol(_) => {
-            Error::NotConnected
-        }
-        error => error,
-    }
+    if error.is_ending() { Error::NotConnected } else { error }
 }
 
 fn check_application_group(group: &str) -> Result<&str> {
