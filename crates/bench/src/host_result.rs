@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ordercast_daemon::admin::metrics::ClusterPathTotals;
 use ordercast_daemon::admin::{DurationHistogram, Event, Role};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,7 @@ pub struct Usage {
     pub steal_cpu_cores: f64,
     pub token_rotation: DurationHistogram,
     pub token_hold: DurationHistogram,
+    pub data_path: ClusterPathTotals,
     pub series: Vec<ResourceSample>,
 }
 

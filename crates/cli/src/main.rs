@@ -4,6 +4,7 @@ mod allocator;
 mod clients;
 mod cluster_groups;
 mod config;
+mod data_path;
 mod escape;
 mod groups;
 mod hosts;

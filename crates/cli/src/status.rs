@@ -4,6 +4,7 @@ use ordercast_daemon::admin::{
     DynamicSettings, Event, IncompatiblePeer, RecentEvent, Role, State, Status, StatusReport, Topic,
 };
 
+use crate::data_path::list_data_path_lines;
 use crate::escape::{escape_message, escape_text, join_names};
 use crate::hosts::list_outcomes;
 use crate::output::{VariantName, format_age, write_json, write_table};
@@ -29,6 +30,7 @@ pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
     let lists = [("ring", join_names(&report.status.ring)), ("replicas", replicas), ("leaves", leaves)];
     lines
         .extend(lists.iter().filter(|(_, names)| !names.is_empty()).map(|(label, names)| format!("{label}:\t{names}")));
+    lines.extend(list_data_path_lines(&report.data_path));
     if !report.recent_events.is_empty() {
         lines.push("\nrecent events:".to_owned());
         lines.extend(report.recent_events.iter().map(|event| format!("  {}", format_event(event, "\t"))));

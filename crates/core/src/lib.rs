@@ -42,6 +42,7 @@ pub use format::datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind}
 pub use format::descriptor::PayloadId;
 pub use format::dynamic_settings::DynamicSettings;
 pub use format::group_table::GroupCursor;
+pub use format::metrics;
 pub use format::output::{ClientKey, CopyBacklog, InputDeferral, Output};
 pub use format::status;
 #[cfg(feature = "next-version")]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ordercast_daemon::admin::metrics::{ClusterPathTotals, PathReport};
 use ordercast_daemon::admin::{DurationHistogram, Role};
 use serde::Serialize;
 
@@ -26,6 +27,8 @@ pub struct Resources {
     /// Of UDP payloads.
     pub max_daemon_sent_mbit_s: f64,
     pub max_daemon_received_mbit_s: f64,
+    #[serde(flatten)]
+    pub data_path: PathReport,
     pub roles: Roles,
     pub counters: BTreeMap<String, u64>,
     pub resource_series: Vec<ResourceSample>,
@@ -94,6 +97,8 @@ impl Resources {
         };
         let compute_max_mbit_s =
             |name| find_max_counter(results, name) as f64 * 8.0 / 1e6 / results[0].run.workload.duration_s;
+        let mut data_path = ClusterPathTotals::default();
+        usages().for_each(|usage| data_path.add_totals(&usage.data_path));
         Self {
             token_rotation_ms: compute_quantiles(usages().map(|usage| &usage.token_rotation), 1e6),
             token_hold_us: compute_quantiles(usages().map(|usage| &usage.token_hold), 1e3),
@@ -107,6 +112,7 @@ impl Resources {
             max_daemon_cpu_cores: daemons.iter().map(|daemon| daemon.cpu_cores).fold(0.0, f64::max),
             max_daemon_sent_mbit_s: compute_max_mbit_s("network.sent_bytes"),
             max_daemon_received_mbit_s: compute_max_mbit_s("network.received_bytes"),
+            data_path: data_path.build_report(),
             roles: Roles {
                 ring_member: summarize_role(&daemons, Role::RingMember),
                 replica: summarize_role(&daemons, Role::Replica),

@@ -15,6 +15,7 @@ impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
         self.write_totals(output)?;
         self.write_latency(output)?;
+        write!(output, "{}", self.resources.data_path)?;
         self.write_resources(output)?;
         self.write_faults(output)?;
         self.write_verdict(output)

@@ -165,12 +165,14 @@ impl Meter {
                     daemon.is_steady = earlier.role == metrics.role;
                     metrics.token_rotation.subtract_samples(&earlier.token_rotation);
                     metrics.token_hold.subtract_samples(&earlier.token_hold);
+                    metrics.data_path.subtract_totals(&earlier.data_path);
                     for (name, earlier_count) in flatten_counters(earlier)? {
                         daemon.counters.entry(name).and_modify(|count| *count = count.saturating_sub(earlier_count));
                     }
                 }
                 usage.token_rotation.add_samples(&metrics.token_rotation);
                 usage.token_hold.add_samples(&metrics.token_hold);
+                usage.data_path.add_daemon(daemon.role.filter(|_| daemon.is_steady), &metrics.data_path);
             }
             usage.daemons.push(daemon);
         }

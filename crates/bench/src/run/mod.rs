@@ -106,7 +106,8 @@ pub fn run_workload(args: &BenchArgs, plan: &Plan, hosts: &mut HostGroup, direct
     run.observer.poll_cluster(&run.cluster, clock, &run.faults);
     run.detect_exits()?;
     let outcomes = run.generators.send_query(&Command::Finish)?;
-    let totals = run.hosts.combine_values(UncheckedTotals::new(&outcomes), UncheckedTotals::merge_with)?;
+    let own_totals = UncheckedTotals::new(&outcomes, usage.data_path.clone());
+    let totals = run.hosts.combine_values(own_totals, UncheckedTotals::merge_with)?;
     if run.hosts.get_host_count() > 1 {
         run.print_progress(format_args!("{totals}"));
     }

@@ -93,10 +93,31 @@ fn report_has_every_key_that_scripts_use() {
     let other_paths = "/refused_count /latency_ms/targeted /token_rotation_ms/p50 /token_rotation_ms/p99 \
         /token_rotation_ms/max /token_hold_us/p50 /token_hold_us/p99 /token_hold_us/max /reformation_count \
         /suspension_count /disconnect_count /daemon_cpu_cores /generator_cpu_cores /max_daemon_rss_mib /formation_ms \
-        /initial_join_ms /max_daemon_sent_mbit_s /max_daemon_received_mbit_s /max_daemon_cpu_cores";
+        /initial_join_ms /max_daemon_sent_mbit_s /max_daemon_received_mbit_s /max_daemon_cpu_cores \
+        /max_follower_batch_rate /stage_ms/commit/p50 /stage_ms/commit/p99 /backpressure_share/ring_member";
     for path in latency_paths.chain(other_paths.split_whitespace().map(str::to_owned)) {
         assert!(report.pointer(&path).is_some(), "the report lacks {path}");
     }
+}
+
+#[test]
+fn report_has_every_stage_and_the_batches_of_the_followers() {
+    let bench = Bench::new();
+    let arguments =
+        ["workload.toml", "--ring-size", "3", "--replica-count", "5", "--daemon-set", LONG_SUSPICION_TIMEOUT];
+    let outcome = Process::start(&mut bench.build_command(&arguments)).wait_for_exit();
+    assert_contains(&outcome.stdout, &["stage, ms", "payload_wait", "busiest follower"]);
+    outcome.expect_success();
+    let report = bench.read_report();
+    let stages = "origin_queue to_upstream intake backups pushes ordering commit safe_round payload_wait stream_queue \
+        stream delivery_queue to_client";
+    for stage in stages.split_whitespace() {
+        assert!(report["stage_ms"][stage]["p99"].is_f64(), "{stage} is not in {}", report["stage_ms"]);
+    }
+    let rates = report["batch_rate"]["replica"].as_object().unwrap();
+    assert!(["link", "feed_up", "acknowledgement"].iter().all(|&kind| rates.contains_key(kind)), "{rates:?}");
+    let mean_rate: f64 = rates.values().map(|rate| rate.as_f64().unwrap()).sum();
+    assert!(report["max_follower_batch_rate"].as_f64().unwrap() >= 0.999 * mean_rate, "the mean is {mean_rate}");
 }
 
 #[test]
@@ -310,6 +331,7 @@ fn first_host_reports_on_all_hosts() {
     assert_eq!(report["hosts"].as_array().unwrap().len(), 2);
     let totals = format!("{} sends accepted, {} refused", report["sent_count"], report["refused_count"]);
     assert!(stderr.contains(&totals) && stderr.contains("unchecked agreed"), "{stderr}");
+    assert_contains(&stderr, &["stage, ms", "to_client", "batches/s"]);
     assert_eq!((&report["history"]["survivor_count"], &report["disconnect_count"]), (&30.into(), &5.into()));
     let [same_host, all] = [&report["latency_ms"]["same_host"], &report["latency_ms"]]
         .map(|set| get_count(&set["agreed"]["sample_count"]));

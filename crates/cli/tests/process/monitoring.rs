@@ -131,6 +131,10 @@ fn metrics_count_traffic_and_faults() {
     assert!(metrics["ordercast_delivered_events_total"] >= 4.0);
     assert!(metrics["ordercast_token_rotation_seconds_count"] > 0.0);
     assert!(metrics["ordercast_token_hold_seconds_count"] > 0.0);
+    assert!(metrics[r#"ordercast_stage_seconds_count{stage="commit"}"#] > 0.0);
+    assert!(metrics[r#"ordercast_sent_batches_total{kind="entry"}"#] > 0.0);
+    assert_eq!(metrics[r#"ordercast_backpressure_seconds_total{reason="send_buffer"}"#], 0.0);
+    assert_contains(&cluster.run_command(0, &["status"], b""), &["data path", "to_client", "batches/s"]);
 
     cluster.send_signal(2, Signal::SIGKILL).unwrap();
     wait_until("a suspension and a reformation", || {

@@ -3,3 +3,4 @@
 pub(crate) mod delivery;
 pub(crate) mod retained_messages;
 pub(crate) mod submission;
+pub(crate) mod uplink_meter;

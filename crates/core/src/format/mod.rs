@@ -8,6 +8,7 @@ pub(crate) mod group_table;
 pub(crate) mod host_list;
 pub(crate) mod item;
 pub(crate) mod message_checksum;
+pub mod metrics;
 pub(crate) mod output;
 pub(crate) mod record;
 pub(crate) mod rollback;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
+use crate::format::metrics::{BackpressureReason, Stage};
 use crate::format::status::Event;
 use crate::{Time, TokenTable};
 
@@ -66,6 +67,12 @@ pub trait Output {
 
     /// Reports the time from the submission of a local message until it, or its position, has returned to this daemon.
     fn record_delivery_latency(&mut self, _latency: Duration) {}
+
+    /// Reports a sample of the time that messages spend in `stage`.
+    fn record_stage_delay(&mut self, _stage: Stage, _delay: Duration) {}
+
+    /// Reports that `reason` has held back client records for a further `duration`.
+    fn record_backpressure(&mut self, _reason: BackpressureReason, _duration: Duration) {}
 
     /// Reports whether the following messages from the clients of `daemon_name` are delayed, and may thus arrive in a
     /// burst. That daemon's [`Event::Removal`] also ends a delay, and so does an [`Event::Admission`].

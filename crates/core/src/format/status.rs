@@ -183,6 +183,7 @@ pub struct GroupTraffic {
 
 /// Totals since the node was created, and current sizes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     pub malformed_datagram_count: u64,
     pub token_retransmission_count: u64,
@@ -192,6 +193,12 @@ pub struct Counters {
     pub channel_retransmission_count: u64,
     /// Token visits at which backpressure held back client records.
     pub throttled_visit_count: u64,
+    /// Records of the log that this replica has applied. One can have many descriptors.
+    pub applied_record_count: u64,
+    /// The items that those have created.
+    pub applied_item_count: u64,
+    /// Payloads that were pushed, once for each recipient.
+    pub payload_push_count: u64,
     /// Requests for a payload that no push had brought in time.
     pub payload_fetch_count: u64,
     /// Batches of payloads that were sent to a further backup, because one was late.

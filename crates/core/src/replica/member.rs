@@ -291,7 +291,8 @@ impl Member {
         let entries = entries.iter().map(|records| build_entry(records)).collect();
         let mut load = self.upstream.measure_load(context, &conditions);
         let max_apply_lag = context.get_duration(Timeouts::MAX_APPLY_LAG) + conditions.rotation_time;
-        load.is_backlog_full |= self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
+        let is_behind = self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
+        load.is_backlog_full |= is_behind;
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.
@@ -302,6 +303,7 @@ impl Member {
         };
         let learners = self.update_learners(context);
         let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
+        self.upstream.meter.observe_visit(context, entry_seqs.clone(), self.upstream.has_records(), is_behind);
         self.ring.send_entries(context, &learners, entry_seqs);
     }
 

@@ -8,6 +8,7 @@ mod incremental_drop;
 pub(crate) mod item_recovery;
 mod lease;
 mod member;
+mod meter;
 pub(crate) mod origin_exchange;
 mod requests;
 mod submitted_records;
@@ -88,6 +89,7 @@ impl ReplicatedState {
             while self.entry_offset < entry.len() && work_bytes < budget_bytes {
                 let (record_bytes, result) = self.sequencer.apply_record(entry, self.entry_offset);
                 context.counters.malformed_datagram_count += u64::from(result.is_err());
+                context.counters.applied_record_count += 1;
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
                 for item in &self.sequencer.effects.items[item_count..] {
@@ -96,6 +98,7 @@ impl ReplicatedState {
                 }
                 item_count = self.sequencer.effects.items.len();
             }
+            context.counters.applied_item_count += item_count as u64;
             visit_items(context, &self.sequencer, &self.sequencer.effects.items);
             self.sequencer.effects.items.drain(..).for_each(|item| self.store.push_item(item));
             if self.entry_offset >= entry.len() {

@@ -8,6 +8,7 @@ use ordercast_wire::frame::peek_frame;
 
 use super::ReplicatedState;
 use super::digest_check::DigestCheck;
+use super::meter::ReplicaMeter;
 use super::submitted_records::SubmittedRecords;
 use crate::Time;
 use crate::controller::failure_detector::LeafFailureDetector;
@@ -37,6 +38,7 @@ pub(crate) struct Upstream {
     pub(super) digest_check: DigestCheck,
     pub feeds: Feeds,
     pub exchange: PayloadExchange,
+    pub(super) meter: ReplicaMeter,
     submitted: SubmittedRecords,
     /// The last two lease rounds that this replica has learned, the latest first.
     lease_rounds: [u64; 2],
@@ -66,6 +68,7 @@ impl Upstream {
             exchange,
             digest_check: DigestCheck::default(),
             feeds: Feeds::default(),
+            meter: ReplicaMeter::default(),
             submitted: SubmittedRecords::default(),
             lease_rounds: [0; 2],
             stream_round: 1,
@@ -262,6 +265,11 @@ impl Upstream {
             conditions,
             ring.index == Some(0),
         );
+        self.meter.observe_log(context, &self.replicated);
+        let has_item_backlog = self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+        self.meter.observe_load(context, conditions.load.unwrap_or_default(), has_item_backlog, |context| {
+            self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams)
+        });
     }
 
     /// Whether client records pass through the intake. Otherwise they go from the streams to the log as they are.

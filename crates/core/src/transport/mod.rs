@@ -4,3 +4,4 @@ pub(crate) mod channel;
 pub(crate) mod context;
 pub(crate) mod founder_load;
 pub(crate) mod retransmission_limit;
+pub(crate) mod samplers;

@@ -1,6 +1,5 @@
 //! Administrative queries and their replies. Each is sent as JSON in one frame on the client socket.
 
-mod histogram;
 mod survey;
 
 use std::fmt::{self, Display, Formatter};
@@ -9,9 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-pub use histogram::DurationHistogram;
-pub(crate) use histogram::DurationRecorder;
 pub use ordercast_core::DynamicSettings;
+pub use ordercast_core::metrics::{self, DurationHistogram};
 pub use ordercast_core::status::{Counters, Event, GroupStatus, GroupTraffic, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
@@ -97,7 +95,7 @@ pub enum PeerFilter {
     AllExcept(Vec<SocketAddr>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatusReport {
     #[serde(flatten)]
     pub status: Status,
@@ -131,6 +129,9 @@ pub struct StatusReport {
     /// The absolute path of the configuration file, with invalid UTF-8 replaced.
     #[serde(default)]
     pub config_path: Option<String>,
+    /// Of the last 5 to 10 s.
+    #[serde(default)]
+    pub data_path: metrics::PathSummary,
     /// The latest reformations, suspensions and other events, oldest first.
     pub recent_events: Vec<RecentEvent>,
 }
@@ -166,6 +167,8 @@ pub struct Metrics {
     pub token_hold: DurationHistogram,
     /// Time from reading a local client's message until it, or its position, has returned to this daemon.
     pub delivery_latency: DurationHistogram,
+    #[serde(default)]
+    pub data_path: metrics::PathTotals,
     pub key_fingerprints: Vec<String>,
 }
 

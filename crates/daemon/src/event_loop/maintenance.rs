@@ -24,6 +24,7 @@ impl EventLoop {
     pub(super) fn run_maintenance(&mut self, now: Time) {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
         self.refresh_addresses(now);
+        self.history.path.update_snapshots(now - self.started_at);
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));
         // After a fault, another daemon may own the socket's path and the files next to it.

@@ -243,6 +243,7 @@ impl EventLoop {
         self.apply_timeouts();
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
+        self.history.path.end_iteration(now);
         self.apply_role();
         Ok(())
     }

@@ -98,6 +98,7 @@ impl EventLoop {
             reload_error: self.reload_error.clone(),
             restart_keys: self.restart_keys.clone(),
             config_path: self.config.path.clone(),
+            data_path: self.history.path.summarize_recent_past(read_clock() - self.started_at),
             recent_events: self.history.list_recent_events(read_clock()),
         }
     }
@@ -121,6 +122,7 @@ impl EventLoop {
             token_rotation: self.history.token_rotation.get_histogram(),
             token_hold: self.history.token_hold.get_histogram(),
             delivery_latency: self.history.delivery_latency.get_histogram(),
+            data_path: self.history.path.recorder.get_totals(read_clock() - self.started_at),
             key_fingerprints: self.config.list_key_fingerprints(),
         }
     }

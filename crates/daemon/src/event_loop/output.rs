@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ordercast_core::metrics::{BackpressureReason, Stage};
 use ordercast_core::status::Event;
 use ordercast_core::{ClientKey, CopyBacklog, Output, Time, TokenTable};
 use ordercast_wire::event::NoticeReason;
@@ -22,14 +23,17 @@ pub(super) struct NodeOutput<'a> {
 
 impl Output for NodeOutput<'_> {
     fn begin_datagrams(&mut self, destinations: &[SocketAddr]) {
+        self.history.path.recorder.begin_datagrams(destinations.len());
         self.sender.begin_datagrams(destinations);
     }
 
     fn begin_stream_batch(&mut self, destination: SocketAddr, byte_count: usize) {
+        self.history.path.recorder.begin_datagrams(1);
         self.sender.begin_stream_batch(destination, byte_count);
     }
 
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
+        self.history.path.recorder.push_datagram(header, body);
         // The sender flushes a full buffer at once.
         self.token_file.store_tokens();
         self.sender.push_datagram(header, body);
@@ -48,6 +52,7 @@ impl Output for NodeOutput<'_> {
     }
 
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]) {
+        self.history.path.has_delivered = true;
         self.clients.deliver_frame(client, frame);
     }
 
@@ -62,6 +67,14 @@ impl Output for NodeOutput<'_> {
 
     fn record_delivery_latency(&mut self, latency: Duration) {
         self.history.delivery_latency.record_sample(latency);
+    }
+
+    fn record_stage_delay(&mut self, stage: Stage, delay: Duration) {
+        self.history.path.recorder.record_stage_delay(stage, delay);
+    }
+
+    fn record_backpressure(&mut self, reason: BackpressureReason, duration: Duration) {
+        self.history.path.recorder.record_backpressure(reason, duration);
     }
 
     fn report_send_delay(&mut self, daemon_name: &str, is_delayed: bool) {

@@ -1,12 +1,14 @@
-//! The protocol's recent events and token timings.
+//! The protocol's recent events and timings.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use ordercast_core::Time;
+use ordercast_core::metrics::DurationRecorder;
 use ordercast_core::status::{DemotionReason, Event, Refusal};
 use tracing::{error, info, warn};
 
-use crate::admin::{DurationRecorder, RecentEvent, VariantName};
+use super::path::PathMonitor;
+use crate::admin::{RecentEvent, VariantName};
 
 const MAX_RECENT_EVENT_COUNT: usize = 128;
 
@@ -15,6 +17,7 @@ pub struct History {
     pub token_rotation: DurationRecorder,
     pub token_hold: DurationRecorder,
     pub delivery_latency: DurationRecorder,
+    pub path: PathMonitor,
     /// Client requests that have been ordered.
     pub confirmation_count: u64,
     /// The daemons that were removed, and can return at another address. `refresh_addresses` prunes it twice a second.

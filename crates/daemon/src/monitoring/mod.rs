@@ -2,6 +2,7 @@
 
 mod history;
 mod http;
+mod path;
 mod prometheus;
 
 pub use history::History;

@@ -3,10 +3,11 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use crate::admin::metrics::PathTotals;
 use crate::admin::{DurationHistogram, Metrics, Role, State, get_build_info};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -33,7 +34,7 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
     vec![
         ("active", (metrics.state == State::Active && metrics.fault_count == 0).into(), "1 if this daemon is active in a cluster with a quorum, and can serve clients."),
         ("replica", (metrics.role != Role::Leaf).into(), "1 if this daemon is a replica, on the ring or not."),
-("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
+        ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
         ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
         ("active_hosts", metrics.active_host_count as u64, "Active daemons that count for quorum."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
@@ -63,9 +64,12 @@ fn list_counters(metrics: &Metrics) -> Vec<Sample> {
         ("entry_retransmissions", protocol.entry_retransmission_count, "Log datagrams sent again."),
         ("channel_retransmissions", protocol.channel_retransmission_count, "Leaf channel datagrams sent again."),
         ("throttled_visits", protocol.throttled_visit_count, "Token visits limited by backpressure."),
+        ("applied_records", protocol.applied_record_count, "Records of the log that this replica has applied."),
+        ("applied_items", protocol.applied_item_count, "Messages, views and other items that those have created."),
+        ("payload_pushes", protocol.payload_push_count, "Payloads pushed to another replica."),
         ("payload_fetches", protocol.payload_fetch_count, "Requests for a payload that no push had brought."),
-("backup_bypasses", protocol.backup_bypass_count, "Batches sent to a further backup, because one was late."),
-("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
+        ("backup_bypasses", protocol.backup_bypass_count, "Batches sent to a further backup, because one was late."),
+        ("malformed_datagrams", protocol.malformed_datagram_count, "Authentic datagrams that did not decode."),
         ("sent_datagrams", network.sent_datagram_count, "Datagrams sent."),
         ("sent_bytes", network.sent_bytes, "UDP payload bytes sent."),
         ("received_datagrams", network.received_datagram_count, "Datagrams received."),
@@ -123,12 +127,35 @@ impl Collector for Metrics {
                 "Time from reading a local client's message until its delivery to this daemon.",
             ),
         ] {
-            let (sum, count) = (histogram.sum_ns as f64 / 1e9, histogram.get_sample_count());
-            let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-            metric.encode_histogram::<NoLabelSet>(sum, count, &merge_buckets(histogram), None)?;
+            encode_histogram(encoder.encode_descriptor(name, help, None, MetricType::Histogram)?, histogram)?;
         }
-        Ok(())
+        encode_data_path(&mut encoder, &self.data_path)
     }
+}
+
+fn encode_data_path(encoder: &mut DescriptorEncoder<'_>, totals: &PathTotals) -> fmt::Result {
+    let help = "Samples of the time that messages spend in each stage of their path.";
+    let mut family = encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+    for (stage, histogram) in &totals.stages {
+        encode_histogram(family.encode_family(&[("stage", stage.as_str())])?, histogram)?;
+    }
+    let help = "Batches sent. The datagrams that are sent together to one peer are one batch.";
+    let mut family = encoder.encode_descriptor("sent_batches", help, None, MetricType::Counter)?;
+    for (kind, count) in &totals.batch_counts {
+        family.encode_family(&[("kind", kind.as_str())])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+    }
+    let help = "Time for which each condition has held back client records.";
+    let mut family = encoder.encode_descriptor("backpressure_seconds", help, None, MetricType::Counter)?;
+    for (reason, &time_ns) in &totals.backpressure_ns {
+        let seconds = time_ns as f64 / 1e9;
+        family.encode_family(&[("reason", reason.as_str())])?.encode_counter::<NoLabelSet, _, u64>(&seconds, None)?;
+    }
+    Ok(())
+}
+
+fn encode_histogram(mut encoder: MetricEncoder<'_>, histogram: &DurationHistogram) -> fmt::Result {
+    let (sum, count) = (histogram.sum_ns as f64 / 1e9, histogram.get_sample_count());
+    encoder.encode_histogram::<NoLabelSet>(sum, count, &merge_buckets(histogram), None)
 }
 
 /// Returns each bucket's upper bound in seconds, and its own sample count.

@@ -210,6 +210,11 @@ impl Origin {
         has_reached_offset || (acked_offset > 0 && acked_offset == end_offset)
     }
 
+    /// The size of the records that the present uplink has not been given.
+    pub fn get_unsubmitted_bytes(&self) -> usize {
+        self.records.get_size() - self.submitted_bytes
+    }
+
     /// Copies records to `uplink` while its window has room.
     pub fn submit_records(&mut self, uplink: &mut Channel) {
         uplink.sender.has_large_request = self.first_seq < self.fragments_end_seq;

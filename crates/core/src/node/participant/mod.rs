@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::clients::delivery::{Delivery, ItemError};
 use crate::clients::submission::Clients;
+use crate::clients::uplink_meter::UplinkMeter;
 use crate::controller::failure_detector::RecordStallDetector;
 use crate::controller::placement::CheckMessage;
 use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
@@ -49,6 +50,7 @@ pub(crate) struct Participant {
     /// The channel to the upstream, once one has opened a stream.
     uplink: Option<Channel>,
     is_uplink_local: bool,
+    uplink_meter: UplinkMeter,
     /// Whether the last datagram of the upstream has stated that this daemon is suspended.
     is_reported_suspended: bool,
     /// The replica that this incarnation asks for admission: first the one whose offer it answers.
@@ -110,6 +112,7 @@ impl Participant {
             record_stall: RecordStallDetector::default(),
             uplink: None,
             is_uplink_local: false,
+            uplink_meter: UplinkMeter::default(),
             is_reported_suspended: false,
             contact,
             started_at: context.now,
@@ -538,6 +541,7 @@ impl Participant {
             is_served && !has_receipt,
             self.delivery.settings.sent_proposal,
         );
+        self.uplink.iter().for_each(|uplink| self.uplink_meter.observe_uplink(context, clients, uplink));
         self.poll_origin_requests(context, clients);
         self.poll_requests(context);
         let member_epoch = self.replica.get_member().map(|member| member.ring.config.epoch);

@@ -216,7 +216,7 @@ impl Batch {
             wait.take_if(|_| has_ended);
         }
         let copy_count = context.config.settings.commit_copies;
-        if self.is_pushed || self.count_copies(|state| state == CopyState::Held) < copy_count {
+        if self.is_pushed || !self.is_backed_up(context) {
             return;
         }
         let (push_interval, round_trip) = (peers.links.push_interval, backups.ack_delay.get_mean());
@@ -257,6 +257,10 @@ impl Batch {
 
     fn count_copies(&self, is_match: impl Fn(CopyState) -> bool) -> usize {
         self.copies.iter().filter(|copy| is_match(copy.state)).count()
+    }
+
+    pub fn is_backed_up(&self, context: &Context) -> bool {
+        self.count_copies(|state| state == CopyState::Held) >= context.config.settings.commit_copies
     }
 
     pub fn is_awaiting_backups(&self) -> bool {

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::backups::Backups;
 use super::batch::{Batch, Peers};
+use super::meter::IntakeMeter;
 use super::splitter::{Splitter, Submission};
 use super::window::IntakeWindow;
 use crate::Time;
@@ -58,6 +59,7 @@ pub(crate) struct Intake {
     /// When this replica has last applied a batch.
     ordered_at: Time,
     window: IntakeWindow,
+    meter: IntakeMeter,
 }
 
 impl Intake {
@@ -123,9 +125,11 @@ impl Intake {
             if budget_bytes > 0 && !load.is_backlog_full {
                 self.take_batch(context, peers, streams, budget_bytes, load.is_delivery_behind);
             }
-            if streams.has_records() {
+            let has_records = streams.has_records();
+            if has_records {
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
             }
+            self.meter.is_window_limiting = has_records && !load.is_backlog_full;
         }
         for batch in &mut self.batches {
             batch.send_copies(context, peers, &mut self.backups);
@@ -142,6 +146,7 @@ impl Intake {
             blocked_origins.extend_from_slice(&batch.origins);
             true
         });
+        self.meter.observe_batches(context, self.batch_count, &self.batches, self.unordered.len());
     }
 
     /// Returns the size of the next batch, which is zero while the window is full.

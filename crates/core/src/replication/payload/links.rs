@@ -170,6 +170,8 @@ pub(super) struct Links {
     buffer: Vec<u8>,
     /// The least time between two batches of pushes on one link.
     pub push_interval: Duration,
+    /// The pushes since the last [`Self::send_messages`].
+    push_count: u64,
 }
 
 impl Links {
@@ -183,6 +185,7 @@ impl Links {
             readable_indexes: Vec::new(),
             buffer: Vec::new(),
             push_interval: Duration::ZERO,
+            push_count: 0,
         }
     }
 
@@ -336,6 +339,7 @@ impl Links {
             if let Some(output) = link.channel.sender.reserve_frame() {
                 output.extend_from_slice(&frame);
                 link.is_urgent |= is_urgent;
+                self.push_count += 1;
             }
         }
         if frame.capacity() <= FULL_BATCH_BYTES as usize {
@@ -346,6 +350,7 @@ impl Links {
     /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
     pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
         self.push_interval = push_interval;
+        context.counters.payload_push_count += std::mem::take(&mut self.push_count);
         for link in &mut self.links {
             let channel = &mut link.channel;
             channel.pacing_us = push_interval.as_micros() as u16;

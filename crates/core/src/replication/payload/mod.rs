@@ -10,6 +10,7 @@ mod downloads;
 mod fetcher;
 mod intake;
 mod links;
+mod meter;
 mod pushes;
 mod replacement;
 mod search;

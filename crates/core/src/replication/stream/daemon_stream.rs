@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::meter::StreamMeter;
 use super::{ItemStore, PayloadSource};
 use crate::Time;
 use crate::base::daemon_set::Slot;
@@ -86,6 +87,7 @@ pub(crate) struct DaemonStream {
     /// Whether the daemon is this replica itself.
     pub is_local: bool,
     pub(super) backlog: Option<Backlog>,
+    pub(super) meter: StreamMeter,
     /// At most one for each frame in the channel's window.
     checkpoints: VecDeque<Checkpoint>,
     pub acked_position: u64,
@@ -134,6 +136,7 @@ impl DaemonStream {
             attachment: sequencer.get_attachment(slot),
             is_local: daemon.upstream == daemon.identity.incarnation,
             backlog: Some(Backlog::new(now, position)),
+            meter: StreamMeter::default(),
             checkpoints: VecDeque::new(),
             acked_position: position,
             reported_position: position,

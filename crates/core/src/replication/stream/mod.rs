@@ -3,6 +3,7 @@
 mod archive;
 mod daemon_stream;
 mod dense_pacer;
+mod meter;
 mod store;
 
 use std::collections::VecDeque;
@@ -164,6 +165,8 @@ impl Streams {
             if stream.catch_up(context.now, store, payloads) {
                 context.wake_now();
             }
+            let appended_position = stream.backlog.map_or(sequencer.position, |backlog| backlog.position);
+            stream.meter.observe_items(context, sequencer.position, appended_position);
             stream.channel.is_quorum_lost = !sequencer.has_quorum || self.is_lease_lapsed;
             stream.channel.watermark.is_suspended = sequencer.suspended_daemons.contains(stream.attachment.slot).into();
             stream.update_acked_position(context.now, sequencer.position);
@@ -209,6 +212,7 @@ impl Streams {
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
             let stream = &mut self.streams[index];
             if stream.is_local {
+                stream.meter.observe_channel(context, &stream.channel);
                 continue;
             }
             stream.channel.pacing_us = batch_interval_us;
@@ -233,6 +237,7 @@ impl Streams {
                 }
             }
             stream.channel.poll_timers(context);
+            stream.meter.observe_channel(context, &stream.channel);
             budget_bytes = budget_bytes.saturating_sub(stream.channel.sender.sent_offset - sent_offset);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A cumulative distribution with a relative error under 1%.
+/// A cumulative distribution.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DurationHistogram {
     /// The sample count of each bucket that has samples, by the bucket's upper bound in nanoseconds.
@@ -46,18 +46,24 @@ impl DurationHistogram {
 }
 
 /// Records samples in constant time. It allocates buckets only up to the largest sample.
-pub(crate) struct DurationRecorder {
+pub struct DurationRecorder {
     histogram: hdrhistogram::Histogram<u64>,
     sum_ns: u64,
 }
 
+/// Has a relative error under 1%.
 impl Default for DurationRecorder {
     fn default() -> Self {
-        Self { histogram: hdrhistogram::Histogram::new(2).expect("2 significant digits are valid"), sum_ns: 0 }
+        Self::new(2)
     }
 }
 
 impl DurationRecorder {
+    pub(super) fn new(significant_digit_count: u8) -> Self {
+        let histogram = hdrhistogram::Histogram::new(significant_digit_count).expect("the precision is valid");
+        Self { histogram, sum_ns: 0 }
+    }
+
     pub fn record_sample(&mut self, sample: Duration) {
         let sample_ns = sample.as_nanos() as u64;
         if self.histogram.record(sample_ns).is_ok() {

@@ -1,0 +1,39 @@
+//! Samples the stages of an intake's batches.
+
+use std::collections::VecDeque;
+
+use super::batch::Batch;
+use crate::format::metrics::{BackpressureReason, Stage};
+use crate::transport::context::Context;
+use crate::transport::samplers::{BackpressureSampler, QueueSampler};
+
+#[derive(Default)]
+pub(super) struct IntakeMeter {
+    /// Whether records were left when a batch was last due, although the cluster would have allowed more.
+    pub is_window_limiting: bool,
+    backups: QueueSampler,
+    pushes: QueueSampler,
+    ordering: QueueSampler,
+    backpressure: BackpressureSampler,
+}
+
+impl IntakeMeter {
+    /// Of the `batch_count` batches so far, `unreleased` are in the intake, and the last `unordered_count` have no position.
+    /// A batch counts as passing a stage once all earlier ones have, because those usually hold back its origins.
+    pub fn observe_batches(
+        &mut self,
+        context: &mut Context,
+        batch_count: u64,
+        unreleased: &VecDeque<Batch>,
+        unordered_count: usize,
+    ) {
+        let count_earlier_batches = |batch: Option<&Batch>| batch.map_or(batch_count, |batch| batch.number);
+        let backed_up_count = count_earlier_batches(unreleased.iter().find(|batch| !batch.is_backed_up(context)));
+        let released_count = count_earlier_batches(unreleased.front());
+        self.backups.observe_queue(context, Stage::Backups, batch_count, backed_up_count);
+        self.pushes.observe_queue(context, Stage::Pushes, backed_up_count, released_count);
+        self.ordering.observe_queue(context, Stage::Ordering, released_count, batch_count - unordered_count as u64);
+        self.backpressure
+            .observe_conditions(context, |_| [(BackpressureReason::IntakeWindow, self.is_window_limiting)]);
+    }
+}
