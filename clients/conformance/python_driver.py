@@ -18,6 +18,7 @@ EVENT_TYPES: dict[type, str] = {
     ordercast.Message: "message",
     ordercast.View: "view",
     ordercast.JoinRefused: "join_refused",
+    ordercast.TailMarker: "tail_marker",
     ordercast.Connected: "connected",
     ordercast.ConnectionLost: "connection_lost",
     ordercast.ConnectFailed: "connect_failed",

@@ -28,7 +28,7 @@ TIMEOUT = 60
 SENDER = Member(1234, "sender@d0")
 # The frame types of docs/client-protocol.md, independent of the library's constants.
 SEND, JOIN, LEAVE, FLUSH = 0x03, 0x04, 0x05, 0x06
-MESSAGE, VIEW, JOIN_REFUSED, NOTICE = 0x10, 0x11, 0x12, 0x13
+MESSAGE, VIEW, JOIN_REFUSED, NOTICE, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x15
 WELCOME, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x23, 0x24, 0x25
 # The cost of an empty message to the group "g".
 SEND_COST_BYTES = 132
@@ -76,6 +76,7 @@ def create_stream():
         encode_credit(5),
         encode_frame(FRAGMENT, fragmented_frame[3:]),
         encode_frame(JOIN_REFUSED, b"\0h"),
+        encode_frame(TAIL_MARKER, b""),
     ]
     frames += [encode_frame(FRAGMENT, fragmented_frame[:50]), encode_frame(NOTICE, b"\0")]
     events = [
@@ -84,6 +85,7 @@ def create_stream():
         Message(3, SENDER, Service.AGREED, ("a", "é"), b""),
         Message(4, SENDER, Service.AGREED, ("g",), bytes(100)),
         ordercast.JoinRefused("h", ordercast.JoinRefusal.MEMBERSHIP_LIMIT),
+        ordercast.TailMarker(),
     ]
     return b"".join(frames), events
 
@@ -137,7 +139,7 @@ def test_requests_match_protocol_example(daemon):
     with close_unconfirmed(daemon.connect_client()) as connection:
         connection.join("g")
         connection.send("g", b"hi")
-        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 1d000000")
+        assert daemon.hello == bytes.fromhex("12000000 01 01000000 00 01 00000000 02 6331 3d000000")
         assert daemon.read_frame() + daemon.read_frame() == bytes.fromhex("02000000 04 67 07000000 03 00 01 01 67 6869")
         assert SENDER.direct_address == "@00000000000004d2@d0"
 

@@ -181,6 +181,7 @@ fn observe_event(monitor: &mut Monitor, observer: &mut Observer, event: EventRef
                 }
             }
         }
+        EventRef::TailMarker => {}
         EventRef::JoinRefused { group, reason } => {
             return Err(build_violation!(Liveness, "the join of {group:?} was refused: {reason}"));
         }

@@ -104,6 +104,8 @@ impl Printer {
             EventRef::Message(message) => self.append_message_text(message)?,
             EventRef::View(view) => self.append_view_text(view)?,
             EventRef::JoinRefused { group, reason } => bail!("cannot join {group:?}: {reason}"),
+            EventRef::TailMarker if self.is_json => self.append_json(&JsonEvent::TailMarker)?,
+            EventRef::TailMarker => writeln!(self.batch, "-\t-\ttail_marker")?,
         }
         if self.batch.len() >= BATCH_BYTES { self.write_batch() } else { Ok(()) }
     }
@@ -187,6 +189,7 @@ enum JsonEvent<'a> {
         #[serde(skip_serializing_if = "Vec::is_empty")]
         resumed: Vec<Cow<'a, str>>,
     },
+    TailMarker,
     Disconnect {
         reason: &'a str,
     },

@@ -14,6 +14,8 @@ pub enum Event {
         group: String,
         reason: JoinRefusal,
     },
+    /// The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
+    TailMarker,
 }
 
 /// A delivered message.
@@ -96,6 +98,7 @@ impl TryFrom<EventRef<'_>> for Event {
                 snapshot: collect_members(view.snapshot)?,
             }),
             EventRef::JoinRefused { group, reason } => Self::JoinRefused { group: group.to_owned(), reason },
+            EventRef::TailMarker => Self::TailMarker,
         })
     }
 }

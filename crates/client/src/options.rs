@@ -53,7 +53,8 @@ impl Default for ConnectOptions {
             capabilities: capability::DENIALS
                 | capability::SINGLE_PROCESS
                 | capability::BACKLOG
-                | capability::BACKLOG_FILE,
+                | capability::BACKLOG_FILE
+                | capability::TAIL,
         }
     }
 }

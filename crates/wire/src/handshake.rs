@@ -85,6 +85,8 @@ pub mod capability {
     pub const BACKLOG: u32 = 8;
     /// A stopping daemon may pass a file with the event frames that precede its notice.
     pub const BACKLOG_FILE: u32 = 16;
+    /// [`EventRef::TailMarker`](crate::session::EventRef), and the safe messages after it.
+    pub const TAIL: u32 = 32;
 }
 
 impl Hello<'_> {

@@ -15,9 +15,13 @@ pub const FLUSH_FRAME: u8 = 0x06;
 pub const JOIN_REFUSED_FRAME: u8 = 0x12;
 pub const NOTICE_FRAME: u8 = 0x13;
 pub const SEND_DENIED_FRAME: u8 = 0x14;
+pub const TAIL_MARKER_FRAME: u8 = 0x15;
 pub const CREDIT_FRAME: u8 = 0x23;
 pub const FRAGMENT_FRAME: u8 = 0x24;
 pub const BACKLOG_FRAME: u8 = 0x25;
+
+/// The complete frame of an [`EventRef::TailMarker`].
+pub const TAIL_MARKER: [u8; HEADER_BYTES] = [1, 0, 0, 0, TAIL_MARKER_FRAME];
 
 /// Largest frame that a client can send, prefix included.
 pub const MAX_REQUEST_FRAME_BYTES: usize =
@@ -96,6 +100,8 @@ pub enum EventRef<'a> {
         group: &'a str,
         reason: JoinRefusal,
     },
+    /// The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow.
+    TailMarker,
 }
 
 impl<'a> EventRef<'a> {
@@ -110,6 +116,7 @@ impl<'a> EventRef<'a> {
                 let mut reader = Reader(body);
                 Ok(Self::JoinRefused { reason: reader.read_u8()?.try_into()?, group: reader.read_text("group name")? })
             }
+            TAIL_MARKER_FRAME => Ok(Self::TailMarker),
             _ => Err(DecodeError::UnexpectedFrame(frame_type)),
         }
     }

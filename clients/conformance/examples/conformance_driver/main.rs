@@ -130,6 +130,7 @@ fn format_event(event: Event) -> Value {
             "snapshot": format_members(&view.snapshot),
         }),
         Event::JoinRefused { group, reason } => json!({"type": "join_refused", "group": group, "reason": reason}),
+        Event::TailMarker => json!({"type": "tail_marker"}),
     }
 }
 

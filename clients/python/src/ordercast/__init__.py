@@ -41,6 +41,7 @@ from ._events import (
     Refusal,
     RejectReason,
     Service,
+    TailMarker,
     View,
     ViewCause,
 )
@@ -90,6 +91,7 @@ __all__ = [
     "RejectedError",
     "SendDeniedError",
     "Service",
+    "TailMarker",
     "View",
     "ViewCause",
     "connect",

@@ -116,7 +116,13 @@ class JoinRefused(NamedTuple):
     reason: JoinRefusal
 
 
-Event: TypeAlias = Message | View | JoinRefused
+# An empty named tuple would be false.
+@dataclass(frozen=True)
+class TailMarker:
+    """The gap-free events have ended, because the generation is lost. Only safe messages and the notice follow."""
+
+
+Event: TypeAlias = Message | View | JoinRefused | TailMarker
 
 
 class Connected(NamedTuple):

@@ -8,7 +8,7 @@ from typing import Final, cast
 from . import _codec
 from ._codec import HEADER, LENGTH_BYTES
 from ._errors import DisconnectedError, OrdercastError, ProtocolError, RejectedError, SendDeniedError
-from ._events import Event, Member, Message, NoticeReason, Refusal, RejectReason, View
+from ._events import Event, Member, Message, NoticeReason, Refusal, RejectReason, TailMarker, View
 
 _WELCOME_FIELDS: Final = struct.Struct("<QIII")
 _CREDIT_FIELDS: Final = struct.Struct("<Q?")
@@ -190,6 +190,8 @@ class Session:
             self._has_backlog = body[0] != 0
         elif frame_type == _codec.JOIN_REFUSED:
             self.events.append(_codec.decode_join_refused(body))
+        elif frame_type == _codec.TAIL_MARKER:
+            self.events.append(TailMarker())
         elif frame_type == _codec.NOTICE:
             self.end_error = DisconnectedError(NoticeReason(body[0]))
         else:

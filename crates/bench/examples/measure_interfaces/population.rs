@@ -90,6 +90,7 @@ fn count_events(connection: &mut Connection) -> Result<usize> {
                 true
             }
             EventRef::JoinRefused { .. } => true,
+            EventRef::TailMarker => false,
         });
     }
     Ok(event_count)

@@ -287,6 +287,7 @@ impl Client {
                     }
                     (view.group, true)
                 }
+                EventRef::TailMarker => continue,
                 EventRef::JoinRefused { group, .. } => {
                     context.recorder.record_join_refusal(self.handle, now_ns, group);
                     (group, false)

@@ -2,7 +2,7 @@
 
 use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::handshake::{Answer, Opening};
-use ordercast_wire::session::{ClientFrame, ControlFrame, EventRef, get_frame_cost_bytes};
+use ordercast_wire::session::{ClientFrame, ControlFrame, EventRef, TAIL_MARKER_FRAME, get_frame_cost_bytes};
 
 /// Runs every decoder on `frame`. None may panic, and what one accepts must survive encoding and decoding again.
 pub fn check_decoders(frame: &[u8]) {
@@ -36,6 +36,7 @@ pub fn check_decoders(frame: &[u8]) {
             assert!(frame[HEADER_BYTES..].ends_with(message.content.payload));
         }
         Ok(EventRef::JoinRefused { group, .. }) => assert!(frame.ends_with(group.as_bytes())),
+        Ok(EventRef::TailMarker) => assert_eq!(frame[HEADER_BYTES - 1], TAIL_MARKER_FRAME),
         Err(_) => {}
     }
 }
