@@ -78,3 +78,5 @@ Retrying without a limit was rejected on paper, because a process that never fre
 **Tests.** `test_backlog_outlasts_a_stopped_daemon_if_the_spare_descriptor_is_unusable` has four socket variants of both libraries, and fails without the fix.
 
 **Still open.** Without `close_range`, or with the green threads of gevent, the file is lost. `test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor[False]` is an expected failure.
+
+**Resolution.** The two remainders above still lose events, but the notice is then `slow_reader`. See [the rule for a backlog at its notice](backlog-at-the-notice.md), which also replaces the expected failures.

@@ -21,3 +21,5 @@ If no host of a majority starts before all have exited, a stalled reader still d
 **Test.** The process test `stops::daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves` fails without the fix.
 
 **Script runs.** It held in 3 of 3, and once each with a slow reader and with 11 of 21 hosts.
+
+**Resolution.** Both limits are gone with [the rule for a backlog at its notice](backlog-at-the-notice.md): the daemon passes the file at once, and waits for a client without one only while it still counts for quorum. The first limit was bug 2003.

@@ -14,3 +14,5 @@ Waiting without a limit was rejected on paper, because a client that takes one s
 **Limit.** A client that needs longer still misses the rest, as in 1012. The libraries of 1f108d6 take no file, and keep the limit of 60 s.
 
 **Test.** `stop_waits_longer_for_a_client_that_reads_if_its_file_does_not_fit` fails without the fix. The script held in its one run, of 152 s, after its timeout for the exit was raised from 90 s.
+
+**Superseded** by [the rule for a backlog at its notice](backlog-at-the-notice.md). Such a client has 60 s again, and then gets `slow_reader`.

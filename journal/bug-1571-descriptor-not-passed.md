@@ -14,3 +14,5 @@ On a socket, the daemon passed the file after it had discarded the backlog, and 
 **Remaining.** A client that reads nothing in those 60 s misses the rest, as in [bug 1012](bug-1012-stop-with-views-or-batches.md), since the kernel has no other means to keep it. That needs about half as many stalled clients as the limit, which the package sets to 1,048,576.
 
 **Test.** `test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor` got 146 of 250 messages without the fix.
+
+**Resolution.** That client now gets `slow_reader`. See [the rule for a backlog at its notice](backlog-at-the-notice.md).

@@ -11,3 +11,5 @@
 **Cost.** Such a client that stops reading delays the exit by 60 s from then, instead of 10 s.
 
 **Test.** `stop_waits_for_60_s_after_each_read_if_the_file_does_not_fit` fails without the fix. The script held in its one run.
+
+**Superseded** by [the rule for a backlog at its notice](backlog-at-the-notice.md), which has one fixed timeout.

@@ -368,7 +368,6 @@ def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(
     with sender, receiver, open(os.devnull) as file:
         socket.send_fds(sender, [b"."], [file.fileno()] * passed_count)
         readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
-        # The daemon waits 10 s for a client that does not read, if it can pass the backlog file.
         with pytest.raises(subprocess.TimeoutExpired):
             cluster.processes[0].wait(15)
     assert cluster.processes[0].wait(TIMEOUT) == 0
@@ -379,7 +378,6 @@ def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(
 @pytest.mark.parametrize("implementation", ["rust-socket"])
 def test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor(start_cluster, connect_client):
     cluster = start_cluster()
-    # The variants share one stop, which takes 10 s.
     variants = ["rust-socket", "rust-tokio-socket", "python-blocking", "python-asyncio"]
     readers = {variant: connect_client(cluster.socket_paths[0], variant) for variant in variants}
     for reader in readers.values():
@@ -399,15 +397,13 @@ def test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor(
         assert received == payloads
 
 
-def test_stop_waits_for_a_client_that_receives_what_its_flush_has_read(start_cluster, connect_client, implementation):
+def test_client_that_receives_during_a_stop_gets_its_backlog(start_cluster, connect_client):
     cluster = start_cluster()
     readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
-    for index, payload in enumerate(payloads):
+    for payload in payloads:
         assert [reader.receive_payload() for reader in readers] == [payload] * 2
-        # 25 KB/s for 13 s. The daemon does not wait for a client that reads nothing for 10 s.
-        time.sleep(0.4 if index < 33 else 0)
-        if index == 32 and "shared-memory" not in implementation:
-            assert cluster.processes[0].poll() is None, "the daemon has not waited for its readers"
+    assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
+    assert cluster.processes[0].wait(TIMEOUT) == 0
 
 
 def test_crash_differs_from_notice_and_loses_no_delivered_event(start_cluster, connect_client):

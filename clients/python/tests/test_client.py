@@ -268,8 +268,8 @@ def pass_backlog_file_without_a_free_descriptor(daemon):
     """Yields a connection whose backlog file has one message, and the descriptors that fill the process's table."""
     limits, other_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE), []
     with daemon.connect_client() as connection, tempfile.TemporaryFile() as file:
-        os.pwrite(file.fileno(), encode_message(1), 0)
-        notice = encode_frame(NOTICE, b"\2")
+        os.pwrite(file.fileno(), encode_message(1) + encode_frame(NOTICE, b"\2"), 0)
+        notice = encode_frame(NOTICE, b"\0")
         for index in range(2):
             socket.send_fds(daemon.socket, [notice[index : index + 1]], [file.fileno()])
         daemon.socket.sendall(notice[2:])
@@ -293,23 +293,23 @@ def test_backlog_file_arrives_if_another_thread_briefly_has_the_spare_descriptor
         assert connection.receive().position == 1
 
 
-@pytest.mark.parametrize(
-    "has_close_range",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(raises=ordercast.DisconnectedError, strict=True, reason="bug 1012")
-        ),
-    ],
-)
-def test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor(daemon, monkeypatch, has_close_range):
-    if not has_close_range:
-        monkeypatch.setattr("ordercast._fork._invoke_system_call", lambda *_: -1)
+def test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor(daemon):
     input_status = os.fstat(0)
     with pass_backlog_file_without_a_free_descriptor(daemon) as (connection, _):
         assert connection.receive().position == 1
+        with pytest.raises(ordercast.DisconnectedError, match="DAEMON_STOPPED"):
+            connection.receive()
     assert os.path.samestat(os.fstat(0), input_status)
     assert gc.isenabled()
+
+
+def test_lost_backlog_file_leaves_the_notice_slow_reader(daemon, monkeypatch):
+    monkeypatch.setattr("ordercast._fork._invoke_system_call", lambda *_: -1)
+    with (
+        pass_backlog_file_without_a_free_descriptor(daemon) as (connection, _),
+        pytest.raises(ordercast.DisconnectedError, match="SLOW_READER"),
+    ):
+        connection.receive()
 
 
 def test_partial_write_to_silent_daemon_is_not_accepted(daemon):

@@ -1,4 +1,4 @@
-//! The file in which a stopping daemon passes the events that the transport has not taken.
+//! The file in which the daemon passes the events that precede its notice, and that the transport has not taken.
 
 use std::fs::File;
 use std::io::{self, Cursor, Read};

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use ordercast_shm::queue::QueueError;
 use ordercast_shm::{ClientChannel, DESCRIPTOR_COUNT, Wakeup};
+use ordercast_wire::event::NoticeReason;
 use ordercast_wire::handshake::Welcome;
 use ordercast_wire::session::{Credit, EventRef, SendDenial};
 use rustix::event::PollFlags;
@@ -148,6 +149,8 @@ impl Channel {
         if self.poll_remaining_frame(ending) {
             return Ok(true);
         }
+        let is_file_lost = matches!(self.backlog_file, BacklogFile::Discarded);
+        let ending = if is_file_lost { Ending::Notice(NoticeReason::SlowReader) } else { ending };
         self.end_connection(ending);
         self.final_ending = Some(ending);
         Err(ending.into())
@@ -390,7 +393,7 @@ impl Channel {
         // The daemon passes the file before it stores the notice. The bytes that carry it have no meaning.
         let _ = io::copy(&mut SocketReader(&self.stream, &mut self.backlog_file), &mut io::sink());
         let has_frame = memory.read_backlog(&mut self.backlog_file);
-        if !has_frame {
+        if !has_frame && self.backlog_file.is_present() {
             self.backlog_file = BacklogFile::Absent;
         }
         has_frame

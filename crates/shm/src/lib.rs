@@ -17,7 +17,7 @@ mod wakeup;
 
 pub use aio_signal::check_aio_support;
 pub use client::ClientChannel;
-pub use closed::ClosedEventQueue;
+pub use closed::{ClosedEventQueue, open_own_description, release_closed_file};
 pub use daemon::{DESCRIPTOR_COUNT, DaemonChannel, EventSender, RequestReceiver};
 pub use prefetch::prefetch_value;
 pub use status::StatusPage;

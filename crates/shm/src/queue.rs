@@ -58,8 +58,6 @@ pub struct QueueWriter {
     published_bytes: u64,
     /// The last validated value of `READ_BYTES`.
     read_bytes: u64,
-    /// Its value at the last `take_read_progress`.
-    checked_read_bytes: u64,
     rewind_bytes: u64,
     /// The offset at which the data before the last rewind ends.
     previous_end_offset: usize,
@@ -79,7 +77,6 @@ impl QueueWriter {
             written_bytes: 0,
             published_bytes: 0,
             read_bytes: 0,
-            checked_read_bytes: 0,
             rewind_bytes: 0,
             previous_end_offset: 0,
             highest_offset: 0,
@@ -154,12 +151,6 @@ impl QueueWriter {
         // `push` reports a corrupt count. The previous count stays valid.
         let _ = self.load_read_bytes();
         (self.written_bytes - self.read_bytes) as usize
-    }
-
-    /// Returns whether the reader has released a frame since the previous call, or has none left to release.
-    pub fn take_read_progress(&mut self) -> bool {
-        let is_empty = self.get_queued_bytes() == 0;
-        std::mem::replace(&mut self.checked_read_bytes, self.read_bytes) != self.read_bytes || is_empty
     }
 
     /// Returns an estimate from above of the memory that the queue occupies beyond its retained pages.

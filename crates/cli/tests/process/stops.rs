@@ -128,11 +128,11 @@ fn stop_waits_for_a_socket_client_that_keeps_reading() {
     assert!(cluster.wait_for_exit(0, TIMEOUT).unwrap().success());
 }
 
-/// Bug 1320. The reader's backlog exceeds its socket's buffer, so the daemon cannot exit and start again.
+/// Bug 1320. The reader's backlog fits no file, so the daemon cannot exit and start again.
 #[test]
 fn daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves() {
     const MESSAGE_COUNT: usize = 250;
-    let mut cluster = TestCluster::start(3, &[]);
+    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=5000", "limits.receive_budget_bytes=25165824"]);
     cluster.stop_daemon(2);
     let mut reader = connect_member(&cluster, 1, Transport::Socket);
     let [mut sender, mut idle_client] =
@@ -143,15 +143,16 @@ fn daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves() {
     sender.flush(Some(TIMEOUT)).unwrap();
     cluster.send_signal(1, Signal::SIGTERM).unwrap();
     assert_eq!(receive_until_notice(&mut idle_client, Duration::ZERO), (0, NoticeReason::DaemonStopped));
+    // Neither daemon may time out while the reader has its 60 s.
+    thread::sleep(Duration::from_secs(7));
     sender.send(Service::Safe, &["g"], b"text").unwrap();
     sender.flush(Some(TIMEOUT)).expect("the stopping daemon still counts for quorum");
     assert_eq!(receive_until_notice(&mut reader, Duration::ZERO), (MESSAGE_COUNT, NoticeReason::DaemonStopped));
     assert!(cluster.wait_for_exit(1, TIMEOUT).unwrap().success());
 }
 
-/// Bug 1320. The removal of d2 and d3 ends the quorum, and d1 waits 10 s for its reader, which exceeds `removal_timeout`.
+/// Bug 1320.
 #[test]
-#[should_panic(expected = "the running daemon's client was disconnected")]
 fn majority_with_a_stalled_reader_restores_the_quorum_if_it_starts_after_the_last_exit() {
     let mut cluster = TestCluster::start(4, &["removal_timeout_ms=5000"]);
     let _stalled_reader = connect_member(&cluster, 1, Transport::Socket);

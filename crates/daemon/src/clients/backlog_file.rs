@@ -1,14 +1,17 @@
-//! The file in memory in which a client's remaining events outlast a stopping daemon.
+//! The file in memory in which a client gets the events that precede its notice, so that the daemon need not wait for it.
 
 use std::fs::File;
 use std::io::{self, BufWriter, IoSlice, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use ordercast_core::ClientKey;
+use ordercast_shm::open_own_description;
+use ordercast_wire::event::NoticeReason;
 
 use super::Clients;
 use super::output::{MAX_BACKLOG_BYTES, Output};
@@ -17,14 +20,18 @@ use super::output::{MAX_BACKLOG_BYTES, Output};
 const DESCRIPTOR_COPY_COUNT: usize = 2;
 /// Unreceived files outlast this process, and the next one passes descriptors to each shared-memory client.
 const RESERVED_DESCRIPTOR_COUNT: usize = 32;
+/// How often a file is tried again. Other clients free the budget and the descriptors as they read.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Returns a file whose offset is 0.
-pub fn create_file(write_contents: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<File> {
-    let file = File::from(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC)?);
+fn create_file() -> io::Result<File> {
+    Ok(memfd_create("ordercast-backlog", MFdFlags::MFD_CLOEXEC)?.into())
+}
+
+/// Leaves the offset at 0, because the client shares it.
+fn fill_file(file: &File, write_contents: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> io::Result<()> {
     let mut writer = BufWriter::with_capacity(MAX_BACKLOG_BYTES, file);
     write_contents(&mut writer)?;
-    writer.rewind()?;
-    Ok(writer.into_inner()?)
+    writer.rewind()
 }
 
 /// Writes one of the first `bytes` with each copy of the descriptor, and returns how many it has written.
@@ -39,7 +46,7 @@ pub fn send_descriptor(stream: &UnixStream, file: &File, bytes: &[u8]) -> usize 
 
 /// Fails unless this user's passed and unreceived descriptors are [`RESERVED_DESCRIPTOR_COUNT`] below `RLIMIT_NOFILE`.
 fn check_descriptor_passing() -> io::Result<()> {
-    let file = create_file(|_| Ok(()))?;
+    let file = create_file()?;
     let Ok((stream, _peer)) = UnixStream::pair() else { return Ok(()) };
     let descriptors = [file.as_raw_fd(); RESERVED_DESCRIPTOR_COUNT];
     // The kernel compares the count before it adds a message's descriptors.
@@ -54,33 +61,56 @@ fn check_descriptor_passing() -> io::Result<()> {
 }
 
 impl Clients {
-    /// Makes a backlog outlast the daemon, if the client accepts that. It may still be processing one read.
-    /// After `Ok`, the caller must close the output.
-    pub(super) fn preserve_backlog(&mut self, key: ClientKey) -> io::Result<()> {
+    /// Passes the unsent events of an ended stream in a file and then the notice, or else schedules another attempt.
+    /// Returns the size of the file.
+    pub(super) fn offer_backlog_file(&mut self, key: ClientKey) -> usize {
+        // The transport takes a short backlog without a file.
+        self.copy_frames(key);
+        let connection = &mut self.connections[key];
+        let Some(reason) = connection.notice.filter(|_| connection.accepts_backlog_file) else { return 0 };
+        self.schedule.set_timer(key, connection, connection.deadline.min(self.now + RETRY_INTERVAL));
+        let Ok(file_bytes) = self.pass_backlog_file(key, reason) else { return 0 };
+        self.connections[key].close_output();
+        file_bytes
+    }
+
+    /// Returns the size of the file. The caller must then close the output.
+    pub(super) fn pass_backlog_file(&mut self, key: ClientKey, reason: NoticeReason) -> io::Result<usize> {
         let (memory_bytes, limits) = (self.get_receive_memory_bytes(), &self.options.limits);
         let connection = &mut self.connections[key];
-        let file_bytes = match (connection.accepts_backlog_file, &connection.output) {
-            (true, Output::Socket(_)) => connection.get_queued_bytes(),
-            (true, Output::Queue(_)) => connection.deferred.get_byte_count(),
-            _ => return Ok(()),
+        let file_bytes = match connection.output {
+            Output::Socket(_) => connection.get_queued_bytes(),
+            _ => connection.deferred.get_byte_count(),
         };
-        if self.receive_charge.kernel_bytes + file_bytes > limits.get_max_extended_bytes()
+        // A daemon that keeps running needs the reserve for its next clients.
+        let max_kernel_bytes = match reason {
+            NoticeReason::DaemonStopped => limits.get_max_extended_bytes(),
+            _ => limits.get_max_queue_bytes(),
+        };
+        if self.receive_charge.kernel_bytes + file_bytes > max_kernel_bytes
             || memory_bytes + file_bytes > limits.receive_budget_bytes
         {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         // On a socket, the descriptor accompanies the notice, when the backlog is already discarded.
         check_descriptor_passing()?;
+        let file = create_file()?;
+        let own_file = open_own_description(&file)?.ok_or(io::ErrorKind::Unsupported)?;
+        let deferred = &mut connection.deferred;
         if let Output::Socket(output) = &mut connection.output {
-            output.create_backlog_file(&connection.deferred)?;
+            fill_file(&file, |writer| output.write_backlog_file(writer, deferred, reason))?;
+            output.backlog_file = Some(file);
         } else {
-            let mut frames = connection.deferred.iterate_frames();
-            let file = create_file(|writer| frames.try_for_each(|(frame, offset)| writer.write_all(&frame[offset..])))?;
+            fill_file(&file, |writer| {
+                deferred.iterate_frames().try_for_each(|(frame, offset)| writer.write_all(&frame[offset..]))
+            })?;
             if send_descriptor(&connection.stream, &file, &[0; DESCRIPTOR_COPY_COUNT]) == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
+            // The notice then keeps its reason.
+            deferred.discard_frames();
         }
-        self.receive_charge.kernel_bytes += file_bytes;
-        Ok(())
+        self.remnants.add_file(self.now, own_file, file_bytes, &mut self.receive_charge.kernel_bytes);
+        Ok(file_bytes)
     }
 }

@@ -57,19 +57,15 @@ pub struct Connection {
     pub is_wakeup_due: bool,
     pub deferred: DeferredFrames,
 
-    /// The notice, while deferred frames precede it.
-    deferred_notice: Option<NoticeReason>,
-    /// Whether the notice is `DaemonStopped`, which does not tell the client that events are missing.
-    pub has_stop_notice: bool,
-    /// Whether the client has announced the capability `BACKLOG_FILE`, and has no other notice than `DaemonStopped`.
+    /// The notice, while events in the daemon precede it.
+    pub notice: Option<NoticeReason>,
+    /// Whether the client has announced the capability `BACKLOG_FILE`.
     pub accepts_backlog_file: bool,
     pub allowance: BacklogAllowance,
     /// The last request for `extra_socket_bytes`. The kernel can grant less, and the request is then not repeated.
     pub requested_socket_bytes: usize,
-    /// When the client last made space in its blocked output.
+    /// When the client last made space in its blocked socket.
     pub read_at: Option<Time>,
-    /// When the session ended.
-    pub ended_at: Time,
     /// The delay of the next copy to a blocked queue.
     pub retry_interval: Duration,
     /// While the daemon prefers shared frames, a queue with this many unread bytes is blocked.
@@ -122,13 +118,11 @@ impl Connection {
             has_new_confirmation: false,
             is_wakeup_due: false,
             deferred: DeferredFrames::default(),
-            deferred_notice: None,
-            has_stop_notice: false,
+            notice: None,
             accepts_backlog_file: false,
             allowance: BacklogAllowance::default(),
             requested_socket_bytes: 0,
             read_at: None,
-            ended_at: Time::NEVER,
             retry_interval: MIN_RETRY_INTERVAL,
             sharing_limit_bytes: SHARING_UNREAD_BYTES,
             is_copy_queued: false,
@@ -169,8 +163,10 @@ impl Connection {
         self.output.get_queued_bytes() + self.deferred.get_byte_count()
     }
 
-    pub fn has_unsent_notice(&self) -> bool {
-        self.deferred_notice.is_some() || self.output.has_unsent_notice()
+    /// Whether a notice that is sent now would follow an incomplete stream.
+    pub fn has_unsent_events(&self) -> bool {
+        self.deferred.get_byte_count() > 0
+            || matches!(&self.output, Output::Socket(output) if output.has_unsent_events())
     }
 
     /// Ignores a report that would lower or saturate the daemon's counter, on which alerts depend.
@@ -243,31 +239,35 @@ impl Connection {
         self.close_output();
     }
 
-    /// Ends the event stream. Deferred frames and a socket's backlog still need flushes, or else
-    /// [`Connection::close_output`].
-    pub fn send_notice(&mut self, reason: NoticeReason) {
+    /// Ends the event stream. Unsent events still need flushes, a backlog file, or else [`Connection::close_output`].
+    pub fn end_stream(&mut self, reason: NoticeReason) {
         self.close_input();
         // A closed output no longer reports denials, so a denied send would count as ordered.
         if let (Input::Queue(requests), Output::Queue(_)) = (&mut self.input, &self.output) {
             requests.confirm(self.credit.confirmed_bytes);
         }
-        self.has_stop_notice = *self.deferred_notice.get_or_insert(reason) == NoticeReason::DaemonStopped;
-        self.push_notice_if_due();
+        self.notice.get_or_insert(reason);
+        self.send_notice_if_due();
     }
 
-    pub fn push_notice_if_due(&mut self) {
-        if let Some(reason) = self.deferred_notice.take_if(|_| self.deferred.get_byte_count() == 0) {
-            self.output.push_notice(self.get_credit(), reason);
+    pub fn send_notice_if_due(&mut self) {
+        if self.notice.is_some() && !self.has_unsent_events() {
+            self.close_output();
         }
     }
 
-    /// Discards the events that are still in the daemon, but not the notice.
+    /// Sends the notice, if there is one. It becomes `SlowReader` if that discards events, so that no client takes an
+    /// incomplete stream for a complete one.
     pub fn close_output(&mut self) {
-        self.deferred.discard_frames();
-        self.push_notice_if_due();
-        if let Some(output) = self.output.close() {
-            output.write_notice_now(&self.stream);
+        if self.has_unsent_events() && self.notice.is_some_and(|reason| reason != NoticeReason::ProtocolViolation) {
+            self.notice = Some(NoticeReason::SlowReader);
         }
+        self.deferred.discard_frames();
+        if let Some(reason) = self.notice.take() {
+            let credit = self.get_credit();
+            self.output.send_notice(&self.stream, credit, reason);
+        }
+        self.output.close();
     }
 
     pub fn release_idle_memory(&mut self) {

@@ -187,7 +187,7 @@ impl Clients {
         };
         let connection = &mut self.connections[key];
         let copied_bytes = initial_bytes - connection.deferred.get_byte_count();
-        connection.push_notice_if_due();
+        connection.send_notice_if_due();
         connection.update_charge(&mut self.receive_charge);
         if let Err(error) = result {
             self.handle_queue_error(key, error);
@@ -231,7 +231,6 @@ impl Clients {
             };
             if connection.deferred.is_blocked() {
                 connection.deferred.set_blocked(false);
-                connection.read_at = Some(self.now);
                 if is_empty {
                     // A client that polls has found no further event, although these were due.
                     let withheld_bytes = connection.deferred.get_byte_count();

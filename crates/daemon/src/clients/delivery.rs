@@ -15,15 +15,8 @@ use super::input::Input;
 use super::output::Output;
 use super::socket_buffer::{BufferDemand, enlarge_buffer, is_buffer_empty};
 
-/// How often the daemon checks whether a client has read events that precede its notice.
-const READ_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Unless the client has caused the notice, they stay in the daemon for this long after the session's end, and after
-/// each later read. A library reads 64 KiB at once, however slowly its caller receives.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// They leave the daemon after this long, so that a stop ends.
-const MAX_NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
-/// If the daemon cannot pass a client's backlog file, each read restarts that timeout, up to this total.
-const MAX_EXTENDED_NOTICE_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long the events that precede a notice wait for a client that gets no backlog file.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The writes within this time after a read from a blocked socket are its refill.
 const MAX_REFILL_TIME: Duration = Duration::from_millis(20);
 
@@ -98,10 +91,9 @@ impl Clients {
             // No request after an invalid frame counts as accepted.
             _ = self.discard_requests(key);
         }
-        // Only a daemon that exits can afford the duration of that copy, and memory whose release it cannot observe.
-        self.connections[key].accepts_backlog_file &= reason == NoticeReason::DaemonStopped;
-        self.connections[key].send_notice(reason);
+        self.connections[key].end_stream(reason);
         self.end_session(key);
+        self.schedule.mark_runnable(key, &mut self.connections[key]);
     }
 
     /// Forgets a connection that the node has forgotten.
@@ -110,40 +102,29 @@ impl Clients {
         self.sessions.remove(&connection.name);
         self.counters.refused_count =
             self.counters.refused_count.saturating_add(connection.update_refused_count(self.now));
-        connection.ended_at = self.now;
-        self.record_queue_reads(key);
-        self.end_connection(key, READ_CHECK_INTERVAL);
+        self.end_connection(key, NOTICE_TIMEOUT);
     }
 
-    /// A read need not lead to a copy, because the queue can be at its limit, and other queues can take the freed pages.
-    fn record_queue_reads(&mut self, key: ClientKey) {
+    /// Gives a time slice to a connection of which only the last output remains, and returns its cost.
+    pub(super) fn serve_last_output(&mut self, key: ClientKey) -> usize {
+        let file_bytes = if self.connections[key].notice.is_some() { self.offer_backlog_file(key) } else { 0 };
         let connection = &mut self.connections[key];
-        if let Output::Queue(events) = &mut connection.output
-            && events.queue.take_read_progress()
-        {
-            connection.read_at = Some(self.now);
+        if self.now >= connection.deadline {
+            self.close_last_output(key, "the timeout for its notice");
+        } else if connection.output.is_closed() {
+            self.schedule.add_removal(key, connection);
         }
+        file_bytes
     }
 
-    /// Handles the deadline of a connection of which only the last output remains.
-    pub(super) fn expire_output(&mut self, key: ClientKey) {
-        if self.connections[key].has_unsent_notice() {
-            // A socket reports space only once three quarters of its buffer are free, so only a write shows each read.
-            self.record_queue_reads(key);
-            self.copy_frames(key);
-            let connection = &self.connections[key];
-            let read_at = if connection.deferred.is_blocked() { connection.read_at } else { Some(self.now) };
-            let ended_at = connection.ended_at;
-            let idle_since = read_at.map_or(ended_at, |time| time.max(ended_at));
-            let mut timeout = (idle_since + READ_TIMEOUT).min(ended_at + MAX_NOTICE_TIMEOUT) - self.now;
-            if timeout.is_zero() && self.preserve_backlog(key).is_err() {
-                timeout = (idle_since + MAX_NOTICE_TIMEOUT).min(ended_at + MAX_EXTENDED_NOTICE_TIMEOUT) - self.now;
-            }
-            if !timeout.is_zero() {
-                return self.end_connection(key, timeout.min(READ_CHECK_INTERVAL));
-            }
+    /// Discards what remains for a connection that has no session.
+    pub(super) fn close_last_output(&mut self, key: ClientKey, exceeded_limit: &str) {
+        if self.connections[key].notice.is_some() && self.connections[key].has_unsent_events() {
+            self.report_slow_reader(key, exceeded_limit);
         }
-        self.connections[key].close_output();
+        let connection = &mut self.connections[key];
+        connection.close_output();
+        self.schedule.add_removal(key, connection);
     }
 
     /// Removes a connection once its output is written, or after `timeout`.
@@ -201,10 +182,7 @@ impl Clients {
         if let Err(error) = result {
             return self.handle_socket_error(key, error);
         }
-        if output.has_backlog() && output.has_only_notice() {
-            // Heartbeats fill the socket of an idle client. The notice has reserved space, so it needs no read.
-            connection.close_output();
-        }
+        connection.send_notice_if_due();
         if connection.phase == Phase::Ended && connection.get_queued_bytes() == 0 {
             connection.handle_hangup();
             self.schedule.mark_runnable(key, connection);
@@ -273,7 +251,7 @@ impl Clients {
     /// The view's cause is never `Disconnect`, from which an election concludes that the member knows of its end.
     pub(super) fn evict_client(&mut self, key: ClientKey, reason: NoticeReason) {
         let connection = &mut self.connections[key];
-        connection.send_notice(reason);
+        connection.end_stream(reason);
         connection.close_output();
         connection.disconnect_cause.get_or_insert(ViewCause::SlowReader);
         connection.update_charge(&mut self.receive_charge);
@@ -281,10 +259,14 @@ impl Clients {
     }
 
     pub(super) fn evict_slow_reader(&mut self, key: ClientKey, exceeded_limit: &str) {
+        self.report_slow_reader(key, exceeded_limit);
+        self.evict_client(key, NoticeReason::SlowReader);
+    }
+
+    fn report_slow_reader(&mut self, key: ClientKey, exceeded_limit: &str) {
         let connection = &mut self.connections[key];
         let queued_bytes = connection.get_queued_bytes();
         tracing::warn!(client = ?connection.name, queued_bytes, exceeded_limit, "disconnected a slow reader");
         self.counters.slow_reader_count += 1;
-        self.evict_client(key, NoticeReason::SlowReader);
     }
 }

@@ -217,7 +217,7 @@ impl Clients {
 
     /// Whether every notice has left the daemon, so that the process can exit.
     pub fn is_drained(&self) -> bool {
-        self.connections.iter().all(|(_, connection)| !connection.has_unsent_notice())
+        self.connections.iter().all(|(_, connection)| connection.notice.is_none())
     }
 
     fn handle_epoll_event(&mut self, event: EpollEvent) {
@@ -247,19 +247,11 @@ impl Clients {
             Phase::Session => self.serve_session(key, node, false),
             Phase::Query { .. } | Phase::Ended => 0,
         };
-        let connection = &mut self.connections[key];
-        if matches!(connection.phase, Phase::Query { .. } | Phase::Ended) {
-            if self.now >= connection.deadline {
-                self.expire_output(key);
-            }
-            let connection = &mut self.connections[key];
-            if connection.output.is_closed() {
-                self.schedule.add_removal(key, connection);
-            }
-        }
+        let has_last_output = matches!(self.connections[key].phase, Phase::Query { .. } | Phase::Ended);
+        let output_cost_bytes = if has_last_output { self.serve_last_output(key) } else { 0 };
         self.collect_closed_output(key);
         self.update_request_charge(key, cost_bytes > 0);
-        cost_bytes
+        cost_bytes + output_cost_bytes
     }
 
     /// Takes the deferred frames and the queue of a closed output, which are freed later.

@@ -30,29 +30,21 @@ pub enum Output {
 }
 
 impl Output {
-    pub fn push_notice(&mut self, credit: Credit, reason: NoticeReason) {
+    /// Skips a socket's unsent events. The caller then closes the output.
+    pub fn send_notice(&mut self, stream: &UnixStream, credit: Credit, reason: NoticeReason) {
         match self {
-            Self::Socket(output) if output.notice_frames.is_empty() => {
-                ControlFrame::Credit(credit).write(&mut output.notice_frames);
-                ControlFrame::Notice(reason).write(&mut output.notice_frames);
-                output.backlog.get_tail().extend_from_slice(&output.notice_frames);
-            }
-            Self::Queue(events) => {
-                events.send_notice(reason);
-                self.close();
-            }
-            Self::Socket(_) | Self::Closed(_) => {}
+            Self::Socket(output) => output.write_notice(stream, credit, reason),
+            Self::Queue(events) => events.send_notice(reason),
+            Self::Closed(_) => {}
         }
     }
 
-    /// Returns the backlog of a socket.
-    pub fn close(&mut self) -> Option<Box<SocketOutput>> {
-        match std::mem::replace(self, Self::Closed(None)) {
-            Self::Socket(output) => return Some(output),
-            Self::Queue(events) => *self = Self::Closed(Some(Box::new(events.into()))),
-            closed @ Self::Closed(_) => *self = closed,
-        }
-        None
+    pub fn close(&mut self) {
+        *self = match std::mem::replace(self, Self::Closed(None)) {
+            Self::Socket(_) => Self::Closed(None),
+            Self::Queue(events) => Self::Closed(Some(Box::new(events.into()))),
+            closed @ Self::Closed(_) => closed,
+        };
     }
 
     /// Makes the next flush send a credit frame. Returns false if the transport has none.
@@ -64,10 +56,6 @@ impl Output {
 
     pub fn is_closed(&self) -> bool {
         matches!(self, Self::Closed(_))
-    }
-
-    pub fn has_unsent_notice(&self) -> bool {
-        matches!(self, Self::Socket(output) if !output.notice_frames.is_empty())
     }
 
     pub fn get_queued_bytes(&mut self) -> usize {
@@ -135,10 +123,8 @@ pub struct SocketOutput {
     pub awaits_socket_space: bool,
     /// The value in the last backlog frame. `None` unless the client has announced the capability `BACKLOG`.
     pub reported_backlog: Option<bool>,
-    /// The last credit and the notice, once the stream has ended. `backlog` ends with the same bytes.
-    notice_frames: Vec<u8>,
-    /// The events that the socket has not taken. The notice carries its descriptor.
-    backlog_file: Option<File>,
+    /// The result of [`SocketOutput::write_backlog_file`]. The notice carries its descriptor.
+    pub backlog_file: Option<File>,
 }
 
 /// Appends a short event frame, or the fragment of a long one at `offset`. Returns how many of its bytes it took.
@@ -171,42 +157,46 @@ impl SocketOutput {
         byte_count
     }
 
-    /// Copies the events that [`SocketOutput::write_notice_now`] skips, and then `deferred`, to a file in memory.
-    pub fn create_backlog_file(&mut self, deferred: &DeferredFrames) -> io::Result<()> {
-        let file = backlog_file::create_file(|writer| {
-            let (mut buffer, mut frames) = (Vec::new(), &self.backlog.get_bytes()[self.partial_frame_bytes..]);
-            while let Some(frame) = peek_frame(frames) {
-                if matches!(ControlFrame::decode(frame), Ok(None | Some(ControlFrame::Fragment(_)))) {
-                    writer.write_all(frame)?;
-                }
-                frames = &frames[frame.len()..];
+    /// Writes the events that [`SocketOutput::write_notice`] skips, then `deferred`, and then the notice `reason`.
+    ///
+    /// That notice replaces the socket's `SlowReader`, which thus remains for a client that loses the file.
+    pub fn write_backlog_file(
+        &self,
+        writer: &mut impl Write,
+        deferred: &DeferredFrames,
+        reason: NoticeReason,
+    ) -> io::Result<()> {
+        let (mut buffer, mut frames) = (Vec::new(), &self.backlog.get_bytes()[self.partial_frame_bytes..]);
+        while let Some(frame) = peek_frame(frames) {
+            if matches!(ControlFrame::decode(frame), Ok(None | Some(ControlFrame::Fragment(_)))) {
+                writer.write_all(frame)?;
             }
-            for (frame, mut offset) in deferred.iterate_frames() {
-                while offset < frame.len() {
-                    buffer.clear();
-                    offset += write_event_part(&mut buffer, frame, offset);
-                    writer.write_all(&buffer)?;
-                }
+            frames = &frames[frame.len()..];
+        }
+        for (frame, mut offset) in deferred.iterate_frames() {
+            while offset < frame.len() {
+                offset += write_event_part(&mut buffer, frame, offset);
+                writer.write_all(&buffer)?;
+                buffer.clear();
             }
-            Ok(())
-        })?;
-        self.backlog_file = Some(file);
-        Ok(())
+        }
+        ControlFrame::Notice(reason).write(&mut buffer);
+        writer.write_all(&buffer)
     }
 
-    /// Whether the stream has ended, and the socket has taken every event.
-    pub fn has_only_notice(&self) -> bool {
-        !self.notice_frames.is_empty() && self.event_end_bytes == 0
+    /// Whether [`SocketOutput::write_notice`] would skip an event.
+    pub fn has_unsent_events(&self) -> bool {
+        self.event_end_bytes > self.partial_frame_bytes
     }
 
-    /// Appends a credit frame if the client needs one, unless the backlog already has one or the notice.
+    /// Appends a credit frame if the client needs one, unless the backlog already has one.
     pub fn push_credit_if_due(&mut self, credit: Credit, send_window_bytes: usize) {
         let unreported_bytes = credit.confirmed_bytes - self.reported_credit.confirmed_bytes;
         let is_due = self.is_credit_due
             || self.is_daemon_full != self.reported_credit.is_daemon_full
             || unreported_bytes > send_window_bytes as u64 / 4
             || (unreported_bytes > 0 && self.reported_credit.confirmed_bytes < self.flush_bytes);
-        if is_due && self.credit_end_bytes == 0 && self.notice_frames.is_empty() {
+        if is_due && self.credit_end_bytes == 0 {
             self.reported_credit = Credit { is_daemon_full: self.is_daemon_full, ..credit };
             ControlFrame::Credit(self.reported_credit).write(self.backlog.get_tail());
             self.credit_end_bytes = self.backlog.get_bytes().len();
@@ -259,7 +249,7 @@ impl SocketOutput {
     }
 
     fn push_backlog_frame(&mut self, has_backlog: bool) {
-        if self.notice_frames.is_empty() && self.reported_backlog.replace(has_backlog) != Some(has_backlog) {
+        if self.reported_backlog.replace(has_backlog) != Some(has_backlog) {
             ControlFrame::Backlog(has_backlog).write(self.backlog.get_tail());
         }
     }
@@ -287,14 +277,10 @@ impl SocketOutput {
 
     /// Completes the partly written frame, skips the others, and writes the notice into the reserved space.
     /// The kernel keeps it for the client, even after the daemon has exited.
-    pub fn write_notice_now(mut self, stream: &UnixStream) {
-        if self.notice_frames.is_empty() {
-            return;
-        }
-        if self.backlog.get_bytes().len() > self.notice_frames.len() {
-            self.backlog.truncate(self.partial_frame_bytes);
-            self.backlog.get_tail().extend_from_slice(&self.notice_frames);
-        }
+    fn write_notice(&mut self, stream: &UnixStream, credit: Credit, reason: NoticeReason) {
+        self.backlog.truncate(self.partial_frame_bytes);
+        ControlFrame::Credit(credit).write(self.backlog.get_tail());
+        ControlFrame::Notice(reason).write(self.backlog.get_tail());
         // These fail only if the client has left.
         let _ = open_notice_space(stream);
         if let Some(file) = &self.backlog_file {

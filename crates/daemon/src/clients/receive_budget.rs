@@ -1,5 +1,7 @@
 //! The account of the memory for unread events, and its limit `receive_budget_bytes`. See `journal/client-memory.md`.
 
+use ordercast_wire::event::NoticeReason;
+
 use super::Clients;
 use super::connection::Phase;
 
@@ -61,7 +63,7 @@ impl Clients {
         let mut candidates = Vec::new();
         for (key, connection) in &self.connections {
             let (heap_bytes, deferred) = (connection.receive_charge.heap_bytes, &connection.deferred);
-            if heap_bytes > 0 && (connection.output.is_closed() || !connection.has_stop_notice) {
+            if heap_bytes > 0 && connection.notice != Some(NoticeReason::DaemonStopped) {
                 // A reader that keeps up has one event in the daemon too, of any size.
                 let waiting_bytes = deferred.get_byte_count().saturating_sub(deferred.get_first_frame_bytes());
                 candidates.push((connection.output.is_closed(), heap_bytes + waiting_bytes, key));
@@ -73,9 +75,8 @@ impl Clients {
         {
             if self.connections[key].phase == Phase::Session && !is_closed {
                 self.evict_slow_reader(key, "receive_budget_bytes");
-            } else {
-                self.connections[key].close_output();
-                self.schedule.mark_runnable(key, &mut self.connections[key]);
+            } else if !is_closed {
+                self.close_last_output(key, "receive_budget_bytes");
             }
             self.collect_closed_output(key);
         }

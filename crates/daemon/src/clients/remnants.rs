@@ -1,15 +1,16 @@
 //! The unread events of ended connections. See `journal/client-memory.md`.
 //!
-//! The kernel charges them to the daemon for as long as the client keeps its queue or socket. They cannot be discarded,
-//! because the client may be reading them, so the daemon counts them until the client lets them go.
+//! The kernel charges them to the daemon for as long as the client keeps its queue, socket or backlog file. They cannot be
+//! discarded, because the client may be reading them, so the daemon counts them until the client lets them go.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::net::Shutdown;
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 use ordercast_core::Time;
-use ordercast_shm::ClosedEventQueue;
+use ordercast_shm::{ClosedEventQueue, release_closed_file};
 
 use super::client_socket::ClientSocket;
 use super::socket_buffer::has_unread_bytes;
@@ -24,13 +25,15 @@ enum Remnant {
     Queue(ClosedEventQueue),
     /// With the bytes by which its buffer was enlarged.
     Socket(ClientSocket, usize),
+    /// The daemon's own description of a backlog file, with its size.
+    File(File, usize),
 }
 
 impl Remnant {
     fn get_resident_bytes(&self) -> usize {
         match self {
             Self::Queue(queue) => queue.get_resident_bytes(),
-            Self::Socket(_, extra_bytes) => *extra_bytes,
+            Self::Socket(_, byte_count) | Self::File(_, byte_count) => *byte_count,
         }
     }
 
@@ -39,6 +42,7 @@ impl Remnant {
         match self {
             Self::Queue(queue) => queue.release_memory(),
             Self::Socket(stream, _) => has_unread_bytes(stream),
+            Self::File(file, _) => !release_closed_file(file),
         }
     }
 }
@@ -48,11 +52,13 @@ pub struct Remnants {
     /// By the time of the next check and a serial number, each with the interval that follows that check.
     entries: BTreeMap<(Time, u64), (Remnant, Duration)>,
     serial_number: u64,
+    file_count: usize,
 }
 
 impl Remnants {
+    /// Counts connections, and so omits their files.
     pub fn get_count(&self) -> usize {
-        self.entries.len()
+        self.entries.len() - self.file_count
     }
 
     pub fn get_deadline(&self) -> Time {
@@ -77,6 +83,13 @@ impl Remnants {
         }
     }
 
+    /// Adds `file_bytes` to `charged_bytes`.
+    pub fn add_file(&mut self, now: Time, own_file: File, file_bytes: usize, charged_bytes: &mut usize) {
+        *charged_bytes += file_bytes;
+        self.file_count += 1;
+        self.insert_remnant(now + MIN_CHECK_INTERVAL, Remnant::File(own_file, file_bytes), MIN_CHECK_INTERVAL);
+    }
+
     /// Checks the remnants that are due, and subtracts the freed memory from `charged_bytes`.
     pub fn release_memory(&mut self, now: Time, charged_bytes: &mut usize) {
         for _ in 0..MAX_CHECK_COUNT {
@@ -86,6 +99,8 @@ impl Remnants {
             if remnant.release_memory() {
                 *charged_bytes += remnant.get_resident_bytes();
                 self.insert_remnant(now + interval, remnant, MAX_CHECK_INTERVAL.min(2 * interval));
+            } else if let Remnant::File(..) = remnant {
+                self.file_count -= 1;
             }
         }
     }

@@ -77,7 +77,7 @@ impl Clients {
         self.connections.iter().any(|(_, connection)| {
             let has_backlog = connection.deferred.get_byte_count() > 0
                 || matches!(&connection.output, Output::Socket(output) if output.has_backlog());
-            connection.has_unsent_notice() || (connection.phase == Phase::Session && has_backlog)
+            connection.notice.is_some() || (connection.phase == Phase::Session && has_backlog)
         })
     }
 

@@ -15,12 +15,12 @@ fn create_fixture(receive_budget_bytes: usize) -> Fixture {
     fixture
 }
 
-/// Ends readers that each have 1 MB of unread messages, and returns 10 s later.
+/// Ends readers that each have 1 MB of unread messages. No time passes after that.
 fn end_idle_readers(fixture: &mut Fixture, reader_count: usize, reason: NoticeReason) -> Vec<Reader> {
     let mut readers = fixture.connect_readers(Transport::Socket, reader_count);
     fixture.deliver_messages(&mut readers, 1000, 1_000_000);
     readers.iter().for_each(|reader| fixture.clients.end_client(reader.key, reason));
-    (0..10).for_each(|_| fixture.run_iterations(SECOND));
+    fixture.run_iterations(Duration::ZERO);
     readers
 }
 
@@ -28,6 +28,15 @@ fn assert_complete_stream(reader: &mut Reader) {
     let result = reader.receive_messages(u64::MAX);
     assert!(matches!(result, Err(Error::Disconnected(NoticeReason::DaemonStopped))), "{result:?}");
     assert_eq!(reader.received_count, reader.delivered_count, "messages are missing before the notice");
+}
+
+/// Returns whether the stream is complete.
+fn assert_notice_matches_stream(reader: &mut Reader) -> bool {
+    let result = reader.receive_messages(u64::MAX);
+    let is_complete = reader.received_count == reader.delivered_count;
+    let expected_reason = if is_complete { NoticeReason::DaemonStopped } else { NoticeReason::SlowReader };
+    assert!(matches!(result, Err(Error::Disconnected(reason)) if reason == expected_reason), "{result:?}");
+    is_complete
 }
 
 #[test]
@@ -45,7 +54,7 @@ fn backlog_of_any_size_outlasts_the_daemon() {
             fixture.run_iterations(SECOND);
             fixture.deliver_messages(&mut readers, payload_bytes, extra_count * payload_bytes);
             fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
-            (0..10).for_each(|_| fixture.run_iterations(SECOND));
+            fixture.run_iterations(Duration::ZERO);
             assert!(fixture.clients.is_drained());
             drop(fixture);
             assert_complete_stream(&mut readers[0]);
@@ -93,7 +102,7 @@ fn backlog_file_continues_the_fragments_in_a_queue() {
     fixture.clients.end_client(key, NoticeReason::DaemonStopped);
     assert!(fixture.clients.connections[key].deferred.get_first_frame().is_some_and(|(_, offset)| offset > 0));
     fixture.clients.receive_charge.kernel_bytes -= other_bytes;
-    fixture.clients.preserve_backlog(key).unwrap();
+    fixture.clients.pass_backlog_file(key, NoticeReason::DaemonStopped).unwrap();
     // The socket is readable before the notice, which must not count as the daemon's crash.
     readers[0].receive_messages(u64::MAX).unwrap();
     assert!(matches!(readers[0].connection.join("g"), Err(Error::Closing)));
@@ -117,9 +126,10 @@ fn stalled_clients_leave_space_for_a_backlog_file() {
 
 /// Bug 1012. Each reader needs its own copy, and the queues and files may take 13/16 of the budget.
 #[test]
-#[should_panic(expected = "messages are missing before the notice")]
-fn backlogs_whose_copies_exceed_the_budget_outlast_the_daemon() {
-    stop_during_catch_up(16 << 20, 4, 40_000).iter_mut().for_each(assert_complete_stream);
+fn reader_whose_copy_exceeds_the_budget_is_told_of_the_discard() {
+    let mut readers = stop_during_catch_up(16 << 20, 4, 40_000);
+    let outcomes = Vec::from_iter(readers.iter_mut().map(assert_notice_matches_stream));
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
 }
 
 #[test]
@@ -130,7 +140,7 @@ fn stop_waits_up_to_its_limit_for_a_backlog_that_exceeds_the_budget() {
     assert!(fixture.clients.receive_charge.kernel_bytes <= receive_budget_bytes / 16 * 13);
     readers.sort_by_key(|reader| fixture.is_connected(reader));
     assert!(!fixture.is_connected(&readers[0]) && fixture.is_connected(&readers[6]));
-    (0..49).for_each(|_| fixture.run_iterations(SECOND));
+    (0..59).for_each(|_| fixture.run_iterations(SECOND));
     for reader in &mut readers[..7] {
         while reader.receive_messages(u64::MAX).is_ok() {
             fixture.run_iterations(Duration::ZERO);
@@ -176,6 +186,20 @@ fn exceeded_budget_discards_no_backlog_of_a_stop() {
     read_through_stop(fixture, readers, 5 << 20);
 }
 
+#[test]
+fn file_that_a_reader_has_closed_makes_space_for_the_next() {
+    let mut fixture = create_fixture(8 << 20);
+    let mut readers = end_idle_readers(&mut fixture, 8, NoticeReason::DaemonStopped);
+    let (mut waiting_readers, mut ended_readers): (Vec<_>, Vec<_>) =
+        readers.drain(..).partition(|reader| fixture.is_connected(reader));
+    (0..5).for_each(|_| fixture.run_iterations(SECOND));
+    assert!(!fixture.clients.is_drained());
+    ended_readers.iter_mut().for_each(assert_complete_stream);
+    (0..2).for_each(|_| fixture.run_iterations(SECOND));
+    assert!(fixture.clients.is_drained());
+    waiting_readers.iter_mut().for_each(assert_complete_stream);
+}
+
 /// Stops the daemon of a reader that has 6 MB to read, and no space for a file. It takes one message per `interval`.
 /// Returns the reader, and the duration of the stop.
 fn stop_without_space_for_a_file(transport: Transport, interval: Duration) -> (Reader, Duration) {
@@ -192,37 +216,32 @@ fn stop_without_space_for_a_file(transport: Transport, interval: Duration) -> (R
     (reader, fixture.now - start)
 }
 
+/// Bug 1514.
 #[test]
-fn stop_waits_longer_for_a_client_that_reads_if_its_file_does_not_fit() {
+fn reader_without_a_file_has_60_s_and_is_then_told_of_the_discard() {
     for transport in TRANSPORTS {
-        assert_complete_stream(&mut stop_without_space_for_a_file(transport, SECOND / 4).0);
-        let duration = stop_without_space_for_a_file(transport, 2 * SECOND).1;
-        assert_eq!(duration, 600 * SECOND, "transport = {transport}");
-    }
-}
-
-#[test]
-fn stop_waits_for_60_s_after_each_read_if_the_file_does_not_fit() {
-    for transport in TRANSPORTS {
-        let mut fixture = create_fixture(512 << 20);
-        fixture.clients.receive_charge.kernel_bytes += fixture.clients.options.limits.get_max_extended_bytes();
-        let mut readers = fixture.connect_readers(transport, 1);
-        fixture.deliver_messages(&mut readers, 10_000, 6_000_000);
-        fixture.clients.end_client(readers[0].key, NoticeReason::DaemonStopped);
-        for _ in 0..4 {
-            (0..55).for_each(|_| fixture.run_iterations(SECOND));
-            assert!(!fixture.clients.is_drained(), "{transport}: the backlog was discarded");
-            readers[0].receive_messages(10).unwrap();
+        assert_complete_stream(&mut stop_without_space_for_a_file(transport, SECOND / 12).0);
+        for interval in [SECOND / 4, 60 * SECOND] {
+            let (mut reader, duration) = stop_without_space_for_a_file(transport, interval);
+            assert_eq!((assert_notice_matches_stream(&mut reader), duration), (false, 60 * SECOND), "{transport}");
         }
-        (0..63).for_each(|_| fixture.run_iterations(SECOND));
-        assert!(fixture.clients.is_drained(), "{transport}: the daemon still waits");
     }
 }
 
 #[test]
-fn running_daemon_creates_no_backlog_file() {
-    let mut fixture = create_fixture(512 << 20);
-    drop(end_idle_readers(&mut fixture, 1, NoticeReason::NoQuorum));
-    fixture.run_iterations(SECOND);
-    assert_eq!(fixture.clients.get_receive_memory_bytes(), 0);
+fn running_daemon_passes_a_file_and_counts_it_until_the_client_has_read_or_closed_it() {
+    for reason in [NoticeReason::NoQuorum, NoticeReason::DaemonRemoved] {
+        let mut fixture = create_fixture(512 << 20);
+        let mut readers = end_idle_readers(&mut fixture, 2, reason);
+        (0..100).for_each(|_| fixture.run_iterations(SECOND));
+        // The buffers of the two sockets are below that.
+        assert!(fixture.clients.get_receive_memory_bytes() > 1_500_000);
+        assert_eq!(fixture.clients.get_counters().remnant_count, 2);
+        readers.truncate(1);
+        let result = readers[0].receive_messages(u64::MAX);
+        assert!(matches!(result, Err(Error::Disconnected(actual)) if actual == reason), "{result:?}");
+        assert_eq!(readers[0].received_count, readers[0].delivered_count);
+        fixture.run_iterations(SECOND);
+        assert_eq!((fixture.clients.get_receive_memory_bytes(), fixture.clients.get_counters().remnant_count), (0, 0));
+    }
 }

@@ -897,7 +897,10 @@ fn stop_with_backlog(interval: Duration) -> (u64, Duration) {
         let due_count = (fixture.now - start).div_duration_f64(interval) as u64;
         _ = reader.receive_messages(due_count - reader.received_count);
     }
-    assert!(matches!(reader.receive_messages(u64::MAX), Err(Error::Disconnected(NoticeReason::DaemonStopped))));
+    let result = reader.receive_messages(u64::MAX);
+    let expected_reason =
+        if reader.received_count == 2000 { NoticeReason::DaemonStopped } else { NoticeReason::SlowReader };
+    assert!(matches!(result, Err(Error::Disconnected(reason)) if reason == expected_reason), "{result:?}");
     (reader.received_count, fixture.now - start)
 }
 
@@ -907,7 +910,7 @@ fn stop_waits_for_a_reader_while_it_reads_and_has_a_bound() {
         assert_eq!(stop_with_backlog(Duration::from_millis(interval_ms)).0, 2000, "interval_ms = {interval_ms}");
     }
     let [slow_duration, idle_duration] = [SECOND / 15, 1000 * SECOND].map(|interval| stop_with_backlog(interval).1);
-    assert_eq!((slow_duration.as_secs(), idle_duration.as_secs()), (60, 10));
+    assert_eq!((slow_duration.as_secs(), idle_duration.as_secs()), (60, 60));
 }
 
 #[test]
