@@ -11,7 +11,7 @@ use base64::prelude::BASE64_STANDARD;
 use ordercast::wire::DecodeError;
 use ordercast::wire::event::{Member, Members, Message, View};
 use ordercast::wire::request::GroupNames;
-use ordercast::{ConnectOptions, Connection, Error, EventRef, Service, ViewCause};
+use ordercast::{ConnectOptions, Connection, Cursor, Error, EventRef, Service, ViewCause};
 use serde::{Serialize, Serializer};
 
 use crate::escape::{append_escaped, escape_text, join_names};
@@ -54,8 +54,12 @@ pub fn run_listen(args: ListenArgs) -> anyhow::Result<()> {
             Err(_) => break,
         }
     }
-    let mut printer =
-        Printer { is_json: args.json, labels: Labels { shows_addresses: args.addresses }, batch: Vec::new() };
+    let mut printer = Printer {
+        generation: connection.get_cursor(0).generation,
+        is_json: args.json,
+        labels: Labels { shows_addresses: args.addresses },
+        batch: Vec::new(),
+    };
     let Err(error) = print_events(&mut connection, &mut printer);
     if let Some(error) = error.downcast_ref() {
         printer.append_disconnect(error)?;
@@ -89,6 +93,7 @@ fn print_events(connection: &mut Connection, printer: &mut Printer) -> anyhow::R
 
 /// Formats events, and writes only whole lines.
 struct Printer {
+    generation: u64,
     is_json: bool,
     labels: Labels,
     batch: Vec<u8>,
@@ -98,7 +103,7 @@ impl Printer {
     fn append_event(&mut self, event: EventRef<'_>) -> anyhow::Result<()> {
         match event {
             EventRef::Message(message) if self.is_json => {
-                self.append_json(&JsonEvent::from_message(message, self.labels))?
+                self.append_json(&JsonEvent::from_message(message, self.generation, self.labels))?
             }
             EventRef::View(view) if self.is_json => self.append_json(&JsonEvent::from_view(view, self.labels)?)?,
             EventRef::Message(message) => self.append_message_text(message)?,
@@ -174,6 +179,7 @@ enum JsonEvent<'a> {
         payload: Option<&'a str>,
         #[serde(skip_serializing_if = "Option::is_none")]
         payload_base64: Option<String>,
+        cursor: Cursor,
     },
     Membership {
         position: u64,
@@ -188,6 +194,7 @@ enum JsonEvent<'a> {
         suspended: Vec<Cow<'a, str>>,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         resumed: Vec<Cow<'a, str>>,
+        cursor: Cursor,
     },
     TailMarker,
     Disconnect {
@@ -196,15 +203,23 @@ enum JsonEvent<'a> {
 }
 
 impl<'a> JsonEvent<'a> {
-    fn from_message(Message { position, sender, content }: Message<'a>, labels: Labels) -> Self {
+    fn from_message(Message { position, sender, content }: Message<'a>, generation: u64, labels: Labels) -> Self {
         let payload = simdutf8::basic::from_utf8(content.payload).ok();
         let payload_base64 = payload.is_none().then(|| BASE64_STANDARD.encode(content.payload));
         let (sender, groups, service) = (labels.format_member(sender), content.groups, content.service);
-        Self::Message { position, sender, groups, service, payload, payload_base64 }
+        Self::Message {
+            position,
+            sender,
+            groups,
+            service,
+            payload,
+            payload_base64,
+            cursor: Cursor { generation, position },
+        }
     }
 
     fn from_view(view: View<'a>, labels: Labels) -> Result<Self, DecodeError> {
-        let View { position, group, cause, changed, snapshot, .. } = view;
+        let View { position, generation, group, cause, changed, snapshot, .. } = view;
         Ok(Self::Membership {
             position,
             group,
@@ -217,6 +232,7 @@ impl<'a> JsonEvent<'a> {
                 _ => labels.list_members(snapshot, |member| member.is_suspended)?,
             },
             resumed: labels.list_members(changed, |_| cause == ViewCause::Resumed)?,
+            cursor: Cursor { generation, position },
         })
     }
 }

@@ -57,7 +57,8 @@ pub fn register_client(
         return Err(DecodeError::UnexpectedFrame(REPLY_FRAME).into());
     };
     let channel = Channel::new(exchange.stream, options.transport, exchange.descriptors, &welcome)?;
-    Ok(Connection::new(channel, &welcome, options.tracks_views))
+    let generation = welcome.read_grant(&exchange.answer_frame).map_or(0, |grant| grant.generation);
+    Ok(Connection::new(channel, &welcome, generation, options.tracks_views))
 }
 
 struct Exchange {

@@ -45,6 +45,7 @@ use example::example;
 pub use handshake::query_daemon;
 pub use options::{ConnectOptions, get_default_socket_path};
 pub use ordercast_wire as wire;
+pub use ordercast_wire::cursor::Cursor;
 pub use ordercast_wire::event::{NoticeReason, ViewCause};
 pub use ordercast_wire::handshake::{RejectReason, Transport};
 pub use ordercast_wire::limits;

@@ -51,6 +51,7 @@ impl Default for ConnectOptions {
             tracks_views: true,
             timeout: Duration::from_secs(10),
             capabilities: capability::DENIALS
+                | capability::GRANT
                 | capability::SINGLE_PROCESS
                 | capability::BACKLOG
                 | capability::BACKLOG_FILE

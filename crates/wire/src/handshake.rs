@@ -87,6 +87,12 @@ pub mod capability {
     pub const BACKLOG_FILE: u32 = 16;
     /// [`EventRef::TailMarker`](crate::session::EventRef), and the safe messages after it.
     pub const TAIL: u32 = 32;
+    /// The welcome frame ends with a [`Grant`](super::Grant).
+    pub const GRANT: u32 = 64;
+    /// The frames of [`subscription`](crate::subscription). A client may use them only if they are granted.
+    pub const SUBSCRIPTIONS: u32 = 128;
+    /// The frames of [`predecessor`](crate::predecessor). A client may use them only if they are granted.
+    pub const RESENDING: u32 = 256;
 }
 
 impl Hello<'_> {
@@ -169,6 +175,41 @@ pub struct Welcome<'a> {
     pub name: &'a str,
 }
 
+/// The end of the welcome frame for a client that has announced [`capability::GRANT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The announced [`capability`] bits that the daemon implements.
+    pub capabilities: u32,
+    /// The order that all positions of this connection belong to. It is 0 if the notice `no_quorum` follows at once.
+    pub generation: u64,
+}
+
+impl Welcome<'_> {
+    /// Returns a complete frame.
+    pub fn encode(&self, grant: Option<Grant>) -> Vec<u8> {
+        let mut frame = Vec::new();
+        write_frame(&mut frame, WELCOME_FRAME, |output| {
+            output.extend_from_slice(&self.connection_id.to_le_bytes());
+            output.extend_from_slice(&self.send_window_bytes.to_le_bytes());
+            output.extend_from_slice(&self.receive_limit_bytes.to_le_bytes());
+            output.extend_from_slice(&self.silence_timeout_ms.to_le_bytes());
+            write_name(output, self.name);
+            if let Some(grant) = grant {
+                output.extend_from_slice(&grant.capabilities.to_le_bytes());
+                output.extend_from_slice(&grant.generation.to_le_bytes());
+            }
+        });
+        frame
+    }
+
+    /// Returns the grant of `frame`, from which `self` was decoded.
+    pub fn read_grant(&self, frame: &[u8]) -> Option<Grant> {
+        const FIXED_BYTES: usize = HEADER_BYTES + 21;
+        let mut reader = Reader(frame.get(FIXED_BYTES + self.name.len()..)?);
+        Some(Grant { capabilities: reader.read_u32().ok()?, generation: reader.read_u64().ok()? })
+    }
+}
+
 /// A daemon's first frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer<'a> {
@@ -186,13 +227,7 @@ impl<'a> Answer<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let mut frame = Vec::new();
         match self {
-            Self::Welcome(welcome) => write_frame(&mut frame, WELCOME_FRAME, |output| {
-                output.extend_from_slice(&welcome.connection_id.to_le_bytes());
-                output.extend_from_slice(&welcome.send_window_bytes.to_le_bytes());
-                output.extend_from_slice(&welcome.receive_limit_bytes.to_le_bytes());
-                output.extend_from_slice(&welcome.silence_timeout_ms.to_le_bytes());
-                write_name(output, welcome.name);
-            }),
+            Self::Welcome(welcome) => return welcome.encode(None),
             Self::Reject { reason, message } => write_frame(&mut frame, REJECT_FRAME, |output| {
                 output.push(*reason as u8);
                 output.extend_from_slice(message.as_bytes());

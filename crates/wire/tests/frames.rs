@@ -13,8 +13,6 @@ use ordercast_wire::session::{ClientFrame, MAX_REQUEST_FRAME_BYTES, SEND_FRAME};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-const FRAME_TYPES: [u8; 15] = [1, 2, 3, 4, 5, 6, 0x10, 0x11, 0x12, 0x13, 0x20, 0x21, 0x22, 0x23, 0x24];
-
 fn encode_send(groups: &[impl AsRef<str>], payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::new();
     write_frame(&mut frame, SEND_FRAME, |output| Content::write(output, Service::Agreed, groups, payload));
@@ -51,7 +49,7 @@ proptest! {
     /// Mostly small bytes, which are valid as lengths, enumerations and UTF-8.
     #[test]
     fn decoders_accept_or_reject_any_body(
-        frame_type in prop::sample::select(&FRAME_TYPES[..]),
+        frame_type in prop_oneof![0x01..=0x09u8, 0x10..=0x1bu8, 0x20..=0x25u8],
         has_version: bool,
         body in vec(prop_oneof![6 => Just(0u8), 6 => 1..4u8, 1 => any::<u8>()], 0..60),
     ) {

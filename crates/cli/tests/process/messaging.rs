@@ -5,14 +5,20 @@ use std::process::Stdio;
 
 use nix::sys::signal::Signal;
 use ordercast::limits::MAX_PAYLOAD_BYTES;
-use ordercast::{ConnectOptions, Connection, Event, Service};
+use ordercast::{ConnectOptions, Connection, Cursor, Event, Service};
 use ordercast_daemon::admin::State;
 use serde_json::{Value, json};
 
 use crate::support::{Process, TIMEOUT, TestCluster, run_command, wait_for_value, wait_until};
 
-/// Removes `position` from each event, after checking that it increases.
+/// Removes `position` and `cursor` from each event, after checking that they agree and increase within one generation.
 fn remove_positions(mut events: Vec<Value>) -> Vec<Value> {
+    let parse_cursor = |text: &Value| text.as_str().unwrap().parse::<Cursor>().unwrap();
+    let generation = parse_cursor(&events[0]["cursor"]).generation;
+    for event in &mut events {
+        let cursor = parse_cursor(&event.as_object_mut().unwrap().remove("cursor").unwrap());
+        assert_eq!(cursor, Cursor { generation, position: event["position"].as_u64().unwrap() });
+    }
     let remove_position = |event: &mut Value| event.as_object_mut().unwrap().remove("position")?.as_u64();
     let positions: Vec<_> = events.iter_mut().map(remove_position).map(Option::unwrap).collect();
     assert!(positions.is_sorted_by(|left, right| left < right), "{positions:?}");

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use ordercast_wire::cursor::Cursor;
 use ordercast_wire::handshake::Welcome;
 
 pub(crate) use self::send::check_joinable_group;
@@ -34,6 +35,7 @@ pub struct Connection {
     has_raw_descriptors: AtomicBool,
     views: Option<Box<Views>>,
     identity: Member,
+    generation: u64,
     /// Total cost of the accepted requests.
     sent_bytes: u64,
     /// The value of `sent_bytes` after the last accepted send.
@@ -63,7 +65,7 @@ let connection = Connection::connect(socket_path)?;
         ConnectOptions::new().connect(socket_path)
     }
 
-    pub(crate) fn new(channel: Channel, welcome: &Welcome, tracks_views: bool) -> Self {
+    pub(crate) fn new(channel: Channel, welcome: &Welcome, generation: u64, tracks_views: bool) -> Self {
         Self {
             channel,
             poller: None,
@@ -71,6 +73,7 @@ let connection = Connection::connect(socket_path)?;
             has_raw_descriptors: AtomicBool::new(false),
             views: tracks_views.then(Box::default),
             identity: Member { connection_id: welcome.connection_id, is_suspended: false, name: welcome.name.into() },
+            generation,
             sent_bytes: 0,
             last_send_bytes: 0,
             send_window_bytes: welcome.send_window_bytes.into(),
@@ -95,6 +98,19 @@ assert_ne!(connection.get_connection_id(), Connection::connect(socket_path)?.get
 "#)]
     pub fn get_connection_id(&self) -> u64 {
         self.identity.connection_id
+    }
+
+    /// Returns the cursor of this connection's event at `position`. Unlike a position, it identifies that event even after
+    /// a restart of the cluster.
+    ///
+    #[doc = example!(r#"
+connection.join("depot/7")?;
+let Event::View(view) = connection.receive(None)? else { panic!("expected a view") };
+let text = connection.get_cursor(view.position).to_string();
+assert_eq!(text.parse(), Ok(Cursor { generation: view.generation, position: view.position }));
+"#)]
+    pub fn get_cursor(&self, position: u64) -> Cursor {
+        Cursor { generation: self.generation, position }
     }
 
     /// Returns the destination name that addresses only this connection.

@@ -253,6 +253,12 @@ impl Node {
         })
     }
 
+    /// The generation of a connection that is bound now.
+    pub fn get_bound_generation(&self) -> Option<u64> {
+        let participant = self.lifecycle.get_participant().filter(|_| self.can_bind_connections())?;
+        Some(participant.generation)
+    }
+
     /// Whether connections of an earlier incarnation are still in groups. A new connection could have the name of one, so
     /// the caller registers none meanwhile.
     pub fn has_departing_predecessor(&self) -> bool {

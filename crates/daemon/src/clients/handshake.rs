@@ -14,8 +14,8 @@ use ordercast_shm::DaemonChannel;
 use ordercast_wire::DecodeError;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::handshake::{
-    Answer, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, capability, check_client_name,
-    encode_reply_header,
+    Answer, Grant, Hello, MAX_OPENING_FRAME_BYTES, Opening, RejectReason, Transport, Welcome, capability,
+    check_client_name, encode_reply_header,
 };
 
 use super::client_socket::ClientSocket;
@@ -28,6 +28,8 @@ use super::socket_buffer::resize_buffer;
 use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
+/// `GRANT` and every lower bit.
+const IMPLEMENTED_CAPABILITIES: u32 = capability::GRANT | (capability::GRANT - 1);
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
@@ -185,7 +187,7 @@ impl Clients {
                 if capabilities & capability::SINGLE_PROCESS != 0 {
                     connection.owner_process = OwnerProcess::from_stream(&connection.stream);
                 }
-                self.register_client(key, hello, node)
+                self.register_client(key, hello, capabilities, node)
             }
             Opening::Query(body) => {
                 self.serial_number += 1;
@@ -198,7 +200,13 @@ impl Clients {
         }
     }
 
-    fn register_client(&mut self, key: ClientKey, hello: Hello, node: &mut Node) -> Result<(), Rejection> {
+    fn register_client(
+        &mut self,
+        key: ClientKey,
+        hello: Hello,
+        capabilities: u32,
+        node: &mut Node,
+    ) -> Result<(), Rejection> {
         if !hello.name.is_empty() {
             check_client_name(hello.name).map_err(|message| Rejection(RejectReason::InvalidName, message))?;
         }
@@ -229,7 +237,11 @@ impl Clients {
             requested_bytes => limits.max_receive_limit_bytes.min(requested_bytes as usize),
         };
         (connection.name, connection.connection_id) = (name, connection_id);
-        if let Err(rejection) = self.send_welcome(key, hello.transport, share_bytes == Some(0)) {
+        let grant = (capabilities & capability::GRANT != 0).then(|| Grant {
+            capabilities: capabilities & IMPLEMENTED_CAPABILITIES,
+            generation: node.get_bound_generation().unwrap_or(0),
+        });
+        if let Err(rejection) = self.send_welcome(key, hello.transport, grant, share_bytes == Some(0)) {
             node.disconnect_client(key, ViewCause::Disconnect);
             return Err(rejection);
         }
@@ -303,17 +315,23 @@ impl Clients {
     }
 
     /// Sets up the transport, and writes the welcome frame. After an error, the connection still uses the socket.
-    fn send_welcome(&mut self, key: ClientKey, transport: Transport, is_daemon_full: bool) -> Result<(), Rejection> {
+    fn send_welcome(
+        &mut self,
+        key: ClientKey,
+        transport: Transport,
+        grant: Option<Grant>,
+        is_daemon_full: bool,
+    ) -> Result<(), Rejection> {
         let connection = &mut self.connections[key];
         let send_window_bytes = self.options.limits.send_window_bytes;
-        let mut welcome = Answer::Welcome(Welcome {
+        let mut welcome = Welcome {
             connection_id: connection.connection_id,
             send_window_bytes: send_window_bytes.try_into().unwrap_or(u32::MAX),
             receive_limit_bytes: connection.receive_limit_bytes.try_into().unwrap_or(u32::MAX),
             silence_timeout_ms: self.options.get_silence_timeout().as_millis().try_into().unwrap_or(u32::MAX),
             name: &format!("{}@{}", connection.name, self.options.daemon_name),
-        })
-        .encode();
+        }
+        .encode(grant);
         let Input::Socket(input) = &mut connection.input else { unreachable!("a handshake uses the socket") };
         input.take_frame();
         if transport == Transport::Socket {

@@ -2,7 +2,9 @@
 
 use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::handshake::{Answer, Opening};
+use ordercast_wire::predecessor::{Outcome, Predecessor};
 use ordercast_wire::session::{ClientFrame, ControlFrame, EventRef, TAIL_MARKER_FRAME, get_frame_cost_bytes};
+use ordercast_wire::subscription::{SubscriptionEvent, SubscriptionRequest};
 
 /// Runs every decoder on `frame`. None may panic, and what one accepts must survive encoding and decoding again.
 pub fn check_decoders(frame: &[u8]) {
@@ -24,6 +26,22 @@ pub fn check_decoders(frame: &[u8]) {
     if let Ok(Some(control_frame)) = ControlFrame::decode(frame) {
         control_frame.write(&mut encoded);
         assert_eq!(ControlFrame::decode(&encoded), Ok(Some(control_frame)));
+    }
+    if let Ok(request) = SubscriptionRequest::decode(frame) {
+        request.write(&mut encoded);
+        assert_eq!(SubscriptionRequest::decode(&encoded), Ok(request));
+    }
+    if let Ok(event) = SubscriptionEvent::decode(frame) {
+        event.write(&mut encoded);
+        assert_eq!(SubscriptionEvent::decode(&encoded), Ok(event));
+    }
+    if let Ok(predecessor) = Predecessor::decode(frame) {
+        predecessor.write(&mut encoded);
+        assert_eq!(Predecessor::decode(&encoded), Ok(predecessor));
+    }
+    if let Ok(outcome) = Outcome::decode(frame) {
+        outcome.write(&mut encoded);
+        assert_eq!(Outcome::decode(&encoded), Ok(outcome));
     }
     match EventRef::decode(frame) {
         Ok(EventRef::View(view)) => {
