@@ -14,20 +14,8 @@ DIRECTORY = Path(__file__).parent
 @pytest.fixture(scope="session")
 def executables():
     """Builds the daemon, the Rust driver and the Rust dispatch table, and returns their paths by name."""
-    targets = [
-        "-p",
-        "ordercast-cli",
-        "--bin",
-        "ordercast",
-        "-p",
-        "ordercast-conformance",
-        "--example",
-        "conformance_driver",
-        "-p",
-        "ordercast",
-        "--example",
-        "dispatch_table",
-    ]
+    # Another selection of packages or features would compile everything again after `cargo test --all-features`.
+    targets = ["--all-features", "--bin", "ordercast", "--example", "conformance_driver", "--example", "dispatch_table"]
     command = ["cargo", "build", "--message-format", "json-render-diagnostics", *targets]
     lines = subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, check=True).stdout.splitlines()
     return {entry["target"]["name"]: entry["executable"] for entry in map(json.loads, lines) if entry.get("executable")}

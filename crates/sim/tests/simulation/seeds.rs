@@ -1,21 +1,18 @@
 //! Random runs with fixed seeds.
 
 use ordercast_sim::{TraceLevel, run_seed, run_seed_with_bulk_clients};
+use rayon::prelude::*;
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
-    for seed in seeds {
-        run_seed(seed, TraceLevel::Off);
-    }
+    let seeds = Vec::from_iter(seeds);
+    // The global pool's threads would print a failed seed into the captured output of another test.
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    pool.install(|| seeds.into_par_iter().with_max_len(1).for_each(|seed| _ = run_seed(seed, TraceLevel::Off)));
 }
 
 #[test]
-fn first_half_of_the_quick_set_passes() {
-    run_seeds(0..200);
-}
-
-#[test]
-fn second_half_of_the_quick_set_passes() {
-    run_seeds(200..400);
+fn quick_set_passes() {
+    run_seeds(0..400);
 }
 
 fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {
@@ -33,7 +30,7 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[ignore = "a flat ring of 400 takes 20 s to 2 minutes to simulate"]
 fn slow_seeds_that_once_failed_pass() {
-    std::thread::scope(|scope| list_regression_seeds(true).for_each(|seed| _ = scope.spawn(move || run_seeds([seed]))));
+    run_seeds(list_regression_seeds(true));
 }
 
 #[test]
