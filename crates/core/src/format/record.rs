@@ -229,6 +229,8 @@ pub(crate) enum ControlRecord {
     },
     /// These daemons have answered a query for the confirmation round at this position.
     ReportRoundReplies(u64, DaemonSet),
+    /// Ends the quorum for good. Every daemon delivers up to this position, and then gives its clients a notice.
+    EndGeneration,
 }
 
 impl ControlRecord {

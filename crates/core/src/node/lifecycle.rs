@@ -181,10 +181,12 @@ impl Lifecycle {
 
     pub fn poll_output(&mut self, context: &mut Context) {
         self.admission.poll_output(context, &mut self.phase);
+        let is_superseded = matches!(self.phase, Phase::Searching(_)) && self.admission.poll_successor(context);
         let applicant = &self.admission.applicant;
         let awaits_silent_hosts =
             self.previous_presence.is_some_and(|presence| context.now < self.started_at + presence.founding_delay);
         if let Phase::Searching(discovery) = &mut self.phase
+            && !is_superseded
             && discovery.poll_founding(context, &self.hosts, applicant, awaits_silent_hosts)
         {
             self.phase = Phase::Participating(Box::new(Participant::found_generation(

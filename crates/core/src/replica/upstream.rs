@@ -158,6 +158,10 @@ impl Upstream {
         }
     }
 
+    pub fn request_generation_end(&mut self) {
+        self.leaf_detector.queue_generation_end();
+    }
+
     pub fn handle_round_reply(&mut self, RoundQuery { incarnation, position }: RoundQuery) {
         let sequencer = &self.replicated.sequencer;
         if sequencer.confirmation_rounds.get_awaited_position() == Some(position)

@@ -298,6 +298,7 @@ impl Sequencer {
                 self.confirmation_rounds.record_replies(position, &slots)
             }
             ControlRecord::RaiseTimeout(raise) => self.raise_timeout(raise),
+            ControlRecord::EndGeneration => self.end_generation(),
             _ => {}
         }
         self.release_safe_messages();

@@ -332,7 +332,6 @@ fn daemon_that_reaches_only_a_younger_cluster_with_equal_names_keeps_its_generat
 
 /// Bug 1401. The clusters have the same names, and share two addresses. Host 0 has resolved only those.
 #[test]
-#[should_panic(expected = "d0 has joined the other cluster")]
 fn daemon_with_unresolved_addresses_does_not_join_a_cluster_with_the_same_names() {
     let mut simulation = build_simulation(8, 5, 0);
     configure_cluster(&mut simulation.cluster, &[1, 5, 6, 7], &[0, 1, 5, 6, 7], &HOSTS);

@@ -39,6 +39,7 @@ mod replicas;
 mod ring_handover;
 mod ring_loss;
 mod ring_redundancy;
+mod rival_generations;
 mod seeds;
 mod send_delays;
 mod slow_catch_up;

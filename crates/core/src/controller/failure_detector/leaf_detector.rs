@@ -132,6 +132,10 @@ impl LeafFailureDetector {
         );
     }
 
+    pub fn queue_generation_end(&mut self) {
+        self.push_request(ControlRecord::EndGeneration, |record| matches!(record, ControlRecord::EndGeneration));
+    }
+
     pub fn queue_round_reply(&mut self, position: u64, slot: Slot) {
         let queued_slots = self.requests.iter_mut().find_map(|record| match record {
             ControlRecord::ReportRoundReplies(queued_position, slots) if *queued_position == position => Some(slots),

@@ -11,7 +11,7 @@ use crate::controller::failure_detector::{LatenessReport, Ping};
 use crate::controller::placement::CheckMessage;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::format::record::StopReport;
-use crate::node::admission::{Applicant, Claim, RefusalReply};
+use crate::node::admission::{Applicant, Claim, RefusalReply, RivalMessage};
 use crate::node::participant::GenerationReply;
 use crate::replica::item_recovery::{ItemChunk, ItemRequest};
 use crate::replica::origin_exchange::OriginMessage;
@@ -203,6 +203,7 @@ pub(crate) enum Control {
         position: u64,
     },
     OtherGeneration(Box<GenerationReply>),
+    Rival(RivalMessage),
 }
 
 impl Control {

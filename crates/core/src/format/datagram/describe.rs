@@ -40,7 +40,7 @@ fn get_control_kind(message: &Control) -> &'static str {
     match message {
         Control::Probe { .. } | Control::Searching { .. } | Control::Refusal(_) => "Probe",
         Control::Claim(_) | Control::Denial(_) | Control::HostListRequest => "Probe",
-        Control::PathProbe { .. } | Control::Candidacy { .. } => "Probe",
+        Control::PathProbe { .. } | Control::Candidacy { .. } | Control::Rival(_) => "Probe",
         Control::Redirect(_) | Control::Offer { .. } => "Offer",
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
         Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",

@@ -1,7 +1,8 @@
 //! A cluster's identity: the names and addresses in `hosts`.
 //!
 //! Lists change over time, so equality is too strict. A daemon belongs to a cluster that lists a majority of the
-//! daemon's own `hosts`: its list then has no quorum without a host of that cluster.
+//! daemon's own `hosts`: its list then has no quorum without a host of that cluster. An unresolved entry proves nothing, so
+//! the result is unknown while it depends on one.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use crate::transport::context::Context;
 use crate::{Host, Time};
 
 /// A longer list is represented by evenly spaced entries, so that a probe fits one datagram. The receiver asks for
-/// all entries unless it has the same names, and no entry of the sample differs.
+/// all entries unless it has the same names, a majority of the sample matches, and no entry of it differs.
 const MAX_SAMPLE_COUNT: usize = 31;
 
 type ShortDigest = [u8; 4];
@@ -65,16 +66,15 @@ impl HostSample {
         Self::select_entries(hosts, MAX_SAMPLE_COUNT)
     }
 
-    /// Unresolved hosts fill the capacity that the others leave.
+    /// The share of the resolved hosts is at most that in `hosts`.
     pub fn select_entries(hosts: &[Host], max_count: usize) -> Self {
-        let (hosts, unresolved_hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|host| host.address.is_some());
+        let (resolved_hosts, unresolved_hosts): (Vec<_>, Vec<_>) =
+            hosts.iter().partition(|host| host.address.is_some());
         let sample_count = hosts.len().min(max_count);
-        let selected_hosts = (0..sample_count).map(|index| hosts[index * hosts.len() / sample_count]);
-        Self(selected_hosts.chain(unresolved_hosts).take(max_count).map(compute_entry_digest).collect())
-    }
-
-    fn iterate_resolved_entries(&self) -> impl Iterator<Item = EntryDigest> + Clone {
-        self.0.iter().copied().filter(|entry| entry.address != compute_short_digest(""))
+        let resolved_count = resolved_hosts.len() * sample_count / hosts.len().max(1);
+        let selected_hosts =
+            (0..resolved_count).map(|index| resolved_hosts[index * resolved_hosts.len() / resolved_count]);
+        Self(selected_hosts.chain(unresolved_hosts).take(sample_count).map(compute_entry_digest).collect())
     }
 }
 
@@ -85,28 +85,35 @@ impl Fingerprint {
         Self { entries, host_count: hosts.len(), hosts_digest: HostList::new(hosts).digest, results: BTreeMap::new() }
     }
 
-    /// Returns how many resolved entries of `sample` this daemon lists, and how many it may list once it has resolved every name.
-    fn count_common_entries(&self, sample: &HostSample) -> (usize, usize) {
-        let (is_listed, address) = (|entry| self.entries.binary_search(&entry).is_ok(), compute_short_digest(""));
-        let entries = sample.iterate_resolved_entries();
-        let possible_entries =
-            entries.clone().filter(|&entry| is_listed(entry) || is_listed(EntryDigest { address, ..entry }));
-        (entries.filter(|&entry| is_listed(entry)).count(), possible_entries.count())
+    fn compare_entry(&self, entry: EntryDigest) -> Membership {
+        let is_listed = |entry| self.entries.binary_search(&entry).is_ok();
+        let no_address = compute_short_digest("");
+        if entry.address == no_address {
+            let has_name = self.entries.binary_search_by_key(&entry.name, |own_entry| own_entry.name).is_ok();
+            if has_name { Membership::Unknown } else { Membership::OtherCluster }
+        } else if is_listed(entry) {
+            Membership::SameCluster
+        } else if is_listed(EntryDigest { address: no_address, ..entry }) {
+            Membership::Unknown
+        } else {
+            Membership::OtherCluster
+        }
     }
 
-    pub fn compare_entries(&self, sample: &HostSample, has_same_names: bool) -> Membership {
-        let (common_count, possible_count) = self.count_common_entries(sample);
-        let resolved_count = sample.iterate_resolved_entries().count();
-        let has_name = |entry: &&EntryDigest| self.entries.binary_search_by_key(&entry.name, |own| own.name).is_ok();
+    fn count_entries(&self, sample: &HostSample, membership: Membership) -> usize {
+        sample.0.iter().filter(|&&entry| self.compare_entry(entry) == membership).count()
+    }
+
+    pub fn compare_entries(&self, sample: &HostSample) -> Membership {
         // One common entry can be a reused address, unless neither list has another.
-        let is_sufficient = |count: usize| count > resolved_count / 2 && count >= self.host_count.min(2);
-        match () {
-            // No lookup of the applicant can then give it a majority.
-            _ if sample.0.iter().filter(has_name).count() <= sample.0.len() / 2 => Membership::OtherCluster,
-            _ if is_sufficient(common_count) => Membership::SameCluster,
-            _ if is_sufficient(possible_count) => Membership::Unknown,
-            _ if has_same_names && possible_count == resolved_count => Membership::Unknown,
-            _ => Membership::OtherCluster,
+        let required_count = (sample.0.len() / 2 + 1).max(self.host_count.min(2));
+        let common_count = self.count_entries(sample, Membership::SameCluster);
+        if common_count >= required_count {
+            Membership::SameCluster
+        } else if common_count + self.count_entries(sample, Membership::Unknown) >= required_count {
+            Membership::Unknown
+        } else {
+            Membership::OtherCluster
         }
     }
 
@@ -119,7 +126,10 @@ impl Fingerprint {
     ) -> Option<Membership> {
         let (sample, key) = (&applicant.hosts, (applicant.process_id, applicant.hosts_digest));
         let has_same_names = applicant.hosts_digest == self.hosts_digest;
-        let membership = self.compare_entries(sample, has_same_names);
+        let membership = self.compare_entries(sample);
+        let is_sample_equal = has_same_names
+            && membership == Membership::SameCluster
+            && self.count_entries(sample, Membership::OtherCluster) == 0;
         if has_all_hosts {
             if self.results.len() >= MAX_DAEMON_COUNT {
                 self.results.clear();
@@ -128,7 +138,7 @@ impl Fingerprint {
         }
         let is_decisive = has_all_hosts
             || sample.0.len() < MAX_SAMPLE_COUNT
-            || (has_same_names && self.count_common_entries(sample).1 == sample.iterate_resolved_entries().count())
+            || is_sample_equal
             // Such a build is refused in any case, and may not know the request.
             || !applicant.proposal.supported_versions.contains(context.config.settings.protocol_version);
         let stored_result = self.results.get(&key).filter(|&&(_, expires_at)| expires_at > context.now);
@@ -166,7 +176,7 @@ mod tests {
         ] {
             let fingerprint = Fingerprint::new(&build_hosts(cluster_indexes.clone(), 0), &[]);
             let sample = HostSample::new(&build_hosts(applicant_indexes.clone(), 0));
-            let is_same_cluster = fingerprint.compare_entries(&sample, false) == Membership::SameCluster;
+            let is_same_cluster = fingerprint.compare_entries(&sample) == Membership::SameCluster;
             assert_eq!(is_same_cluster, expected, "{cluster_indexes:?} and {applicant_indexes:?}");
         }
     }
@@ -174,10 +184,26 @@ mod tests {
     #[test]
     fn unresolved_names_that_the_cluster_lacks_count_against_the_applicant() {
         let fingerprint = Fingerprint::new(&build_hosts(0..5, 0), &[]);
-        for (indexes, expected) in [(2..7, Membership::SameCluster), (3..8, Membership::OtherCluster)] {
+        for (indexes, expected) in [(2..7, Membership::Unknown), (3..8, Membership::OtherCluster)] {
             let mut hosts = build_hosts(indexes, 0);
             hosts[2..].iter_mut().for_each(|host| host.address = None);
-            assert_eq!(fingerprint.compare_entries(&HostSample::new(&hosts), false), expected);
+            assert_eq!(fingerprint.compare_entries(&HostSample::new(&hosts)), expected);
+        }
+    }
+
+    #[test]
+    fn majority_of_all_entries_must_be_resolved() {
+        for (host_count, resolved_count, expected) in [
+            (5, 2, Membership::Unknown),
+            (5, 3, Membership::SameCluster),
+            (400, 200, Membership::Unknown),
+            (400, 210, Membership::SameCluster),
+        ] {
+            let mut hosts = build_hosts(0..host_count, 0);
+            let fingerprint = Fingerprint::new(&hosts, &[]);
+            hosts[resolved_count..].iter_mut().for_each(|host| host.address = None);
+            let membership = fingerprint.compare_entries(&HostSample::new(&hosts));
+            assert_eq!(membership, expected, "{resolved_count} of {host_count} hosts are resolved");
         }
     }
 
@@ -186,11 +212,7 @@ mod tests {
         let fingerprint = Fingerprint::new(&build_hosts(0..3, 0), &[]);
         for (moved_count, expected) in [(1, Membership::SameCluster), (2, Membership::OtherCluster)] {
             let hosts = [build_hosts(0..moved_count, 100), build_hosts(moved_count..3, 0)].concat();
-            assert_eq!(
-                fingerprint.compare_entries(&HostSample::new(&hosts), true),
-                expected,
-                "{moved_count} hosts moved"
-            );
+            assert_eq!(fingerprint.compare_entries(&HostSample::new(&hosts)), expected, "{moved_count} hosts moved");
         }
     }
 }

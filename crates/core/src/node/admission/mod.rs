@@ -7,6 +7,7 @@ mod duplicates;
 mod fingerprint;
 mod isolation;
 mod refusals;
+mod rivals;
 mod settings_check;
 
 use std::net::SocketAddr;
@@ -16,6 +17,8 @@ use duplicates::{Duplicates, Verdict};
 use fingerprint::{Fingerprint, HostSample, Membership};
 use isolation::IsolationProbe;
 use refusals::Refusals;
+pub(crate) use rivals::RivalMessage;
+use rivals::Rivals;
 use serde::{Deserialize, Serialize};
 use settings_check::{check_settings, report_refusal};
 
@@ -78,6 +81,7 @@ pub(crate) struct Admission {
     duplicates: Duplicates,
     isolation_probe: IsolationProbe,
     refusals: Refusals,
+    rivals: Rivals,
 }
 
 impl Admission {
@@ -136,6 +140,7 @@ impl Admission {
             applicant.is_list_confirmed = quorum.hosts_digest == applicant.hosts_digest;
         }
         self.isolation_probe.poll_output(context, participant, applicant);
+        self.rivals.poll_probes(context, participant);
     }
 
     /// Returns the verdict on the applicant at `source`, and sends and records any refusal. Returns `None` if this
@@ -272,11 +277,12 @@ impl Lifecycle {
             }
             // Another cluster with equal names can have reused the sender's address.
             Control::OtherGeneration(mut reply)
-                if admission.fingerprint.compare_entries(&reply.sender.hosts, true) != Membership::SameCluster =>
+                if admission.fingerprint.compare_entries(&reply.sender.hosts) != Membership::SameCluster =>
             {
                 reply.witnessed_hosts = WitnessedHosts::default();
                 return Some(Control::OtherGeneration(reply));
             }
+            Control::Rival(message) => admission.handle_rival_message(context, &mut self.phase, source, message),
             Control::Claim(claim) => {
                 if let Phase::Participating(participant) = &self.phase
                     && participant.identity.incarnation == claim.holder

@@ -18,7 +18,8 @@ pub(in crate::sequencer) struct Continuity {
     proven_position: Option<u64>,
     /// The highest `presence_position` of any admitted daemon.
     required_position: u64,
-    /// Whether the proof does not cover half of the hosts. Too few witnesses then remain, for good.
+    /// Whether the generation has ended: by a record, or because the proof does not cover half of the hosts, so that too
+    /// few witnesses remain.
     pub is_lost: bool,
     /// A [`ClusterItem::WitnessedHosts`] is due once every active daemon has consumed this position.
     report_position: Option<u64>,
@@ -101,5 +102,10 @@ impl Sequencer {
         let is_uncovered = |daemon: &Daemon| daemon.is_configured && !self.continuity.covers_daemon(daemon);
         let uncovered_count = self.iterate_daemons().filter(|(_, daemon)| is_uncovered(daemon)).count();
         self.continuity.is_lost |= !self.hosts.is_majority(self.hosts.len().saturating_sub(uncovered_count));
+    }
+
+    pub(in crate::sequencer) fn end_generation(&mut self) {
+        self.continuity.is_lost = true;
+        self.update_quorum();
     }
 }

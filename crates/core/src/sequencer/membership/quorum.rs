@@ -166,7 +166,8 @@ impl Sequencer {
     pub(in crate::sequencer) fn update_quorum(&mut self) {
         let previous_state = self.get_quorum_state();
         self.voter_count = self.iterate_voters().count();
-        self.has_quorum = self.find_quorum_index(self.all_daemons.iterate_slots()).is_some();
+        self.has_quorum =
+            !self.continuity.is_lost && self.find_quorum_index(self.all_daemons.iterate_slots()).is_some();
         if self.has_quorum {
             self.continuity.record_quorum(self.position);
         }
