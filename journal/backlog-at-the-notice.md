@@ -28,4 +28,4 @@ This replaces the waits of bugs [204](bug-204-stop-discards-backlog.md), [715](b
 Each unread file takes one descriptor in the daemon, and a daemon without `/proc` passes none. One iteration copies at most one large backlog.
 
 **Tests.** `reader_whose_copy_exceeds_the_budget_is_told_of_the_discard`, `test_lost_backlog_file_leaves_the_notice_slow_reader` and `majority_with_a_stalled_reader_restores_the_quorum_if_it_starts_after_the_last_exit` replace expected failures.
-`test_client_that_loses_its_backlog_file_is_told_of_the_discard` runs rule 3 with both libraries.
+`test_notice_states_whether_the_backlog_has_arrived_without_the_spare_descriptor` runs rule 3 with both libraries.
