@@ -2,7 +2,7 @@
 
 ## Problem
 
-In bugs [994](bug-994-slow-uplink-with-small-messages-or-stop.md) and [1056](bug-1056-transfer-needs-full-datagrams.md), `send` and `close` succeeded, the sender's daemon was then removed, and the recipients stayed connected without the message.
+In bugs [994](bug-994-slow-uplink-with-small-messages-or-stop.md) and [1056](bug-1056-path-loses-full-datagrams.md), `send` and `close` succeeded, the sender's daemon was then removed, and the recipients stayed connected without the message.
 With an uplink of 125 kbit/s, a member got 34 of 100 messages. A notice cannot reach a client that has left, so only `close` can report that loss. Python's `close` did not wait, and Rust had only `Drop`.
 
 ## Decisions

@@ -72,6 +72,9 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         fields.push(("settings", describe_settings(status.settings)));
         fields.extend(describe_settings_change(status).map(|description| ("pending", description)));
     }
+    if status.datagram_limit != Default::default() {
+        fields.push(("path limit", status.datagram_limit.to_string()));
+    }
     let suspended = join_names(status.daemons.iter().filter(|daemon| daemon.is_suspended).map(|daemon| &daemon.name));
     if !suspended.is_empty() {
         fields.push(("suspended", suspended));
@@ -187,6 +190,8 @@ fn describe_event(event: &Event) -> String {
         Event::QuorumChange { has_quorum } => format!("quorum {}", if *has_quorum { "reached" } else { "lost" }),
         Event::HostListChange { host_count } => format!("host list changed to {host_count} hosts"),
         Event::SettingsChange(settings) => format!("settings changed to {}", describe_settings(*settings)),
+        Event::PathLimit { peer, limit } => format!("the path to {peer} passes {limit}"),
+        Event::DatagramLimitChange(limit) => format!("changed to {limit}"),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {
             let [field, local_value, peer_value] = [field, local_value, peer_value].map(escape_text);
             format!("configuration mismatch: {field} is {local_value} here and {peer_value} at {peer}")

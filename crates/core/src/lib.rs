@@ -38,7 +38,7 @@ mod transport;
 pub use base::time::Time;
 pub use clients::submission::{ConnectError, JoinError};
 pub use format::config::{Config, Host, Settings, Tuning};
-pub use format::datagram::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
+pub use format::datagram::{DATAGRAM_KINDS, DatagramLimit, describe_datagram, get_datagram_kind};
 pub use format::descriptor::PayloadId;
 pub use format::dynamic_settings::DynamicSettings;
 pub use format::group_table::GroupCursor;

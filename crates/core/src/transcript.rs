@@ -12,6 +12,7 @@ use ordercast_wire::event::NoticeReason;
 
 use crate::format::status::{Counters, Event};
 use crate::transport::context::Context;
+use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{ClientKey, Config, InputDeferral, Output, Settings, Time, Tuning};
 
@@ -69,6 +70,7 @@ pub(crate) struct Environment {
     counters: Counters,
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
+    path_monitor: PathMonitor,
 }
 
 impl Default for Environment {
@@ -92,6 +94,7 @@ impl Default for Environment {
             counters,
             random: fastrand::Rng::with_seed(0),
             retransmission_limit,
+            path_monitor: PathMonitor::default(),
         }
     }
 }
@@ -110,6 +113,7 @@ impl Environment {
             counters: &mut self.counters,
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
+            path_monitor: &mut self.path_monitor,
         }
     }
 

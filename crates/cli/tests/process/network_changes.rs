@@ -115,10 +115,34 @@ fn default_mtu_fits_a_path_of_1400_bytes() {
     cluster.assert_delivery(3, 1);
 }
 
+/// Bug 1056.
+#[test]
+fn daemons_behind_a_black_hole_send_smaller_packets() {
+    let Some(cluster) = RoutedCluster::start("mtu = 1500") else { return };
+    cluster.run_script(BLACK_HOLE_SCRIPT);
+    cluster.assert_delivery(1, 2);
+    assert_contains(&cluster.run_command(1, &["status"]).expect_success(), &["packets of up to 1280 bytes"]);
+}
+
+/// Bug 2005. A veth device passes a batch as one packet, whose whole size the filter sees.
+#[test]
+fn daemons_whose_offloaded_packets_are_dropped_send_without_offload() {
+    let Some(cluster) = RoutedCluster::start("") else { return };
+    cluster.run_script(
+        "nft 'add table inet filter; add chain inet filter forward { type filter hook forward priority 0; }'
+        nft add rule inet filter forward meta length gt 1500 drop
+        for host in 1 2 3; do ip -n h$host link set eth0 gso_max_segs 64; done",
+    );
+    cluster.assert_delivery(1, 2);
+    let status = cluster.run_command(1, &["status"]).expect_success();
+    assert_contains(&status, &["packets of the size mtu, without segmentation offload"]);
+}
+
+/// The path is below the smallest size that the daemons try.
 #[test]
 fn daemon_that_orders_nothing_behind_a_black_hole_reports_that_and_recovers() {
     let Some(cluster) = RoutedCluster::start("mtu = 1500") else { return };
-    cluster.run_script(BLACK_HOLE_SCRIPT);
+    cluster.run_script(&BLACK_HOLE_SCRIPT.replace("1400", "576"));
     let mut sender = Connection::connect(cluster.get_socket_path(1)).unwrap();
     sender.send(Service::Agreed, &["other"], &[7; 4000]).unwrap();
     wait_until("the report", || cluster.run_command(1, &["status"]).expect_success().contains("cannot serve"));

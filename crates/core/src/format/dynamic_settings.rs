@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::format::status::RefusalReason;
-use crate::{Config, Settings, VersionRange};
+use crate::{Config, DatagramLimit, Settings, VersionRange};
 
 /// The fields of [`Settings`] that a reload can change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +83,8 @@ pub(crate) struct ProposalRecord {
     pub elapsed_timeout: Option<Duration>,
     /// A changed label. It takes effect at once, because it describes only this daemon.
     pub failure_domain: Option<String>,
+    /// What the daemon's paths pass.
+    pub datagram_limit: DatagramLimit,
 }
 
 /// A proposal of a longer `suspicion_timeout`, for a ring that cannot renew its lease and thus orders no origin's record.
@@ -103,10 +105,12 @@ pub(crate) struct SettingsState {
     pub max_suspicion_timeout: Duration,
     /// Whether all daemons propose a shorter `suspicion_timeout`, which the generation approaches in steps.
     pub is_decreasing: bool,
+    /// What the paths of all daemons pass.
+    pub datagram_limit: DatagramLimit,
 }
 
 impl SettingsState {
     pub fn new(current: DynamicSettings) -> Self {
-        Self { current, max_suspicion_timeout: current.suspicion_timeout, is_decreasing: false }
+        Self { current, max_suspicion_timeout: current.suspicion_timeout, ..Self::default() }
     }
 }

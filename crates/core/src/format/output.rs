@@ -36,6 +36,14 @@ pub trait Output {
         self.begin_datagrams(&[destination]);
     }
 
+    /// Like [`Output::begin_datagrams`], for a batch that ignores [`Output::set_offload_allowed`].
+    fn begin_offload_probe(&mut self, destination: SocketAddr) {
+        self.begin_datagrams(&[destination]);
+    }
+
+    /// Sets whether the following batches may use GSO, as they may at first.
+    fn set_offload_allowed(&mut self, _is_allowed: bool) {}
+
     /// Sends the concatenation of `header` and `body` as one datagram to each current destination.
     fn push_datagram(&mut self, header: &[u8], body: &[u8]);
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DynamicSettings;
+use crate::{DatagramLimit, DynamicSettings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -82,6 +82,9 @@ pub struct Status {
     pub host_list_mismatch: Option<HostListMismatch>,
     /// The values by which this daemon runs: the cluster's, or its own until it is admitted.
     pub settings: DynamicSettings,
+    /// Differs from the default while some path of the cluster loses larger datagrams, or offloaded ones.
+    #[serde(default)]
+    pub datagram_limit: DatagramLimit,
     /// Whether the cluster has completed the change to this daemon's timeouts, and uses at least its protocol version.
     pub has_current_settings: bool,
     /// Whether some active daemon proposes other timeouts than the cluster's.
@@ -361,6 +364,13 @@ pub enum Event {
     },
     /// This daemon now runs by these settings of its cluster.
     SettingsChange(DynamicSettings),
+    /// This daemon has measured what its path to `peer` passes.
+    PathLimit {
+        peer: SocketAddr,
+        limit: DatagramLimit,
+    },
+    /// See [`Status::datagram_limit`].
+    DatagramLimitChange(DatagramLimit),
     /// An upstream has omitted or changed an item for this daemon. It leaves its generation.
     UpstreamDivergence,
     /// A record, an entry or an item on this daemon differs from its checksum. This daemon leaves its generation.

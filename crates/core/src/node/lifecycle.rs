@@ -171,6 +171,8 @@ impl Lifecycle {
                 self.phase = Phase::Participating(Box::new(participant));
             }
             (Control::QueueProbe(probe), _) => context.handle_queue_probe(source, probe),
+            (Control::LimitProbe { tag, .. }, _) => context.send_control(source, &Control::LimitReply(tag)),
+            (Control::LimitReply(tag), _) => context.handle_limit_reply(source, tag),
             (Control::Origin(message), Phase::Participating(participant)) => {
                 participant.handle_origin_message(context, &mut self.clients, source, message)
             }
@@ -180,6 +182,7 @@ impl Lifecycle {
     }
 
     pub fn poll_output(&mut self, context: &mut Context) {
+        context.poll_paths(self.get_cluster_datagram_limit());
         self.admission.poll_output(context, &mut self.phase);
         let is_superseded = matches!(self.phase, Phase::Searching(_)) && self.admission.poll_successor(context);
         let applicant = &self.admission.applicant;

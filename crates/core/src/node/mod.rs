@@ -32,6 +32,7 @@ use crate::node::lifecycle::{Lifecycle, Phase, Presence};
 use crate::node::stop::Stop;
 use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
 use crate::transport::context::Context;
+use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{
     AwaitedPayload, ClientKey, Config, Corruption, Host, InputDeferral, Output, PayloadId, Settings,
@@ -58,6 +59,7 @@ pub struct Node {
     counters: Counters,
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
+    path_monitor: PathMonitor,
     /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
     paused: Duration,
     /// See [`Context::omitted`].
@@ -86,6 +88,7 @@ impl Node {
             counters: Counters::default(),
             random,
             retransmission_limit: RetransmissionLimit::default(),
+            path_monitor: PathMonitor::default(),
             paused: Duration::ZERO,
             omitted: Duration::ZERO,
             skipped_time: Duration::ZERO,
@@ -120,6 +123,7 @@ impl Node {
             counters: &mut self.counters,
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
+            path_monitor: &mut self.path_monitor,
         };
         action(&mut self.lifecycle, &mut self.reassembly, &mut context);
         self.omitted = context.omitted;
@@ -454,6 +458,11 @@ impl Node {
         &self.config.settings
     }
 
+    /// The size of the largest datagram that the cluster's paths are known to pass.
+    pub fn get_datagram_bytes(&self) -> usize {
+        self.path_monitor.get_limit().get_datagram_bytes(self.config.settings.max_datagram_bytes)
+    }
+
     /// Replaces `Config::address`, which ends the incarnation. Connections that it has served get a notice.
     pub fn set_address(&mut self, now: Time, address: SocketAddr, output: &mut dyn Output) {
         self.config.address = address;
@@ -554,6 +563,7 @@ impl Node {
             is_host_list_current: quorum.is_none_or(|quorum| quorum.hosts_digest == self.lifecycle.hosts.digest),
             host_list_mismatch: quorum.and_then(|quorum| find_mismatch(quorum, &self.lifecycle.hosts)),
             settings: self.config.settings.get_dynamic_settings(),
+            datagram_limit: self.path_monitor.get_limit(),
             has_current_settings: self.lifecycle.has_current_settings(),
             has_other_proposal: readiness.has_other_proposal,
             voter_wait_ms: voter_wait.unwrap_or_default().as_millis() as u64,

@@ -10,7 +10,7 @@ use crate::format::timeouts::Timeouts;
 use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
-use crate::{Config, Time};
+use crate::{Config, DatagramLimit, Time};
 
 /// Why [`Node::check_settings`](crate::Node::check_settings) refuses a file: a restart with that file would wait for
 /// less than a quorum lease that may exist.
@@ -94,6 +94,11 @@ impl Lifecycle {
         participant.map_or(self.admission.applicant.proposal.target, |each| each.delivery.settings.state.current)
     }
 
+    #[inline]
+    pub fn get_cluster_datagram_limit(&self) -> DatagramLimit {
+        self.get_participant().map(|each| each.delivery.settings.state.datagram_limit).unwrap_or_default()
+    }
+
     fn get_confirmed_state(&self) -> Option<SettingsState> {
         let delivery = self.get_participant().map(|each| &each.delivery).filter(|delivery| delivery.has_quorum())?;
         delivery.settings.get_confirmed_state(self.admission.applicant.proposal)
@@ -150,13 +155,16 @@ impl Lifecycle {
         let is_domain_changed = participant.identity.failure_domain != context.config.failure_domain
             || (inherited_label.is_some() && context.config.has_own_entry());
         inherited_label.take_if(|_| is_domain_changed);
-        if exchange.sent_proposal != proposal || exchange.needs_record || is_step_due || is_domain_changed {
+        let datagram_limit = context.path_monitor.get_own_limit();
+        let is_changed = exchange.sent_proposal != proposal || participant.identity.datagram_limit != datagram_limit;
+        if is_changed || exchange.needs_record || is_step_due || is_domain_changed {
+            participant.identity.datagram_limit = datagram_limit;
             let failure_domain = is_domain_changed.then(|| context.config.failure_domain.clone());
             participant.identity.failure_domain.clone_from(&context.config.failure_domain);
             let elapsed_timeout = is_step_due.then_some(exchange.state.current.suspicion_timeout);
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();
-            append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout, failure_domain });
+            append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout, failure_domain, datagram_limit });
             exchange.origin_seq = self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
             context.wake_now();
         }

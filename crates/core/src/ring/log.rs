@@ -19,6 +19,8 @@ pub(crate) struct IncompleteEntry {
     buffer: Vec<u8>,
     /// Zero until the first fragment arrives.
     entry_bytes: usize,
+    /// The least [`Fragment::fragment_bytes`] so far, to which `missing` refers.
+    pub fragment_bytes: u16,
     pub missing: FragmentSet,
     pub sender_index: Option<u16>,
     /// When the entry became known, or its latest fragment arrived, or it was last requested.
@@ -81,6 +83,7 @@ impl Log {
             let entry = IncompleteEntry {
                 buffer: Vec::new(),
                 entry_bytes: 0,
+                fragment_bytes: u16::MAX,
                 missing: FragmentSet::MAX,
                 sender_index: None,
                 updated_at: now,
@@ -120,9 +123,10 @@ impl Log {
         self.get_index(seq).is_some_and(|index| std::mem::replace(&mut self.entries[index].is_requested, is_requested))
     }
 
-    /// Stores a fragment of an expected entry.
+    /// Stores a fragment of an expected entry. A smaller size than before restarts its reassembly.
     pub fn insert_fragment(&mut self, now: Time, fragment: Fragment) -> Result<(), Malformed> {
         let Fragment { seq, entry_bytes, fragment_bytes, index, sender_index, data } = fragment;
+        let fragment_bytes = usize::from(fragment_bytes.max(1));
         let (count, start) = (entry_bytes.div_ceil(fragment_bytes), index * fragment_bytes);
         if index >= count || count > FragmentSet::BITS as usize || data.len() != fragment_bytes.min(entry_bytes - start)
         {
@@ -131,13 +135,16 @@ impl Log {
         let Some(Content::Incomplete(entry)) = self.get_index(seq).map(|index| &mut self.entries[index].content) else {
             return Ok(());
         };
-        if entry.entry_bytes == 0 {
-            (entry.buffer, entry.entry_bytes) = (Vec::with_capacity(entry_bytes), entry_bytes);
-            entry.missing = FragmentSet::MAX >> (FragmentSet::BITS as usize - count);
-        } else if entry.entry_bytes != entry_bytes {
+        if entry.entry_bytes != 0 && entry.entry_bytes != entry_bytes {
             return Err(Malformed);
         }
-        if entry.missing & (1 << index) == 0 {
+        if entry.entry_bytes == 0 || fragment.fragment_bytes < entry.fragment_bytes {
+            entry.buffer = Vec::with_capacity(entry_bytes);
+            entry.entry_bytes = entry_bytes;
+            entry.fragment_bytes = fragment.fragment_bytes;
+            entry.missing = FragmentSet::MAX >> (FragmentSet::BITS as usize - count);
+        }
+        if fragment.fragment_bytes != entry.fragment_bytes || entry.missing & (1 << index) == 0 {
             return Ok(());
         }
         write_at(&mut entry.buffer, start, data);
@@ -194,7 +201,7 @@ pub(crate) struct Fragment<'a> {
     pub seq: u64,
     pub entry_bytes: usize,
     /// Size of every fragment but the last.
-    pub fragment_bytes: usize,
+    pub fragment_bytes: u16,
     pub index: usize,
     pub sender_index: u16,
     pub data: &'a [u8],

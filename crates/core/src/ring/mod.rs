@@ -34,13 +34,15 @@ pub(crate) use circulation::Circulation;
 pub(crate) use conditions::RingConditions;
 pub(crate) use config::{Peer, RingConfig};
 pub(crate) use forwarding::{ForwardedRecords, Forwarding};
-pub(crate) use log::FragmentSet;
-use log::{Fragment, Log};
+use log::{Fragment, FragmentSet, Log};
 use multicast::MulticastCheck;
+pub(crate) use repair::MissingFragments;
 use repair::Repair;
 use stalls::MemberStalls;
 pub(crate) use token::{LeaseState, Load, Summary, Token};
 
+/// A [`FragmentSet`] covers an entry of this size under any [`DatagramLimit`](crate::DatagramLimit).
+const MAX_ENTRY_BYTES: usize = 60_000;
 /// Entries that every member holds are kept up to this size, for a learner that is about to be promoted.
 const LOG_TAIL_BYTES: usize = 2 << 20;
 /// Likewise for a follower that lags, or whose feeder fails. One that needs an older entry is demoted.
@@ -263,7 +265,7 @@ impl Ring {
         let fragment = Fragment {
             seq,
             entry_bytes: header.entry_bytes.get() as usize,
-            fragment_bytes: get_fragment_bytes(context),
+            fragment_bytes: header.fragment_bytes.get(),
             index: header.fragment_index.into(),
             sender_index: header.sender_index.get(),
             data,
@@ -294,12 +296,19 @@ impl Ring {
     pub fn send_entries(&self, context: &mut Context, destinations: &[SocketAddr], seqs: Range<u64>) {
         for seq in seqs.filter(|_| !destinations.is_empty()) {
             context.output.begin_datagrams(destinations);
-            self.push_entry(context, seq, FragmentSet::MAX, false);
+            self.push_entry(context, seq, FragmentSet::MAX, get_fragment_bytes(context), false);
         }
     }
 
     /// Pushes `fragments` of entry `seq`, if the log holds it, to the current destinations. Returns their number.
-    fn push_entry(&self, context: &mut Context, seq: u64, fragments: FragmentSet, is_repair: bool) -> u64 {
+    fn push_entry(
+        &self,
+        context: &mut Context,
+        seq: u64,
+        fragments: FragmentSet,
+        fragment_bytes: u16,
+        is_repair: bool,
+    ) -> u64 {
         let Some(entry) = self.log.get_entry(seq) else { return 0 };
         let mut header = EntryHeader {
             kind: Kind::Entry,
@@ -310,12 +319,13 @@ impl Ring {
             epoch: self.config.epoch.into(),
             seq: seq.into(),
             entry_bytes: (entry.len() as u32).into(),
+            fragment_bytes: fragment_bytes.into(),
             hop: self.known_hop.into(),
             commit_seq: self.commit_seq.into(),
             aru: self.get_acknowledged_aru().into(),
         };
         let mut datagram_count = 0;
-        for (index, data) in (0..FragmentSet::BITS as u8).zip(entry.chunks(get_fragment_bytes(context))) {
+        for (index, data) in (0..FragmentSet::BITS as u8).zip(entry.chunks(fragment_bytes.into())) {
             if fragments & (1 << index) != 0 {
                 header.fragment_index = index;
                 context.output.push_datagram(header.as_bytes(), data);
@@ -345,13 +355,13 @@ impl Ring {
     }
 }
 
-fn get_fragment_bytes(context: &Context) -> usize {
-    context.config.settings.max_datagram_bytes - size_of::<EntryHeader>()
+fn get_fragment_bytes(context: &Context) -> u16 {
+    (context.get_datagram_bytes() - size_of::<EntryHeader>()).min(MAX_ENTRY_BYTES) as u16
 }
 
 /// The size up to which a token holder packs records into one entry: about one GSO send.
 pub(crate) fn get_max_entry_bytes(context: &Context) -> usize {
-    let fragment_bytes = get_fragment_bytes(context);
-    (fragment_bytes * (60_000 / fragment_bytes).clamp(1, 64) - CHECKED_FRAME_OVERHEAD_BYTES)
+    let fragment_bytes = usize::from(get_fragment_bytes(context));
+    (fragment_bytes * (MAX_ENTRY_BYTES / fragment_bytes).min(64) - CHECKED_FRAME_OVERHEAD_BYTES)
         .max(crate::format::record::MAX_RECORD_BYTES)
 }

@@ -5,12 +5,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::{FragmentSet, Peer, Ring};
+use serde::{Deserialize, Serialize};
+
+use super::{FragmentSet, Peer, Ring, get_fragment_bytes};
 use crate::Time;
 use crate::base::delay_estimator::{DelayEstimator, RequestMargin};
 use crate::format::datagram::RingMessage;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
+use crate::transport::path_monitor::SUSPECT_TRANSMISSION_COUNT;
 
 /// Entries after `aru` that are examined for gaps.
 const MAX_SCANNED_ENTRY_COUNT: usize = 512;
@@ -23,6 +26,17 @@ const LEARNER_REQUEST_BYTES_PER_HOLDER: usize = 192 << 10;
 const RETRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(20);
 /// After this many requests without a fragment, the entry's holders count as unable to send it.
 const FAILING_REQUEST_COUNT: u32 = 10;
+
+/// The request for one entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MissingFragments {
+    seq: u64,
+    fragments: FragmentSet,
+    /// The size to which `fragments` refers. A holder with a lower limit sends the whole entry.
+    fragment_bytes: u16,
+    /// Whether the requests have had no answer for [`SUSPECT_TRANSMISSION_COUNT`] times.
+    is_path_suspect: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Repair {
@@ -97,7 +111,7 @@ impl Ring {
         let was_learner = || own_index.is_some_and(|index| self.promoted_indexes.contains(&index));
         let (earliest_retry_at, mut random_number) = (self.repair.retry_at, None);
         let mut learner_bytes = 0;
-        let mut requests: Vec<(SocketAddr, Vec<(u64, FragmentSet)>)> = Vec::new();
+        let mut requests: Vec<(SocketAddr, Vec<MissingFragments>)> = Vec::new();
         for (seq, entry) in self.log.iterate_incomplete(MAX_SCANNED_ENTRY_COUNT).take(MAX_REQUESTED_ENTRY_COUNT) {
             if seq > self.last_entry.0 && !context.check_deadline(self.repair.queueing_until) {
                 break;
@@ -106,7 +120,7 @@ impl Ring {
                 if learner_bytes >= LEARNER_REQUEST_BYTES_PER_HOLDER * (members.len() - 1).max(1) {
                     break;
                 }
-                let missing_bytes = entry.missing.count_ones() as usize * context.config.settings.max_datagram_bytes;
+                let missing_bytes = entry.missing.count_ones() as usize * context.get_datagram_bytes();
                 learner_bytes += missing_bytes.min(self.repair.peak_entry_bytes);
             }
             let is_before_cut = seq <= self.config.cut_seq;
@@ -161,15 +175,21 @@ impl Ring {
             entry.request_count += 1;
             entry.updated_at = context.now;
             context.wake_at(context.now + get_delay(entry.request_count, has_fragment));
+            let request = MissingFragments {
+                seq,
+                fragments: entry.missing,
+                fragment_bytes: entry.fragment_bytes,
+                is_path_suspect: entry.request_count > SUSPECT_TRANSMISSION_COUNT,
+            };
             match requests.iter_mut().find(|(address, _)| *address == holder.address) {
-                Some((_, entries)) => entries.push((seq, entry.missing)),
-                None => requests.push((holder.address, vec![(seq, entry.missing)])),
+                Some((_, entries)) => entries.push(request),
+                None => requests.push((holder.address, vec![request])),
             }
         }
         for (address, entries) in requests {
             if address != context.config.address {
-                for &(seq, _) in &entries {
-                    self.log.replace_is_requested(seq, true);
+                for request in &entries {
+                    self.log.replace_is_requested(request.seq, true);
                     self.repair.request_margin.record_request();
                 }
                 context.send_control(address, &self.wrap_message(RingMessage::RepairRequest(entries)));
@@ -177,13 +197,19 @@ impl Ring {
         }
     }
 
-    pub fn handle_repair_request(&self, context: &mut Context, source: SocketAddr, entries: &[(u64, FragmentSet)]) {
+    pub fn handle_repair_request(&self, context: &mut Context, source: SocketAddr, entries: &[MissingFragments]) {
+        if entries.iter().any(|request| request.is_path_suspect) {
+            context.suspect_path(source);
+        }
         let budget_bytes = context.begin_retransmission(source, self.round_trip.get_min());
-        let (datagram_bytes, mut datagram_count) = (context.config.settings.max_datagram_bytes as u64, 0);
+        let (datagram_bytes, mut datagram_count) = (context.get_datagram_bytes() as u64, 0);
         context.output.begin_datagrams(&[source]);
-        for &(seq, fragments) in entries.iter().take(MAX_REQUESTED_ENTRY_COUNT) {
+        for request in entries.iter().take(MAX_REQUESTED_ENTRY_COUNT) {
             if datagram_count * datagram_bytes < budget_bytes {
-                datagram_count += self.push_entry(context, seq, fragments, true);
+                let fragment_bytes = request.fragment_bytes.clamp(1, get_fragment_bytes(context));
+                let fragments =
+                    if fragment_bytes == request.fragment_bytes { request.fragments } else { FragmentSet::MAX };
+                datagram_count += self.push_entry(context, request.seq, fragments, fragment_bytes, true);
             }
         }
         context.counters.entry_retransmission_count += datagram_count;

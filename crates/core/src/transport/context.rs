@@ -7,6 +7,7 @@ use crate::format::datagram::{Control, write_control};
 use crate::format::status::Counters;
 use crate::format::timeouts::{Timeout, Timeouts};
 use crate::replica::get_max_lease_duration;
+use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{Config, InputDeferral, Output, Time};
 
@@ -27,6 +28,7 @@ pub(crate) struct Context<'a> {
     pub counters: &'a mut Counters,
     pub random: &'a mut fastrand::Rng,
     pub retransmission_limit: &'a mut RetransmissionLimit,
+    pub path_monitor: &'a mut PathMonitor,
 }
 
 impl Context<'_> {
@@ -103,7 +105,7 @@ impl Context<'_> {
     pub fn broadcast_control(&mut self, destinations: &[SocketAddr], message: &Control) {
         if !destinations.is_empty() {
             self.output.begin_datagrams(destinations);
-            write_control(message, &self.config.settings, self.output);
+            write_control(message, &self.config.settings, self.get_datagram_bytes(), self.output);
         }
     }
 }

@@ -23,7 +23,7 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 impl EventLoop {
     #[cold]
     pub(super) fn poll_surveys(&mut self) {
-        let (now, max_datagram_bytes) = (read_clock(), self.config.node.settings.max_datagram_bytes);
+        let (now, max_datagram_bytes) = (read_clock(), self.node.get_datagram_bytes());
         for (source, request) in std::mem::take(&mut self.surveys.requests) {
             if !self.surveys.resend_response(&mut self.network.sender, max_datagram_bytes, source, request.id) {
                 let response = self.build_response(now, request);

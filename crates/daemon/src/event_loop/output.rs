@@ -32,6 +32,14 @@ impl Output for NodeOutput<'_> {
         self.sender.begin_stream_batch(destination, byte_count);
     }
 
+    fn begin_offload_probe(&mut self, destination: SocketAddr) {
+        self.sender.begin_offload_probe(destination);
+    }
+
+    fn set_offload_allowed(&mut self, is_allowed: bool) {
+        self.sender.set_offload_allowed(is_allowed);
+    }
+
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
         self.history.path.recorder.push_datagram(header, body);
         // The sender flushes a full buffer at once.

@@ -92,6 +92,8 @@ fn log_event(event: &Event) {
             removal_timeout_ms = settings.removal_timeout.as_millis() as u64,
             "adopted the cluster's settings"
         ),
+        Event::PathLimit { peer, limit } => warn!(%peer, "the path to another daemon passes {limit}"),
+        Event::DatagramLimitChange(limit) => warn!("this daemon now sends {limit}"),
         Event::ConfigMismatch { peer, field, local_value, peer_value } => {
             error!(%peer, field, local_value, peer_value, "another daemon's configuration differs");
         }

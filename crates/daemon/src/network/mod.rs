@@ -75,7 +75,9 @@ impl Network {
 
     /// Moves to `config.node.address`, with new sessions and counters. After an error, nothing has changed.
     pub fn rebind_sockets(&mut self, config: &Config) -> anyhow::Result<()> {
-        *self = Self::create_network(config, Some(Arc::clone(&self.initial_socket)))?;
+        let mut network = Self::create_network(config, Some(Arc::clone(&self.initial_socket)))?;
+        network.sender.set_offload_allowed(self.sender.is_offload_allowed());
+        *self = network;
         Ok(())
     }
 

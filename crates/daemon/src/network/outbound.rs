@@ -48,6 +48,11 @@ impl Outbound {
         self.direct.begin_datagrams(destinations);
     }
 
+    pub fn begin_offload_probe(&mut self, destination: SocketAddr) {
+        self.begin_datagrams(&[destination]);
+        self.direct.mark_offload_probe();
+    }
+
     /// Like [`Self::begin_datagrams`], for `byte_count` bytes of a stream. A small batch follows the large ones that
     /// still wait, because its receiver would take the gap for a loss.
     pub fn begin_stream_batch(&mut self, destination: SocketAddr, byte_count: usize) {
@@ -77,6 +82,14 @@ impl Outbound {
     pub fn flush_datagrams(&mut self) {
         self.direct.flush_datagrams();
         self.fan_out_thread.iter_mut().for_each(FanOutThread::submit_job);
+    }
+
+    pub fn is_offload_allowed(&self) -> bool {
+        self.direct.is_offload_allowed
+    }
+
+    pub fn set_offload_allowed(&mut self, is_allowed: bool) {
+        self.update_senders(|sender| sender.is_offload_allowed = is_allowed);
     }
 
     pub fn update_senders(&mut self, mut update: impl FnMut(&mut Sender)) {

@@ -39,6 +39,10 @@ pub struct Sender {
     /// The shaper's outbound rules.
     pub loss_rules: Option<LossRules>,
     pub counters: NetworkCounters,
+    /// See [`ordercast_core::Output::set_offload_allowed`].
+    pub is_offload_allowed: bool,
+    /// Whether the open batch ignores that.
+    is_offload_probe: bool,
     socket: SendSocket,
     uses_gso: bool,
     /// Sealed datagrams. Each is stored once, whatever its number of destinations.
@@ -57,6 +61,8 @@ impl Sender {
             sealer,
             loss_rules: None,
             counters: NetworkCounters::default(),
+            is_offload_allowed: true,
+            is_offload_probe: false,
             socket,
             uses_gso,
             buffer: Vec::new(),
@@ -71,6 +77,12 @@ impl Sender {
         self.close_batch();
         self.destinations.clear();
         self.destinations.extend_from_slice(destinations);
+        self.is_offload_probe = false;
+    }
+
+    /// Lets the open batch use GSO, if the socket can.
+    pub fn mark_offload_probe(&mut self) {
+        self.is_offload_probe = true;
     }
 
     pub fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
@@ -85,8 +97,9 @@ impl Sender {
         let start = self.buffer.len();
         self.sealer.seal_datagram(recipient, [header, body], &mut self.buffer);
         let end = self.buffer.len();
+        let uses_gso = self.uses_gso && (self.is_offload_allowed || self.is_offload_probe);
         match self.runs.last_mut() {
-            Some(run) if self.uses_gso && run.can_append(end - start) => run.range.end = end,
+            Some(run) if uses_gso && run.can_append(end - start) => run.range.end = end,
             _ => self.runs.push(Run { range: start..end, segment_bytes: end - start }),
         }
         if end >= FLUSH_THRESHOLD_BYTES {

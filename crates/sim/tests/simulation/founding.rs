@@ -99,7 +99,6 @@ fn hosts_complete_their_ring_if_every_path_loses_full_jumbo_datagrams() {
 
 /// Bug 1056.
 #[test]
-#[should_panic(expected = "timed out waiting until")]
 fn ring_is_filled_if_every_path_loses_large_datagrams() {
     let mut simulation = build_simulation(3, 0);
     simulation.cluster.inject_fault(Fault::Links(vec![LinkRule::impair_all(Filter::LargerThan(1390), BLOCKED)]));

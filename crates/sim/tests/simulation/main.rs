@@ -8,6 +8,7 @@ mod cluster_identity;
 mod copy_backlog;
 mod corrupt_messages;
 mod daemon_faults;
+mod datagram_limits;
 mod direct_acknowledgements;
 mod divergence;
 mod failover;

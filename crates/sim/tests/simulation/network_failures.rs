@@ -9,7 +9,8 @@ use ordercast_sim::{
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss, get_wait,
+    ABOVE_SMALLEST_SIZE, BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters,
+    build_uniform_loss, get_wait,
 };
 
 /// About 50 MB/s, in bursts that fill a token visit.
@@ -117,7 +118,7 @@ fn leaf_with_an_unrepairable_gap_resumes_under_another_upstream() {
         let mut loaded = LoadedCluster::start_workload(parameters, workload);
         let (leaf, cluster) = (loaded.leaves[leaf_index], &mut loaded.simulation.cluster);
         let upstream = cluster.get_upstream(leaf).unwrap();
-        let rule = LinkRule::impair_pair(upstream, leaf, Filter::LargerThan(1200), BLOCKED);
+        let rule = LinkRule::impair_pair(upstream, leaf, ABOVE_SMALLEST_SIZE, BLOCKED);
         cluster.inject_fault(Fault::Links(vec![rule]));
         // Every daemon gets the payload of a safe message.
         let sender = cluster.connect_client(upstream, "sender").unwrap();
@@ -237,7 +238,7 @@ fn changes_of_upstream_do_not_postpone_the_removal_of_a_leaf_that_none_can_serve
     let mut loaded = LoadedCluster::start_default(build_parameters(12));
     let leaf = loaded.leaves[1];
     let removal_timeout = loaded.simulation.cluster.parameters.settings.removal_timeout;
-    let rule = LinkRule::impair_inbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+    let rule = LinkRule::impair_inbound(&[leaf], ABOVE_SMALLEST_SIZE, BLOCKED);
     loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
     let deadline = loaded.simulation.cluster.get_time() + removal_timeout + SECOND;
     for _ in 0..5 {
@@ -256,7 +257,7 @@ fn leaf_whose_records_miss_its_upstream_resumes_under_another() {
     let mut loaded = LoadedCluster::start_default(build_parameters(12));
     let leaf = loaded.leaves[1];
     let upstream = loaded.simulation.cluster.get_upstream(leaf).expect("a leaf has an upstream");
-    let rule = LinkRule::impair_pair(leaf, upstream, Filter::LargerThan(1200), BLOCKED);
+    let rule = LinkRule::impair_pair(leaf, upstream, ABOVE_SMALLEST_SIZE, BLOCKED);
     loaded.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
     loaded.simulation.wait_until("the leaf is active under another upstream", 3 * SECOND, |cluster| {
         cluster.get_upstream(leaf) != Some(upstream) && cluster.get_status(leaf).state == State::Active
@@ -266,13 +267,13 @@ fn leaf_whose_records_miss_its_upstream_resumes_under_another() {
     assert_eq!(outcome.count_suspensions(), 1);
 }
 
-fn assert_leaf_without_records_stays_suspended(removal_timeout_s: u32) {
+fn assert_leaf_without_records_is_suspended_once(removal_timeout_s: u32, filter: Filter) {
     for delay in [MILLISECOND / 5, 5 * MILLISECOND] {
         let mut parameters = build_parameters(12);
         (parameters.network.delay, parameters.settings.removal_timeout) = (delay, removal_timeout_s * SECOND);
         let mut loaded = LoadedCluster::start_default(parameters);
         let leaf = loaded.leaves[1];
-        let rule = LinkRule::impair_outbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+        let rule = LinkRule::impair_outbound(&[leaf], filter, BLOCKED);
         loaded.run_fault(Fault::Links(vec![rule]), 15 * SECOND);
         let outcome = loaded.finish_run();
         outcome.assert_no_disconnect();
@@ -282,14 +283,13 @@ fn assert_leaf_without_records_stays_suspended(removal_timeout_s: u32) {
 
 #[test]
 fn leaf_whose_records_miss_every_upstream_stays_suspended() {
-    assert_leaf_without_records_stays_suspended(16);
+    assert_leaf_without_records_is_suspended_once(16, ABOVE_SMALLEST_SIZE);
 }
 
-/// Bug 1056. No channel falls back to smaller datagrams, so the leaf's clients get a notice after `removal_timeout`.
+/// Bug 1056.
 #[test]
-#[should_panic(expected = "clients of these hosts were disconnected")]
 fn leaf_whose_full_datagrams_are_lost_keeps_its_clients_beyond_removal_timeout() {
-    assert_leaf_without_records_stays_suspended(10);
+    assert_leaf_without_records_is_suspended_once(10, Filter::LargerThan(1200));
 }
 
 /// The delay makes the path count as queueing, so the probe after a timeout is short enough to pass.
@@ -310,8 +310,8 @@ fn short_probes_do_not_hide_a_path_that_loses_full_segments() {
         simulation.run_for(200 * MILLISECOND);
         let loss_rule = LinkRule::impair_pair(source, destination, Filter::LargerThan(4000), BLOCKED);
         simulation.cluster.inject_fault(Fault::Links(vec![loss_rule]));
-        simulation.wait_until("another member serves the leaf", 2 * SECOND, |cluster| {
-            cluster.get_upstream(leaf).is_some_and(|host| host != upstream)
+        simulation.wait_until("the sender uses smaller datagrams", 2 * SECOND, |cluster| {
+            cluster.get_status(source).datagram_limit.max_bytes.is_some()
         });
         let outcome = loaded.finish_run();
         outcome.assert_no_disconnect();

@@ -10,8 +10,8 @@ use ordercast_sim::{
 use ordercast_wire::request::Service;
 
 use crate::support::{
-    BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters, build_uniform_loss,
-    disable_followers,
+    ABOVE_SMALLEST_SIZE, BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters,
+    build_uniform_loss, disable_followers,
 };
 
 fn pause_until_resumed(loaded: &mut LoadedCluster, leaf: usize) -> Duration {
@@ -158,7 +158,7 @@ fn clients_of_a_daemon_whose_full_datagrams_are_lost_get_a_notice() {
     simulation.run_for(SECOND);
     let leaf = simulation.cluster.list_hosts_with_role(Role::Leaf)[0];
     let sender = simulation.cluster.connect_client(leaf, "sender").unwrap();
-    let rule = LinkRule::impair_outbound(&[leaf], Filter::LargerThan(1200), BLOCKED);
+    let rule = LinkRule::impair_outbound(&[leaf], ABOVE_SMALLEST_SIZE, BLOCKED);
     simulation.cluster.inject_fault(Fault::Links(vec![rule]));
     assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 2000));
     let delay = simulation.wait_until("the sender has a notice", 15 * SECOND, |cluster| !cluster.is_open(sender));

@@ -14,6 +14,8 @@ use ordercast_sim::{
 pub const MILLISECOND: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const BLOCKED: Impairment = Impairment::Loss(1.0);
+/// Matches the full datagrams under every `DatagramLimit`.
+pub const ABOVE_SMALLEST_SIZE: Filter = Filter::LargerThan(543);
 
 /// Counts the requests that occupy a sender's window.
 pub type RequestCounter = fn(&Cluster, ConnectionIndex) -> usize;

@@ -77,7 +77,7 @@ pub(crate) struct LatenessReport {
 }
 
 fn get_ping_bytes(context: &Context) -> usize {
-    context.config.settings.max_datagram_bytes.min(MAX_PING_BYTES)
+    context.get_datagram_bytes().min(MAX_PING_BYTES)
 }
 
 /// Returns the mean over a full window of `values`, without the run of `ignored_count` that has the largest sum.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::Suffix;
+use super::{DatagramLimit, ProbeTag, Suffix};
 use crate::Settings;
 use crate::base::daemon_set::DaemonSet;
 use crate::controller::failure_detector::{LatenessReport, Ping};
@@ -16,7 +16,7 @@ use crate::node::participant::GenerationReply;
 use crate::replica::item_recovery::{ItemChunk, ItemRequest};
 use crate::replica::origin_exchange::OriginMessage;
 use crate::ring::reformation::{ReformationMessage, WitnessRequest};
-use crate::ring::{ForwardedRecords, FragmentSet, RingConfig, Token};
+use crate::ring::{ForwardedRecords, MissingFragments, RingConfig, Token};
 use crate::sequencer::{RoundQuery, TokenTable};
 use crate::transport::retransmission_limit::QueueProbe;
 
@@ -44,6 +44,8 @@ pub(crate) struct Identity {
     /// The process has been in no other generation since this position. The sequencer lowers it to that of the admission.
     pub presence_position: u64,
     pub proposal: SettingsProposal,
+    /// What the daemon's paths pass.
+    pub datagram_limit: DatagramLimit,
 }
 
 #[cfg(test)]
@@ -64,6 +66,7 @@ impl Identity {
             fencing_tokens: TokenTable::default(),
             presence_position: u64::MAX,
             proposal: Default::default(),
+            datagram_limit: DatagramLimit::default(),
         }
     }
 }
@@ -191,6 +194,13 @@ pub(crate) enum Control {
     ItemRequest(ItemRequest),
     ItemChunk(ItemChunk),
     QueueProbe(QueueProbe),
+    /// Measures a [`DatagramLimit`].
+    LimitProbe {
+        tag: ProbeTag,
+        #[serde(with = "serde_bytes")]
+        padding: Vec<u8>,
+    },
+    LimitReply(ProbeTag),
     /// From a leaf to its upstream.
     RaiseTimeout(TimeoutRaise),
     /// From an upstream to a leaf that waits for a payload.
@@ -230,8 +240,7 @@ pub(crate) enum RingMessage {
     TokenRequest,
     /// The sender has just returned from a stall of this length. It counts in any epoch.
     Stall(std::time::Duration),
-    /// Asks for fragments of entries, by `seq`.
-    RepairRequest(Vec<(u64, FragmentSet)>),
+    RepairRequest(Vec<MissingFragments>),
     /// Provokes a [`Control::Decided`] from a daemon in a later epoch.
     EpochQuery,
     Reformation(ReformationMessage),

@@ -53,6 +53,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
+        Control::LimitProbe { .. } | Control::LimitReply(_) => "LimitProbe",
         Control::LatenessReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
         Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",

@@ -4,6 +4,7 @@
 
 mod control;
 mod describe;
+mod limit;
 mod reassembly;
 mod suffix;
 
@@ -13,6 +14,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unali
 use crate::format::rollback::Watermark;
 pub(crate) use control::{Control, Identity, ProbeOptions, RingMessage, SearchState};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
+pub use limit::DatagramLimit;
+pub(crate) use limit::ProbeTag;
 pub(crate) use reassembly::{Reassembly, write_control};
 pub(crate) use suffix::Suffix;
 
@@ -62,6 +65,8 @@ pub(crate) struct EntryHeader {
     pub epoch: U32,
     pub seq: U64,
     pub entry_bytes: U32,
+    /// The size of every fragment but the last.
+    pub fragment_bytes: U16,
     /// The last token that the sender has received. This acknowledges that token.
     pub hop: U64,
     pub commit_seq: U64,

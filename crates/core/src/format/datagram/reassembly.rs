@@ -13,8 +13,13 @@ const MAX_FRAGMENT_COUNT: usize = 512;
 const MAX_MESSAGE_COUNT: usize = 16;
 
 /// Pushes `message` to the current destinations of `output`.
-pub(crate) fn write_control(message: &Control, settings: &Settings, output: &mut dyn Output) {
-    let (mut encoded, max_datagram_bytes) = (Vec::with_capacity(256), settings.max_datagram_bytes);
+pub(crate) fn write_control(
+    message: &Control,
+    settings: &Settings,
+    max_datagram_bytes: usize,
+    output: &mut dyn Output,
+) {
+    let mut encoded = Vec::with_capacity(256);
     match message {
         Control::Ring { .. } => append_versioned(&mut encoded, settings.protocol_version, message),
         // The other messages can reach a daemon outside the generation, which may not support its version.
@@ -23,7 +28,8 @@ pub(crate) fn write_control(message: &Control, settings: &Settings, output: &mut
     if encoded.len() < max_datagram_bytes {
         return output.push_datagram(Kind::Control.as_bytes(), &encoded);
     }
-    let digest = compute_digest(encoded.iter().copied()).into();
+    // Fragments of different sizes must not combine.
+    let digest = (compute_digest(encoded.iter().copied()) ^ max_datagram_bytes as u64).into();
     let fragments = encoded.chunks(max_datagram_bytes - size_of::<FragmentHeader>());
     let count = (fragments.len() as u16).into();
     for (index, fragment) in (0..).zip(fragments) {

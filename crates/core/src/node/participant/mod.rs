@@ -101,6 +101,7 @@ impl Participant {
             fencing_tokens: clients.fencing_tokens.clone(),
             presence_position: u64::MAX,
             proposal: applicant.proposal,
+            datagram_limit: context.path_monitor.get_own_limit(),
         };
         Self {
             generation,

@@ -44,7 +44,7 @@ impl Downloads {
     pub fn begin_download(&mut self, context: &Context, origin: SocketAddr, payload: &PayloadRef) {
         let &PayloadRef { id, byte_count, .. } = payload;
         self.downloads.insert(id, Download { origin, bytes: vec![0; byte_count as usize], missing_bytes: byte_count });
-        let chunk_bytes = context.config.settings.max_datagram_bytes - CHUNK_OVERHEAD_BYTES;
+        let chunk_bytes = context.get_datagram_bytes() - CHUNK_OVERHEAD_BYTES;
         let build_chunk = |offset| Chunk { id, offset, byte_count: (byte_count - offset).min(chunk_bytes as u32) };
         let create_source = || Source { waiting: VecDeque::new(), requested: VecDeque::new(), heard_at: context.now };
         let source = self.sources.entry(origin).or_insert_with(create_source);
@@ -90,7 +90,7 @@ impl Downloads {
     /// Returns the chunks to request now, each with its origin.
     pub fn take_requests(&mut self, context: &mut Context) -> Vec<(SocketAddr, Chunk)> {
         let retry_interval = context.get_duration(Timeouts::ORIGIN_RETRY_INTERVAL);
-        let max_requested_count = WINDOW_BYTES.div_ceil(context.config.settings.max_datagram_bytes);
+        let max_requested_count = WINDOW_BYTES.div_ceil(context.get_datagram_bytes());
         let mut requests = Vec::new();
         for (&origin, Source { waiting, requested, .. }) in &mut self.sources {
             while let Some(&(chunk, requested_at)) = requested.front()

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::Slot;
+use crate::format::datagram::DatagramLimit;
 use crate::format::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsState, TimeoutRaise};
 use crate::format::item::ClusterItem;
 use crate::sequencer::Sequencer;
@@ -43,6 +44,7 @@ impl Sequencer {
         let state = self.settings.state;
         let identity = &mut self.get_daemon_mut(slot).identity;
         identity.proposal = record.proposal;
+        identity.datagram_limit = record.datagram_limit;
         identity.proposal.discard_previous_timeout(state);
         if let Some(failure_domain) = record.failure_domain {
             identity.failure_domain = failure_domain;
@@ -92,7 +94,9 @@ impl Sequencer {
             removal_timeout: if is_decreasing { current.removal_timeout } else { target.removal_timeout },
         };
         let max_suspicion_timeout = max_suspicion_timeout.max(next.suspicion_timeout);
-        let state = SettingsState { current: next, max_suspicion_timeout, is_decreasing };
+        let limits = self.iterate_daemons().map(|(_, daemon)| daemon.identity.datagram_limit);
+        let datagram_limit = limits.fold(DatagramLimit::default(), DatagramLimit::intersect);
+        let state = SettingsState { current: next, max_suspicion_timeout, is_decreasing, datagram_limit };
         if state != self.settings.state {
             self.announce_settings(state);
         }
@@ -104,7 +108,7 @@ impl Sequencer {
         let GenerationSettings { state, changed_position } = self.settings;
         let is_pending = state.max_suspicion_timeout > state.current.suspicion_timeout && !state.is_decreasing;
         if is_pending && self.acked_floor >= changed_position {
-            let state = SettingsState::new(state.current);
+            let state = SettingsState { max_suspicion_timeout: state.current.suspicion_timeout, ..state };
             let daemons = self.daemons.iter_mut().flatten().filter(|daemon| daemon.is_confirmed);
             daemons.for_each(|daemon| daemon.identity.proposal.discard_previous_timeout(state));
             self.announce_settings(state);

@@ -233,6 +233,13 @@ impl Channel {
                 budget_bytes -= byte_count;
             }
         }
+        self.check_path(context);
+    }
+
+    fn check_path(&self, context: &mut Context) {
+        if self.sender.is_path_suspect() {
+            context.suspect_path(self.peer);
+        }
     }
 
     /// Marks the first `byte_count` readable bytes as processed, which opens the peer's window.
@@ -314,6 +321,7 @@ impl Channel {
             Some(range) => context.counters.channel_retransmission_count += self.send_range(context, range),
             None => {}
         }
+        self.check_path(context);
         if self.ack_at <= context.now {
             self.send_data(context);
         }
@@ -400,7 +408,7 @@ fn get_max_transfer_gap(context: &Context) -> Duration {
 }
 
 fn get_segment_bytes(context: &Context) -> usize {
-    context.config.settings.max_datagram_bytes - size_of::<ChannelHeader>()
+    context.get_datagram_bytes() - size_of::<ChannelHeader>()
 }
 
 /// Such a channel usually has data in both directions, which carries the acknowledgements.

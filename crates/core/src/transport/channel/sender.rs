@@ -11,6 +11,7 @@ use crate::base::delay_estimator::DelayEstimator;
 use crate::format::datagram::{Kind, Malformed, MissingRange};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
+use crate::transport::path_monitor::SUSPECT_TRANSMISSION_COUNT;
 
 const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
 /// The least window on a slow link, whose queue can be smaller than the usual one.
@@ -91,6 +92,8 @@ pub(crate) struct Sender {
     pub lost_at: Option<Time>,
     /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
     retransmitted_offsets: Range<u64>,
+    /// The consecutive requests whose first gap had been retransmitted before.
+    repetition_count: u32,
     /// When the first gap was last retransmitted.
     retransmitted_at: Time,
     /// When `acked_offset` last advanced, or data was sent while none was in flight.
@@ -127,6 +130,7 @@ impl Sender {
             loss_reported_at: None,
             lost_at: None,
             retransmitted_offsets: 0..0,
+            repetition_count: 0,
             retransmitted_at: Time(0),
             advanced_at: Time(0),
         }
@@ -194,6 +198,13 @@ impl Sender {
     /// Since when the peer has neither acknowledged data in flight nor requested it again.
     pub fn get_unanswered_since(&self) -> Option<Time> {
         (self.acked_offset < self.sent_offset).then(|| self.advanced_at.max(self.loss_reported_at.unwrap_or_default()))
+    }
+
+    /// Whether data is in flight that has been sent or probed often enough to suggest a limit of the path.
+    pub(super) fn is_path_suspect(&self) -> bool {
+        let is_repeated =
+            self.acked_offset < self.retransmitted_offsets.end && self.repetition_count >= SUSPECT_TRANSMISSION_COUNT;
+        is_repeated || (self.acked_offset < self.sent_offset && self.timeout_count >= 2 * SUSPECT_TRANSMISSION_COUNT)
     }
 
     pub(super) fn get_bytes(&self, range: Range<u64>) -> &[u8] {
@@ -369,6 +380,10 @@ impl Sender {
             selected.pop_if(|range| has_tail && range.end == self.sent_offset && is_long_tail(range, segment_bytes));
         if tail.is_some() && selected.is_empty() {
             self.timed_batch = timed_batch;
+        }
+        if let Some(first) = selected.first().filter(|first| first.start == self.acked_offset) {
+            let is_repetition = first.start < self.retransmitted_offsets.end;
+            self.repetition_count = if is_repetition { self.repetition_count.saturating_add(1) } else { 0 };
         }
         match selected.first() {
             Some(first) if first.start < self.retransmitted_offsets.end => {
