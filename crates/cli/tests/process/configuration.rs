@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use tempfile::TempDir;
 
@@ -40,8 +41,8 @@ fn errors_name_the_file_the_key_and_the_value() {
     let directory = ConfigDirectory::new();
     directory.expect_refusal("ring_sise = 9", &["ring_sise"]);
     directory.expect_refusal("ring_size = \"many\"", &["ring_size", "many"]);
-    directory.expect_refusal("mtu = 100", &["mtu = 100"]);
-    directory.expect_refusal("ring_size = 3\ncommit_copies = 4", &["commit_copies = 4"]);
+    directory.expect_refusal("hosts = []\nmtu = 100", &["mtu = 100"]);
+    directory.expect_refusal("hosts = []\nring_size = 3\ncommit_copies = 4", &["commit_copies = 4"]);
     directory.expect_refusal("hosts = [\"127.0.0.1:99999\"]", &["hosts[0]", "99999"]);
     directory.expect_refusal("hosts = [\"127.0.0.1\", \"127.0.0.1\"]", &["hosts[1]", "same"]);
     directory.expect_refusal("hosts = []\nkey_file = \"absent.key\"", &["key_file", "absent.key"]);
@@ -112,6 +113,38 @@ fn packaged_files_are_valid() {
     assert_contains(&directory.run_with_config("check-config", packaged_text).expect_success(), &["1, of which 1"]);
     let example_text = include_str!("../../../../packaging/example.toml");
     assert_contains(&directory.run_with_config("check-config", example_text).expect_success(), &["6, of which 4"]);
+}
+
+#[test]
+fn package_migrates_only_a_complete_file_without_hosts() {
+    let directory = ConfigDirectory::new();
+    let migrate_text = |text: &str| {
+        let path = directory.0.path().join("stored.toml");
+        fs::write(&path, text).unwrap();
+        let script_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/migrate-config");
+        run_command(Command::new(script_path).arg(&path), b"").expect_success();
+        fs::read_to_string(path).unwrap()
+    };
+    let stored_text = include_str!("data/packaged-0.2.0.toml");
+    let edited_text = format!("{stored_text}[[access]]\njoin = ['hosts/']\n");
+    for text in [stored_text, &edited_text, &edited_text.replace('\n', "\r\n")] {
+        directory.expect_refusal(text, &["hosts is missing"]);
+        let migrated_text = migrate_text(text);
+        assert_contains(
+            &directory.run_with_config("check-config", &migrated_text).expect_success(),
+            &["1, of which 1"],
+        );
+        assert_eq!(migrated_text.replace("hosts = []\n", ""), text);
+        assert_eq!(migrate_text(&migrated_text), migrated_text);
+    }
+    for text in [
+        stored_text.replace("# hosts", "hosts"),
+        stored_text.replace("# key_file", "key_file"),
+        format!("{stored_text}[[hosts]]\naddress = '127.0.0.1'\n"),
+        stored_text.split_once("# key_file").unwrap().0.to_owned(),
+    ] {
+        assert_eq!(migrate_text(&text), text);
+    }
 }
 
 #[test]

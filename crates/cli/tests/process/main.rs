@@ -1,5 +1,6 @@
 //! Runs the `ordercast` binary as its users do, with real daemons on loopback.
 
+mod access_rules;
 mod bad_input;
 mod bench;
 mod clocks;

@@ -121,7 +121,8 @@ fn connect_reports_a_missing_an_unresponsive_and_a_crashing_daemon() {
 fn daemon_replaces_only_a_stale_socket_file() {
     let directory = tempfile::tempdir().unwrap();
     let (config_path, socket_path) = (directory.path().join("daemon.toml"), directory.path().join("daemon.sock"));
-    fs::write(&config_path, "socket_path = 'daemon.sock'\nsocket_mode = '0600'\nmetrics_address = 'off'").unwrap();
+    fs::write(&config_path, "hosts = []\nsocket_path = 'daemon.sock'\nsocket_mode = '0600'\nmetrics_address = 'off'")
+        .unwrap();
     let start = || start_daemon(ConfigSource::from_path(&config_path)).map_err(|error| format!("{error:#}"));
 
     fs::write(&socket_path, "user data").unwrap();

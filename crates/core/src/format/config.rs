@@ -58,6 +58,8 @@ pub struct Tuning {
     pub replica_count: Option<usize>,
     /// Whether this daemon stays a leaf, unless it founds a generation and no other can replace it.
     pub is_leaf_only: bool,
+    /// Whether the daemon's file has `access`. A generation can require that.
+    pub has_access_rules: bool,
     /// Payload bytes that the UDP socket can queue. The ring's window adapts to the smallest value among its members.
     pub receive_buffer_bytes: usize,
     /// Least average time between two batches that a ring member sends to any of its leaves. It grows under load.
@@ -87,6 +89,7 @@ impl Default for Tuning {
             max_group_table_bytes: crate::sequencer::DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,
             is_leaf_only: false,
+            has_access_rules: false,
             receive_buffer_bytes: 4 << 20,
             stream_batch_spacing: Duration::from_micros(20),
             is_accelerated: true,

@@ -85,6 +85,7 @@ pub(crate) struct ProposalRecord {
     pub failure_domain: Option<String>,
     /// What the daemon's paths pass.
     pub datagram_limit: DatagramLimit,
+    pub has_access_rules: bool,
 }
 
 /// A proposal of a longer `suspicion_timeout`, for a ring that cannot renew its lease and thus orders no origin's record.

@@ -441,10 +441,23 @@ impl Node {
     pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
         self.check_settings(config)?;
         self.config.failure_domain.clone_from(&config.failure_domain);
+        self.config.tuning.has_access_rules = config.tuning.has_access_rules;
         self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
         self.lifecycle.admission.withdrawn_proposal = None;
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());
         Ok(())
+    }
+
+    /// Whether this daemon has access rules, and its generation would not admit it without them.
+    pub fn must_keep_access_rules(&self) -> bool {
+        let requirement = self.lifecycle.get_participant().map(|each| each.delivery.readiness.access_requirement);
+        self.config.tuning.has_access_rules && requirement.is_some_and(|each| each.refuses_daemons_without_rules())
+    }
+
+    /// Whether this daemon was admitted at a cold start, before the rules of a majority were known. The caller then stops it.
+    pub fn lacks_required_access_rules(&self) -> bool {
+        let requirement = self.lifecycle.get_participant().map(|each| each.delivery.readiness.access_requirement);
+        !self.config.tuning.has_access_rules && requirement.is_some_and(|each| each.stops_daemons_without_rules())
     }
 
     /// Like [`Config::get_lease_limit`], for the present proposal, and also for the host list that the cluster uses.

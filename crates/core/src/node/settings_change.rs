@@ -156,15 +156,20 @@ impl Lifecycle {
             || (inherited_label.is_some() && context.config.has_own_entry());
         inherited_label.take_if(|_| is_domain_changed);
         let datagram_limit = context.path_monitor.get_own_limit();
-        let is_changed = exchange.sent_proposal != proposal || participant.identity.datagram_limit != datagram_limit;
+        let has_access_rules = context.config.tuning.has_access_rules;
+        let is_changed = exchange.sent_proposal != proposal
+            || participant.identity.datagram_limit != datagram_limit
+            || participant.identity.has_access_rules != has_access_rules;
         if is_changed || exchange.needs_record || is_step_due || is_domain_changed {
             participant.identity.datagram_limit = datagram_limit;
+            participant.identity.has_access_rules = has_access_rules;
             let failure_domain = is_domain_changed.then(|| context.config.failure_domain.clone());
             participant.identity.failure_domain.clone_from(&context.config.failure_domain);
             let elapsed_timeout = is_step_due.then_some(exchange.state.current.suspicion_timeout);
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();
-            append_encoded(&mut body, &ProposalRecord { proposal, elapsed_timeout, failure_domain, datagram_limit });
+            let record = ProposalRecord { proposal, elapsed_timeout, failure_domain, datagram_limit, has_access_rules };
+            append_encoded(&mut body, &record);
             exchange.origin_seq = self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
             context.wake_now();
         }

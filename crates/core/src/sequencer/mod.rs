@@ -46,6 +46,8 @@ use groups::{Connections, GroupIndexes};
 pub use integrity::corruption::Corruption;
 use integrity::divergence::Checkpoints;
 pub(crate) use integrity::divergence::Divergence;
+#[cfg(test)]
+pub(crate) use membership::access_requirement::AccessRequirement;
 use membership::confirmation_rounds::ConfirmationRounds;
 pub(crate) use membership::confirmation_rounds::RoundQuery;
 use membership::continuity::Continuity;

@@ -34,6 +34,8 @@ pub use crate::clients::AccessRule;
 use crate::clients::{ClientLimits, ClientOptions};
 use crate::envelope;
 
+pub(crate) const MISSING_ACCESS_RULES: &str = "access is missing, but a majority of the hosts has it, so the file may be \
+    cut off; restore the rules, or to allow everything, write `access = [{ join = [''], send = [''] }]`";
 const MAX_FILE_BYTES: u64 = 4 << 20;
 const MIN_SOCKET_BUFFER_BYTES: usize = 1 << 17;
 const DEFAULT_METRICS_ADDRESS: &str = "127.0.0.1:9813";
@@ -164,13 +166,12 @@ impl ConfigSource {
         };
         let load_file = || {
             let text = read_text(File::open(path)?)?;
-            // A failed deployment must not turn each host into a cluster of its own.
-            ensure!(!text.trim().is_empty(), "the file is empty; for a cluster of one daemon, write `hosts = []`");
             let mut file: ConfigFile = toml::from_str(&text)?;
+            // A failed deployment must not turn each host into a cluster of its own.
             ensure!(
-                file.key_file.is_none() || text.parse::<toml::Table>()?.contains_key("hosts"),
-                "key_file is set, but hosts is missing, so the file may be cut off; \
-                 restore hosts, or for a cluster of one daemon, write `hosts = []`"
+                text.parse::<toml::Table>()?.contains_key("hosts"),
+                "hosts is missing, so the file may be cut off; \
+                 restore hosts, or for a cluster of one daemon, write `hosts = []` before the first table"
             );
             adjust(&mut file)?;
             self.resolve_config(file, path.parent().unwrap_or(path), running_address, lookup_timeout)
@@ -396,6 +397,7 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         multicast_address: file.multicast_address,
         replica_count: file.replica_count,
         is_leaf_only: file.leaf_only,
+        has_access_rules: file.access.is_some(),
         previous_suspicion_timeout: Duration::from_millis(file.previous_suspicion_timeout_ms.unwrap_or(0)),
         supported_versions: get_supported_versions(),
         ..Tuning::default()

@@ -116,7 +116,6 @@ fn check_accepts_a_file_of_other_machines_but_not_an_invalid_one() {
 fn errors_name_the_file_the_key_and_the_value() {
     let fixture = Fixture::new();
     for (text, expected) in [
-        ("\r\n", "the file is empty"),
         ("ring_sise = 3", "unknown field `ring_sise`"),
         ("ring_size = 0", "ring_size = 0"),
         ("ring_size = 'some'", "a positive integer or \"all\""),
@@ -153,7 +152,8 @@ fn errors_name_the_file_the_key_and_the_value() {
         ("name = 'c'\naddress = '127.0.0.1'\nhosts = ['127.0.0.1']", "conflicts with the host"),
         ("name = '203.0.113.1'\nhosts = ['203.0.113.1']", "key_file is missing"),
     ] {
-        fixture.assert_error(text, expected);
+        let has_hosts = text.lines().any(|line| line.starts_with("hosts"));
+        fixture.assert_error(&format!("{}{text}", if has_hosts { "" } else { "hosts = []\n" }), expected);
     }
 }
 
@@ -228,21 +228,22 @@ fn reload_uses_no_key_that_needs_a_restart() {
     );
 }
 
+/// Bugs 506 and 1025.
 #[test]
-fn file_that_is_cut_off_between_key_file_and_hosts_is_refused() {
+fn file_that_is_cut_off_before_the_end_of_hosts_is_refused() {
     let fixture = Fixture::new();
+    fixture.assert_error("", "hosts is missing");
     fixture.assert_error(CLUSTER_TEXT.split_once("hosts").unwrap().0, "write `hosts = []`");
-    for text in ["key_file = 'cluster.key'\nhosts = []", include_str!("../../../../packaging/debian/ordercast.toml")] {
+    let packaged_text = include_str!("../../../../packaging/debian/ordercast.toml");
+    for text in [CLUSTER_TEXT, include_str!("../../../../packaging/example.toml"), packaged_text] {
+        for length in 0..=text.rfind(']').unwrap() {
+            fixture.write_file("ordercast.toml", &text[..length]);
+            assert!(fixture.source.check_config().is_err(), "this truncated file is valid: {}", &text[..length]);
+        }
+    }
+    for text in ["key_file = 'cluster.key'\nhosts = []", packaged_text] {
         assert_eq!(list_hosts(&fixture.load_text(text).unwrap()), ["localhost=127.0.0.1:0"]);
     }
-}
-
-/// Bug 1025. A file without keys is valid in format version 1, so it must still open.
-#[test]
-#[should_panic(expected = "the truncated file starts a cluster of one")]
-fn file_that_is_cut_off_before_its_first_key_is_refused() {
-    let (text, _) = include_str!("../../../../packaging/example.toml").split_once("\nkey_file").unwrap();
-    assert!(Fixture::new().load_text(text).is_err(), "the truncated file starts a cluster of one");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use ordercast_core::Time;
 
 use super::{CHECK_AGE_DIVISOR, EventLoop};
 use crate::clients::PREDECESSOR_FAULT;
+use crate::config::MISSING_ACCESS_RULES;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -53,6 +54,16 @@ impl EventLoop {
                 true => faults.push(PREDECESSOR_FAULT.to_owned()),
                 false => _ = faults.pop(),
             }
+        }
+    }
+
+    /// Follows each poll of the node. The cluster refuses the next process.
+    #[inline]
+    pub(super) fn enforce_access_requirement(&mut self) {
+        if self.node.lacks_required_access_rules() && !self.is_stopping {
+            self.restart_cause = Some(MISSING_ACCESS_RULES.to_owned());
+            self.begin_stop();
+            self.node_deadline = Time(0);
         }
     }
 

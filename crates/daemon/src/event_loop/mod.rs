@@ -240,6 +240,7 @@ impl EventLoop {
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
         self.update_predecessor_fault();
+        self.enforce_access_requirement();
         self.apply_timeouts();
         self.answer_queries();
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);

@@ -10,7 +10,7 @@ use ordercast_core::status::{Role, State};
 use super::EventLoop;
 use crate::admin::{Metrics, Query, Reply, StatusReport, get_build_info};
 use crate::clock::read_clock;
-use crate::config::Config;
+use crate::config::{Config, MISSING_ACCESS_RULES};
 use crate::logging::set_log_level;
 use crate::reload_signal::ReloadSignal;
 
@@ -179,6 +179,7 @@ impl EventLoop {
         self.keep_known_addresses(&mut config);
         self.config.check_replaced_names(&config)?;
         self.check_reload(&config.node)?;
+        anyhow::ensure!(config.file.access.is_some() || !self.node.must_keep_access_rules(), MISSING_ACCESS_RULES);
         // A retirement deletes the entry with the label, but the host can have a role until the cluster adopts the list.
         if !config.node.has_own_entry() && config.file.failure_domain == self.config.file.failure_domain {
             config.node.failure_domain = self.node.get_status().failure_domain;

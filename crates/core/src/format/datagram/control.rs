@@ -37,6 +37,7 @@ pub(crate) struct Identity {
     /// Its connection ids count up from about this one.
     pub first_connection_id: u64,
     pub is_leaf_only: bool,
+    pub has_access_rules: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
     /// What the process has learned in earlier incarnations. The sequencer empties it at the admission.
@@ -62,6 +63,7 @@ impl Identity {
             first_origin_seq: 0,
             first_connection_id: 0,
             is_leaf_only: false,
+            has_access_rules: false,
             offer_position: 0,
             fencing_tokens: TokenTable::default(),
             presence_position: u64::MAX,

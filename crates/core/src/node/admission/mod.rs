@@ -20,7 +20,7 @@ use refusals::Refusals;
 pub(crate) use rivals::RivalMessage;
 use rivals::Rivals;
 use serde::{Deserialize, Serialize};
-use settings_check::{check_settings, report_refusal};
+use settings_check::{check_settings, report_access_mismatch, report_refusal};
 
 use crate::clients::delivery::WitnessedHosts;
 use crate::format::datagram::{Control, Identity, ProbeOptions, RingMessage, SearchState, Suffix};
@@ -67,6 +67,8 @@ pub(crate) struct RefusalReply {
     settings: Settings,
     /// Absent if the sender belongs to a running cluster.
     pub search_state: Suffix<Option<SearchState>>,
+    /// Whether the setting that differs is `access`.
+    requires_access_rules: Suffix<bool>,
 }
 
 /// Lasts as long as the process.
@@ -187,19 +189,44 @@ impl Admission {
             _ => Verdict::Wait,
         };
         if let Verdict::Refuse(reason) = verdict {
-            let reply = RefusalReply {
-                process_id: applicant.process_id,
-                reason,
-                name: context.config.name.clone(),
-                hosts_digest: self.applicant.hosts_digest,
-                settings: context.config.settings.clone(),
-                search_state: Suffix(search_state),
-            };
-            context.send_control(source, &Control::Refusal(reply));
-            let refusal = Refusal { is_received: false, daemon: applicant.name.clone(), address: source, reason };
-            self.refusals.record_refusal(context, refusal);
+            let search_state = Suffix(search_state);
+            let reply = RefusalReply { search_state, ..self.build_refusal(context, applicant, reason) };
+            self.send_refusal(context, source, applicant, reply);
         }
         Some(verdict)
+    }
+
+    fn build_refusal(&self, context: &Context, applicant: &Applicant, reason: RefusalReason) -> RefusalReply {
+        RefusalReply {
+            process_id: applicant.process_id,
+            reason,
+            name: context.config.name.clone(),
+            hosts_digest: self.applicant.hosts_digest,
+            settings: context.config.settings.clone(),
+            search_state: Suffix(None),
+            requires_access_rules: Suffix(false),
+        }
+    }
+
+    fn send_refusal(&mut self, context: &mut Context, source: SocketAddr, applicant: &Applicant, reply: RefusalReply) {
+        let refusal =
+            Refusal { is_received: false, daemon: applicant.name.clone(), address: source, reason: reply.reason };
+        context.send_control(source, &Control::Refusal(reply));
+        self.refusals.record_refusal(context, refusal);
+    }
+
+    fn refuse_missing_access_rules(
+        &mut self,
+        context: &mut Context,
+        source: SocketAddr,
+        applicant: &Applicant,
+    ) -> Verdict {
+        let reason = RefusalReason::OtherSettings;
+        let reply =
+            RefusalReply { requires_access_rules: Suffix(true), ..self.build_refusal(context, applicant, reason) };
+        report_access_mismatch(context, source, true);
+        self.send_refusal(context, source, applicant, reply);
+        Verdict::Refuse(reason)
     }
 
     /// Returns whether the denial is due for an announcement.
@@ -230,6 +257,13 @@ impl Lifecycle {
         {
             return None;
         }
+        let requires_access_rules = || {
+            upstream.is_some_and(|upstream| {
+                upstream.replicated.sequencer.get_access_requirement().refuses_daemons_without_rules()
+            })
+        };
+        let lacks_access_rules =
+            matches!(&message, Control::Join { identity, .. } if !identity.has_access_rules && requires_access_rules());
         let admission = &mut self.admission;
         match message {
             Control::Probe { applicant, settings, is_founding_vote, options: Suffix(options) } => {
@@ -252,7 +286,12 @@ impl Lifecycle {
             Control::Join { generation, identity, applicant, settings } => {
                 let options = ProbeOptions { accepts_follower: true, ..ProbeOptions::default() };
                 let verdict =
-                    admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)?;
+                    match admission.check_applicant(context, &self.phase, source, &applicant, &settings, options)? {
+                        Verdict::Admit if lacks_access_rules => {
+                            admission.refuse_missing_access_rules(context, source, &applicant)
+                        }
+                        verdict => verdict,
+                    };
                 self.answer_join(context, source, generation, *identity, verdict);
             }
             Control::HostListRequest => {
@@ -263,7 +302,10 @@ impl Lifecycle {
             }
             Control::Refusal(reply) if reply.process_id == admission.applicant.process_id => {
                 let RefusalReply { reason, .. } = reply;
-                report_refusal(context, source, reason, &reply.settings);
+                match reply.requires_access_rules.0 {
+                    true => report_access_mismatch(context, source, false),
+                    false => report_refusal(context, source, reason, &reply.settings),
+                }
                 if reply.hosts_digest != admission.applicant.hosts_digest {
                     self.host_change.refuser_digest = Some(reply.hosts_digest);
                 }
@@ -356,6 +398,7 @@ mod tests {
             hosts_digest: !hosts.digest,
             settings: Settings::default(),
             search_state: Suffix(search_state),
+            requires_access_rules: Suffix(false),
         };
         let mut discovery = Discovery::new(environment.now, hosts.len());
         (0..1000).any(|_| {

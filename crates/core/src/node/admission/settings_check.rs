@@ -47,6 +47,13 @@ pub(super) fn report_refusal(context: &mut Context, peer: SocketAddr, reason: Re
     }
 }
 
+/// Reports that one of the two daemons lacks the access rules that the other one's generation requires.
+pub(super) fn report_access_mismatch(context: &mut Context, peer: SocketAddr, is_required_locally: bool) {
+    let [local_value, peer_value] = [is_required_locally, !is_required_locally]
+        .map(|is_required| if is_required { "required by a majority of the hosts" } else { "missing" });
+    report_field(context, peer, "access", local_value.into(), peer_value.into());
+}
+
 fn describe_versions(versions: VersionRange) -> String {
     format!("limited to {versions} by the build")
 }

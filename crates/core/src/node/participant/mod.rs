@@ -97,6 +97,7 @@ impl Participant {
             first_origin_seq: clients.origin.first_seq,
             first_connection_id: clients.first_id,
             is_leaf_only: config.tuning.is_leaf_only,
+            has_access_rules: config.tuning.has_access_rules,
             offer_position,
             fencing_tokens: clients.fencing_tokens.clone(),
             presence_position: u64::MAX,

@@ -1,5 +1,6 @@
 //! The daemons of a generation: admission, quorum, settings and stops.
 
+pub(super) mod access_requirement;
 pub(super) mod confirmation_rounds;
 pub(super) mod continuity;
 pub(super) mod daemons;

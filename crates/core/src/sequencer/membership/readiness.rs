@@ -1,8 +1,9 @@
-//! What `ordercast wait` needs to know about the whole cluster, and a leaf cannot derive.
+//! What `ordercast wait` and a reload need to know about the whole cluster, and a leaf cannot derive.
 
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::access_requirement::AccessRequirement;
 use crate::base::daemon_set::Slot;
 use crate::format::item::ClusterItem;
 use crate::sequencer::{Daemon, Sequencer};
@@ -18,6 +19,7 @@ pub(crate) struct Readiness {
     pub has_other_proposal: bool,
     /// Whether a payload may depend on a daemon that the host list lacks, which need not be a replica any longer.
     pub has_retired_holder: bool,
+    pub access_requirement: AccessRequirement,
 }
 
 impl Sequencer {
@@ -31,6 +33,7 @@ impl Sequencer {
                 .any(|each| each.identity.proposal.target.get_timeouts() != current.get_timeouts()),
             has_retired_holder: (self.all_daemons.iterate_slots())
                 .any(|slot| self.get_handover_progress(slot).is_some() && !self.get_daemon(slot).is_configured),
+            access_requirement: self.compute_access_requirement(),
         };
         if std::mem::replace(&mut self.readiness, readiness) != readiness {
             self.emit_cluster_item(ClusterItem::Readiness(readiness), None);

@@ -45,6 +45,7 @@ impl Sequencer {
         let identity = &mut self.get_daemon_mut(slot).identity;
         identity.proposal = record.proposal;
         identity.datagram_limit = record.datagram_limit;
+        identity.has_access_rules = record.has_access_rules;
         identity.proposal.discard_previous_timeout(state);
         if let Some(failure_domain) = record.failure_domain {
             identity.failure_domain = failure_domain;

@@ -1,0 +1,41 @@
+//! A file that has lost its access rules, in a cluster whose other hosts have them.
+
+use ordercast_daemon::admin::State;
+
+use crate::support::{TIMEOUT, TestCluster, assert_contains, run_command};
+
+const RULES: &str = "access=[{ join = ['depot/'] }]";
+
+#[test]
+fn daemon_neither_reloads_nor_restarts_without_its_rules() {
+    let mut cluster = TestCluster::start(3, &[RULES]);
+    cluster.edit_config(2, |config| config.access = None);
+    run_command(&mut cluster.build_command(2, &["reload"]), b"").expect_failure(&["access is missing", "cut off"]);
+
+    cluster.stop_daemon(2);
+    cluster.restart_daemon(2).unwrap();
+    cluster.wait_for_status(2, "the refusal", |report| !report.status.refusals.is_empty());
+    assert_contains(&cluster.run_command(2, &["status"], b""), &["searching", "configuration mismatch: access is"]);
+
+    cluster.edit_config(2, |config| config.access = Some(Vec::new()));
+    cluster.run_command(2, &["reload"], b"");
+    cluster.wait_for_status(2, "the admission", |report| report.status.state == State::Active);
+}
+
+#[test]
+fn daemon_without_rules_exits_once_a_majority_with_rules_has_started() {
+    let mut cluster = TestCluster::start(3, &[RULES]);
+    for index in 0..3 {
+        cluster.send_signal(index, nix::sys::signal::Signal::SIGKILL).unwrap();
+        cluster.wait_for_exit(index, TIMEOUT).unwrap();
+    }
+    cluster.edit_config(0, |config| config.access = None);
+    (0..2).for_each(|index| cluster.restart_daemon(index).unwrap());
+    cluster.wait_for_status(0, "a quorum", |report| report.status.state == State::Active);
+    cluster.restart_daemon(2).unwrap();
+    assert_eq!(cluster.wait_for_exit(0, TIMEOUT).unwrap().code(), Some(1));
+    assert_contains(&cluster.read_log(0), &["access is missing"]);
+    cluster.wait_for_status(1, "a quorum without it", |report| {
+        report.status.state == State::Active && report.status.daemons.len() == 2
+    });
+}
