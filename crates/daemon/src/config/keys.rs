@@ -28,8 +28,17 @@ impl ClusterKey {
 
     /// Returns 8 hexadecimal digits that identify the key and do not reveal it.
     pub fn compute_fingerprint(&self) -> String {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), b"ordercast key fingerprint");
-        hex::encode(&tag.as_ref()[..4])
+        self.compute_digest("ordercast key fingerprint", 4)
+    }
+
+    /// Returns 16 hexadecimal digits that identify one daemon of this cluster.
+    pub(crate) fn compute_name_digest(&self, daemon_name: &str) -> String {
+        self.compute_digest(&format!("ordercast daemon {daemon_name}"), 8)
+    }
+
+    fn compute_digest(&self, text: &str, byte_count: usize) -> String {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), text.as_bytes());
+        hex::encode(&tag.as_ref()[..byte_count])
     }
 }
 

@@ -130,7 +130,7 @@ impl EventLoop {
         let now = read_clock();
         let lease_file = LeaseFile::open(&config.socket_path, node_config.get_lease_limit(), now);
         node_config.tuning.inherited_lease_end = lease_file.inherited_lease_end;
-        let (presence_file, presence) = PresenceFile::open(&config.socket_path, &node_config.name)?;
+        let (presence_file, presence) = PresenceFile::open(config)?;
         node_config.tuning.inherited_presence = presence;
         let token_file = TokenFile::open(&config.socket_path);
         let mut node = Node::new(node_config.clone(), draw_unique_value(), now);

@@ -1,8 +1,13 @@
 //! Tells the next process of this daemon which generation this one was last in.
 //!
 //! That generation then counts the next process for its quorum without the proof of other hosts. A stale value could
-//! revive a replaced generation, so a process removes the file before it acknowledges an item in another generation.
+//! revive a replaced generation, so a process removes the value before it acknowledges an item in another generation.
+//!
+//! The daemon's name and cluster key select the file, so that a process with another socket removes it too. A process of
+//! another user may be unable to, so the file counts only if it equals its copy next to the socket.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,13 +15,23 @@ use anyhow::Context;
 use ordercast_core::Presence;
 
 use super::lease_file::{is_absent, replace_file};
+use crate::config::{ClusterKey, Config};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// The file is in the first one that is writable. The service's own outlasts `RemoveIPC`, and a container's restart.
+const DIRECTORIES: [&str; 2] = ["/run/ordercast", "/dev/shm"];
+const FILE_NAME_PREFIX: &str = "ordercast-generation-";
+/// A start deletes this user's older files, which clusters with discarded keys leave. A running daemon restores its own.
+const MAX_FILE_AGE: Duration = Duration::from_secs(24 * 3600);
 
-/// The file `SOCKET_PATH.generation`, with one line: the generation, the position, the founding delay in
-/// milliseconds, and `owner`.
+/// The file `ordercast-generation-DIGEST` and its copy `SOCKET_PATH.generation`, with one line: the generation, the
+/// position, the founding delay in milliseconds, and `owner`.
 pub(super) struct PresenceFile {
-    path: PathBuf,
+    directories: Vec<PathBuf>,
+    /// One for each key. Only the first is written. Empty for a daemon without `hosts`, which has no other generation.
+    file_names: Vec<String>,
+    copy_path: PathBuf,
+    daemon_name: String,
     /// The kernel's boot id, because a power loss can undo a removal, and the daemon's name. `None` without a boot id.
     owner: Option<String>,
     stored_presence: Option<Presence>,
@@ -30,98 +45,255 @@ fn parse_presence(text: &str, owner: &str, file_age: Duration) -> Option<Presenc
     Some(Presence { generation: generation.parse().ok()?, position: position.parse().ok()?, founding_delay })
 }
 
+fn list_file_names(keys: &[ClusterKey], daemon_name: &str) -> Vec<String> {
+    keys.iter().map(|key| format!("{FILE_NAME_PREFIX}{}", key.compute_name_digest(daemon_name))).collect()
+}
+
+/// Any user can create a file in `/dev/shm`.
+fn is_own_file(path: &Path) -> bool {
+    path.symlink_metadata()
+        .is_ok_and(|metadata| metadata.is_file() && metadata.uid() == nix::unistd::geteuid().as_raw())
+}
+
+fn measure_file_age(path: &Path) -> Duration {
+    let modified_at = path.metadata().and_then(|metadata| metadata.modified());
+    modified_at.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default()
+}
+
 impl PresenceFile {
-    /// Removes the file, and also returns its value. The caller has bound `socket_path`, so the previous process has ended.
-    pub fn open(socket_path: &Path, daemon_name: &str) -> anyhow::Result<(Self, Option<Presence>)> {
-        let mut path = socket_path.to_owned();
-        path.as_mut_os_string().push(".generation");
-        let owner = std::fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim()));
-        let text = std::fs::read_to_string(&path).unwrap_or_default();
-        let modified_at = std::fs::metadata(&path).and_then(|metadata| metadata.modified());
-        let file_age = modified_at.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default();
-        let presence = owner.as_deref().and_then(|owner| parse_presence(&text, owner, file_age));
-        let file = Self { path, owner, stored_presence: None };
-        file.remove_file()?;
+    /// Removes the file, and also returns its value. The caller has bound its sockets, so the previous process has ended.
+    pub fn open(config: &Config) -> anyhow::Result<(Self, Option<Presence>)> {
+        let keys = if config.file.hosts.is_empty() { &[][..] } else { &config.keys };
+        Self::open_in(DIRECTORIES.map(PathBuf::from).into(), &config.socket_path, &config.node.name, keys)
+    }
+
+    fn open_in(
+        directories: Vec<PathBuf>,
+        socket_path: &Path,
+        daemon_name: &str,
+        keys: &[ClusterKey],
+    ) -> anyhow::Result<(Self, Option<Presence>)> {
+        let mut copy_path = socket_path.to_owned();
+        copy_path.as_mut_os_string().push(".generation");
+        let file = Self {
+            directories,
+            file_names: list_file_names(keys, daemon_name),
+            copy_path,
+            daemon_name: daemon_name.to_owned(),
+            owner: fs::read_to_string(BOOT_ID_PATH).ok().map(|id| format!("{} {daemon_name}", id.trim())),
+            stored_presence: None,
+        };
+        let presence = file.read_presence();
+        file.remove_files()?;
+        file.remove_expired_files();
         Ok((file, presence))
     }
 
-    /// Writes `presence` if it has changed. After an error the file has the previous value, and the process must exit.
+    fn iterate_paths<'a>(&'a self, file_names: &'a [String]) -> impl Iterator<Item = PathBuf> {
+        self.directories.iter().flat_map(move |directory| file_names.iter().map(|name| directory.join(name)))
+    }
+
+    /// Returns the paths at which this process can create the file, in the order of preference.
+    fn iterate_candidate_paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.iterate_paths(self.file_names.get(..1).unwrap_or_default())
+    }
+
+    fn read_presence(&self) -> Option<Presence> {
+        let text = fs::read_to_string(&self.copy_path).ok()?;
+        let is_equal = |path: &PathBuf| is_own_file(path) && fs::read_to_string(path).is_ok_and(|other| other == text);
+        let path = self.iterate_paths(&self.file_names).find(is_equal)?;
+        parse_presence(&text, self.owner.as_deref()?, measure_file_age(&path))
+    }
+
+    /// Writes `presence` if it has changed. After an error a file has the previous value, and the process must exit.
     #[inline]
     pub fn store_presence(&mut self, presence: Option<Presence>) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.stored_presence, presence) == presence { Ok(()) } else { self.write_file() }
+        if std::mem::replace(&mut self.stored_presence, presence) == presence { Ok(()) } else { self.write_files() }
+    }
+
+    /// Moves the file after a reload of the keys. After an error nothing has moved.
+    pub fn set_keys(&mut self, keys: &[ClusterKey]) -> anyhow::Result<()> {
+        let file_names = list_file_names(keys, &self.daemon_name);
+        if !self.file_names.is_empty() && self.file_names != file_names {
+            self.remove_files()?;
+            self.file_names = file_names;
+            self.restore_file();
+        }
+        Ok(())
     }
 
     /// The removal comes first, because it needs neither space nor a descriptor. A missing file is always safe.
     #[cold]
-    fn write_file(&self) -> anyhow::Result<()> {
-        self.remove_file()?;
-        if let Err(error) = self.create_file() {
-            tracing::warn!(path = %self.path.display(), %error, "cannot store the generation for the next process");
+    fn write_files(&self) -> anyhow::Result<()> {
+        self.remove_files()?;
+        if let Err(error) = self.create_files() {
+            tracing::warn!(error = format!("{error:#}"), "cannot store the generation for the next process");
         }
         Ok(())
     }
 
     /// Writes the file again if it was deleted, or its write has failed. The caller still owns the socket's path.
     pub fn restore_file(&self) {
-        if is_absent(&self.path) {
-            _ = self.create_file();
+        if is_absent(&self.copy_path) || !self.iterate_candidate_paths().any(|path| is_own_file(&path)) {
+            _ = self.create_files();
         }
     }
 
-    fn create_file(&self) -> std::io::Result<()> {
-        let Some((Presence { generation, position, founding_delay }, owner)) =
-            self.stored_presence.zip(self.owner.as_ref())
-        else {
-            return Ok(());
-        };
-        replace_file(&self.path, &format!("{generation} {position} {} {owner}", founding_delay.as_millis()))
+    fn create_files(&self) -> anyhow::Result<()> {
+        let Some((presence, owner)) = self.stored_presence.zip(self.owner.as_ref()) else { return Ok(()) };
+        let Some(file_name) = self.file_names.first() else { return Ok(()) };
+        let Presence { generation, position, founding_delay } = presence;
+        let line = format!("{generation} {position} {} {owner}", founding_delay.as_millis());
+        let is_written = self.iterate_candidate_paths().any(|path| replace_file(&path, &line).is_ok());
+        anyhow::ensure!(is_written, "cannot write {file_name} in any of {:?}", self.directories);
+        replace_file(&self.copy_path, &line).with_context(|| format!("cannot write {:?}", self.copy_path))
     }
 
-    fn remove_file(&self) -> anyhow::Result<()> {
+    fn remove_files(&self) -> anyhow::Result<()> {
+        let remove_file = |path: &Path, is_harmless: fn(&Path) -> bool| {
+            let result = fs::remove_file(path).or_else(|error| if is_harmless(path) { Ok(()) } else { Err(error) });
+            result.with_context(|| format!("cannot remove {path:?}, which must not outlast its generation"))
+        };
         // A read-only file system also refuses the removal of a file that does not exist.
-        (std::fs::remove_file(&self.path).or_else(|error| if is_absent(&self.path) { Ok(()) } else { Err(error) }))
-            .with_context(|| format!("cannot remove {:?}, which must not outlast its generation", self.path))
+        remove_file(&self.copy_path, is_absent)?;
+        self.iterate_paths(&self.file_names).try_for_each(|path| remove_file(&path, |path| !is_own_file(path)))
+    }
+
+    fn remove_expired_files(&self) {
+        for entry in self.directories.iter().flat_map(fs::read_dir).flatten().flatten() {
+            let path = entry.path();
+            let has_prefix = entry.file_name().as_encoded_bytes().starts_with(FILE_NAME_PREFIX.as_bytes());
+            if has_prefix && measure_file_age(&path) > MAX_FILE_AGE && is_own_file(&path) {
+                _ = fs::remove_file(path);
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
+    use tempfile::TempDir;
+
     use super::*;
 
     const PRESENCE: Option<Presence> =
         Some(Presence { generation: u64::MAX, position: 7, founding_delay: Duration::ZERO });
+    const KEY: ClusterKey = ClusterKey([1; 32]);
+    const OTHER_KEY: ClusterKey = ClusterKey([2; 32]);
+
+    /// Has the sockets, and the second of the two directories for the file. The first does not exist.
+    struct Host(TempDir);
+
+    impl Host {
+        fn new() -> Self {
+            Self(TempDir::new().unwrap())
+        }
+
+        fn open_file(
+            &self,
+            socket_name: &str,
+            daemon_name: &str,
+            keys: &[ClusterKey],
+        ) -> (PresenceFile, Option<Presence>) {
+            let directories = vec![self.0.path().join("absent"), self.0.path().to_owned()];
+            PresenceFile::open_in(directories, &self.0.path().join(socket_name), daemon_name, keys).unwrap()
+        }
+
+        fn open_default_file(&self) -> (PresenceFile, Option<Presence>) {
+            self.open_file("daemon.sock", "daemon", &[KEY])
+        }
+    }
+
+    fn find_path(file: &PresenceFile) -> PathBuf {
+        file.iterate_candidate_paths().find(|path| path.exists()).unwrap()
+    }
+
+    fn set_file_age(file: &PresenceFile, age: Duration) {
+        fs::File::open(find_path(file)).unwrap().set_modified(SystemTime::now() - age).unwrap();
+    }
 
     #[test]
     fn only_the_next_process_inherits_the_last_value() {
-        let directory = tempfile::tempdir().unwrap();
-        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon").unwrap();
-        open_file().0.store_presence(PRESENCE).unwrap();
-        assert_eq!([open_file().1, open_file().1], [PRESENCE, None]);
-        let (mut file, _) = open_file();
+        let host = Host::new();
+        host.open_default_file().0.store_presence(PRESENCE).unwrap();
+        assert_eq!([host.open_default_file().1, host.open_default_file().1], [PRESENCE, None]);
+        let (mut file, _) = host.open_default_file();
         [PRESENCE, None].into_iter().for_each(|presence| file.store_presence(presence).unwrap());
-        assert_eq!(open_file().1, None);
+        assert_eq!(host.open_default_file().1, None);
+    }
+
+    /// Bug 2004.
+    #[test]
+    fn process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster() {
+        let other_presence = PRESENCE.map(|presence| Presence { generation: 1, ..presence });
+        for (daemon_name, keys, expected) in [
+            ("daemon", &[KEY][..], None),
+            ("daemon", &[OTHER_KEY, KEY], None),
+            ("daemon", &[OTHER_KEY], PRESENCE),
+            ("other", &[KEY], PRESENCE),
+        ] {
+            let host = Host::new();
+            host.open_default_file().0.store_presence(PRESENCE).unwrap();
+            host.open_file("moved.sock", daemon_name, keys).0.store_presence(other_presence).unwrap();
+            assert_eq!(host.open_default_file().1, expected, "name = {daemon_name}, {} keys", keys.len());
+        }
+    }
+
+    #[test]
+    fn process_that_shares_only_the_socket_invalidates_the_value() {
+        let host = Host::new();
+        host.open_default_file().0.store_presence(PRESENCE).unwrap();
+        PresenceFile::open_in(Vec::new(), &host.0.path().join("daemon.sock"), "daemon", &[KEY]).unwrap();
+        assert_eq!(host.open_default_file().1, None);
+    }
+
+    #[test]
+    fn value_outlasts_a_rotation_of_the_key_and_a_deletion() {
+        let host = Host::new();
+        let (mut file, _) = host.open_default_file();
+        file.store_presence(PRESENCE).unwrap();
+        let old_path = find_path(&file);
+        file.set_keys(&[OTHER_KEY]).unwrap();
+        assert!(!old_path.exists());
+        fs::remove_file(find_path(&file)).unwrap();
+        file.restore_file();
+        assert_eq!(host.open_file("daemon.sock", "daemon", &[OTHER_KEY]).1, PRESENCE);
     }
 
     #[test]
     fn founding_delay_is_reduced_by_the_age_of_the_file() {
-        let (directory, hour) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
-        let open_file = || PresenceFile::open(&directory.path().join("daemon.sock"), "daemon").unwrap();
-        let (mut file, _) = open_file();
+        let (host, hour) = (Host::new(), Duration::from_secs(3600));
+        let (mut file, _) = host.open_default_file();
         file.store_presence(PRESENCE.map(|presence| Presence { founding_delay: 3 * hour, ..presence })).unwrap();
-        std::fs::File::open(&file.path).unwrap().set_modified(std::time::SystemTime::now() - hour).unwrap();
-        let founding_delay = open_file().1.unwrap().founding_delay;
+        set_file_age(&file, hour);
+        let founding_delay = host.open_default_file().1.unwrap().founding_delay;
         assert!((hour..=2 * hour).contains(&founding_delay), "founding_delay = {founding_delay:?}");
     }
 
     #[test]
+    fn only_the_start_of_another_daemon_deletes_an_expired_file() {
+        for (has_other_start, expected) in [(false, PRESENCE), (true, None)] {
+            let host = Host::new();
+            let (mut file, _) = host.open_default_file();
+            file.store_presence(PRESENCE).unwrap();
+            set_file_age(&file, 2 * MAX_FILE_AGE);
+            if has_other_start {
+                host.open_file("other.sock", "other", &[OTHER_KEY]);
+            }
+            assert_eq!(host.open_default_file().1, expected);
+        }
+    }
+
+    #[test]
     fn file_of_another_daemon_or_boot_is_ignored() {
-        let directory = tempfile::tempdir().unwrap();
-        let open_file = |name| PresenceFile::open(&directory.path().join("daemon.sock"), name).unwrap();
-        open_file("other").0.store_presence(PRESENCE).unwrap();
-        let (mut file, presence) = open_file("daemon");
+        let host = Host::new();
+        host.open_file("daemon.sock", "other", &[KEY]).0.store_presence(PRESENCE).unwrap();
+        let (mut file, presence) = host.open_default_file();
         assert_eq!(presence, None);
         file.owner = Some("other-boot-id daemon".into());
         file.store_presence(PRESENCE).unwrap();
-        assert_eq!(open_file("daemon").1, None);
+        assert_eq!(host.open_default_file().1, None);
     }
 }
