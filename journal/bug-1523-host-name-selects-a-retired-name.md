@@ -1,4 +1,4 @@
-# 1523: a replacement that kept the host name ignored its new `name` (partly open)
+# 1523: a replacement that kept the host name ignored its new `name`
 
 **Found by** an independent test of the operator's tools (a model), with the script `new_name_is_ignored`. The fix of 631 was incomplete.
 
@@ -6,14 +6,20 @@
 
 **Cause.** The match of the host name included a retired entry whose address `hosts` lists, and an unresolved retired entry.
 
-**Fix.** The added entry with this machine's address precedes both. A start under a retired name waits [a limited time](bug-1616-added-lookup-delays-a-restart.md) for an unresolved added name.
+**First fix.** The added entry with this machine's address precedes both. A start under a retired name waits [a limited time](bug-1616-added-lookup-delays-a-restart.md) for an unresolved added name.
 If half of the hosts or more are renamed at their addresses, the host name still selects the retired entry. The first version had a higher threshold, and caused [1610](bug-1610-majority-rename-ends-the-cluster.md).
 
-**What remains.** If the lookup of the added entry fails or exceeds that time, the retired one is selected. Refusing the start would keep every retiring host down while an added host has no record yet.
+**What remained.** If the lookup of the added entry failed or exceeded that time, the retired one was selected. The cluster then tolerated one failure less, and nothing reported it.
 
-**Cost.** A retiring host without `name` that restarts before its replacement takes over its address runs under the new name. Its restart also waits for an added host's slow lookup.
+**Fix.** A retired entry is never inferred while an added one is unresolved or has an address of this machine. The start fails, and names both entries. The timed wait is deleted.
 
-**Tests.** `replacement_with_the_retired_host_name_selects_the_added_entry` and `start_under_a_retired_name_waits_a_limited_time_for_an_added_host` fail without the fix.
-`host_name_selects_the_retired_entry_if_every_host_is_renamed` has the exception, and `replacement_whose_name_does_not_resolve_does_not_select_the_retired_entry` is the expected failure.
+| Option | Result |
+| --- | --- |
+| Wait longer | Any limit is too short for a failed lookup, and too long for a restart that the quorum needs ([1631](bug-1631-retiring-host-starts-late.md)) |
+| Take the name of the previous process from its generation file | A retiring host would restart without DNS. But a machine that is renamed in place has the same file, and would keep the retired name. Not built |
+| Refuse the start | Chosen. The supervisor repeats it, so it succeeds once the name resolves |
 
-**Script runs.** Both variants held in 3 of 3, and so did the script of 1520.
+**Cost.** A retiring host without `name` stays down while an added name is unresolved. That reverses the choices of [1612](bug-1612-retiring-host-does-not-start.md) and [1616](bug-1616-added-lookup-delays-a-restart.md): an explicit error is preferable to a wrong identity.
+A retiring host without `name` that restarts before its replacement takes over its address runs under the new name.
+
+**Tests.** `retired_entry_is_not_selected_while_an_added_one_could_match`, which has the former expected failure, `host_name_selects_no_entry_if_a_majority_is_renamed` and `replacement_with_the_retired_host_name_selects_the_added_entry`.

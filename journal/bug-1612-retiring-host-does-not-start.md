@@ -13,3 +13,5 @@
 **Test.** `retiring_host_starts_while_an_added_name_with_its_first_label_is_unresolved` fails without the fix.
 
 **Script runs.** It held once, and so did the script of 1520.
+
+**Superseded** by the fix of [1523](bug-1523-host-name-selects-a-retired-name.md). Such a start now fails with an error unless the file has `name`, and the timed wait and its test are deleted.

@@ -13,3 +13,5 @@
 **Test.** `start_under_a_retired_name_waits_a_limited_time_for_an_added_host` fails with an unlimited wait, and with none.
 
 **Script runs.** It held in 2 of 2, and so did the scripts of 1520, 1523 and 1612.
+
+**Superseded** by the fix of [1523](bug-1523-host-name-selects-a-retired-name.md). Such a start now fails with an error unless the file has `name`, and the timed wait and its test are deleted.

@@ -1,4 +1,4 @@
-# 1631: a retiring host's slower start shortens the tolerated downtime (open)
+# 1631: a retiring host's slower start shortens the tolerated downtime
 
 **Found by** an independent test of the fix of [1616](bug-1616-added-lookup-delays-a-restart.md) (a model), with the script `retiring_host_returns_late`. 1f108d6 has it too, and eb12b56 does not.
 
@@ -9,3 +9,5 @@
 **Why it stays.** No fix was tried. Without that wait, a replacement with a slow lookup takes the retired name (1520), which needs no restart of a majority.
 
 **Test.** None. `start_under_a_retired_name_waits_a_limited_time_for_an_added_host` requires that wait.
+
+**Superseded** by the fix of [1523](bug-1523-host-name-selects-a-retired-name.md). Such a start now fails with an error unless the file has `name`, and the timed wait and its test are deleted.

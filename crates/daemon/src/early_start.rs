@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 
-use crate::config::{Config, LOOKUP_TIMEOUT, can_be_replaced, is_name_certain};
+use crate::config::{Config, LOOKUP_TIMEOUT, is_name_certain};
 use crate::ip_version::has_admitted_peer;
 
 /// The second load begins after this time, and its lookups have this timeout.
@@ -40,12 +40,7 @@ pub fn load_early_config(
     receiver.recv()?
 }
 
-/// Blocks for half of `removal_timeout` if a lookup can still change the name. The other daemons wait no longer than all
-/// of it for a restart that their quorum needs.
 fn can_start_early(config: &Config) -> bool {
-    if can_be_replaced(config) {
-        thread::sleep(config.node.settings.removal_timeout / 2);
-    }
     is_name_certain(config) && has_admitted_peer(config)
 }
 
@@ -108,21 +103,6 @@ mod tests {
         assert!(is_start_early(config.clone(), LOOKUP_TIMEOUT), "the start has waited for the slow lookup");
         config.file.name = None;
         assert!(!is_start_early(config, 4 * EARLY_LOOKUP_TIMEOUT), "only a local address has selected the name");
-    }
-
-    /// Bugs 1520, 1523 and 1616. The unresolved added host can have this daemon's address.
-    #[test]
-    fn start_under_a_retired_name_waits_a_limited_time_for_an_added_host() {
-        let (mut config, _daemons, _directory) = start_peers(3);
-        wait_for_admitted_peer(&config);
-        config.file.name = None;
-        config.node.name = nix::unistd::gethostname().unwrap().to_string_lossy().into_owned();
-        config.node.previous_hosts = config.node.hosts.clone();
-        config.node.previous_hosts[2].name = config.node.name.clone();
-        assert!(!can_be_replaced(&config), "the unresolved host is not an added one");
-        config.node.hosts[2].address = None;
-        assert!(!is_start_early(config.clone(), 4 * EARLY_LOOKUP_TIMEOUT), "the start has abandoned a lookup of 2 s");
-        assert!(is_start_early(config, 30 * EARLY_LOOKUP_TIMEOUT), "the start has waited for a lookup of 15 s");
     }
 
     #[test]

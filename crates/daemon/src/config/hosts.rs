@@ -345,24 +345,11 @@ fn find_identity_in_version(
     Ok(identity)
 }
 
-/// Whether the daemon has its name by its file or by this machine's host name. Only [`can_be_replaced`] then lets another
-/// lookup change it.
+/// Whether the daemon has its name by its file or by this machine's host name, so that no further lookup can change it.
 pub(crate) fn is_name_certain(config: &Config) -> bool {
-    has_written_name(&config.file)
+    let has_written_name = config.file.name.is_some() || config.file.address.is_some();
+    has_written_name
         || read_host_name().is_ok_and(|host_name| get_first_label(&host_name) == get_first_label(&config.node.name))
-}
-
-fn has_written_name(file: &ConfigFile) -> bool {
-    file.name.is_some() || file.address.is_some()
-}
-
-/// Whether the daemon has selected a retired entry, and an unresolved added one would precede that at the same address.
-pub(crate) fn can_be_replaced(config: &Config) -> bool {
-    let node = &config.node;
-    let has_name = |hosts: &[Host], name: &str| hosts.iter().any(|host| host.name == name);
-    !has_written_name(&config.file)
-        && !has_name(&node.hosts, &node.name)
-        && node.hosts.iter().any(|host| host.address.is_none() && !has_name(&node.previous_hosts, &host.name))
 }
 
 fn check_name(name: &str) -> anyhow::Result<()> {
@@ -427,8 +414,10 @@ fn find_own_index(
     let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
     let first_index = addresses.iter().position(Result::is_ok);
     let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
-    let reject = |reason| anyhow!(UnidentifiedHost { reason, first_name, has_address: first_index.is_some() });
-    match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
+    let reject = |reason| {
+        anyhow!(UnidentifiedHost { reason, first_name: first_name.clone(), has_address: first_index.is_some() })
+    };
+    let index = match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
         ([index], ..) => Ok(*index),
         // The retired host's record can have been deleted.
         (_, Some(index), &[local_index])
@@ -451,6 +440,17 @@ fn find_own_index(
             let cause = first_error.map_or(String::new(), |error| format!("; {error:#}"));
             Err(reject(format!(
                 "no entry has an address of this machine ({host_name:?}); add one, or set `address` to run as a non-voter{cause}"
+            )))
+        }
+    }?;
+    let can_match = |&index: &usize| is_added(index) && (addresses[index].is_err() || is_assigned(index));
+    match (0..hosts.len()).find(can_match).filter(|_| is_retired(index)) {
+        None => Ok(index),
+        Some(added_index) => {
+            let cause = addresses[added_index].as_ref().err().map_or(String::new(), |error| format!("; {error:#}"));
+            Err(reject(format!(
+                "this machine can be the retired {:?} or the added {:?}; select one with `name` or --name{cause}",
+                entries[index].name, entries[added_index].name
             )))
         }
     }
@@ -538,22 +538,41 @@ mod tests {
         select_own_name(&[first, second, added], &[first, second, retired])
     }
 
-    /// Bug 1612.
-    #[test]
-    fn retiring_host_starts_while_an_added_name_with_its_first_label_is_unresolved() {
-        let name = select_name_in_replacement(("HOST.added", ""), ("HOST.retired", LOCAL_RECORD));
-        assert_eq!(name.as_deref(), Ok("HOST.retired"));
+    #[track_caller]
+    fn assert_name_is_ambiguous(result: Result<String, String>) {
+        let message = result.expect_err("the machine has inferred its name");
+        assert!(message.contains("can be the retired") && message.contains("--name"), "{message}");
     }
 
-    /// Bug 1610. Under the new names, the hosts would be no majority of `previous_hosts`.
+    /// Bugs 1520 and 1523. The machine can be either host.
     #[test]
-    fn host_name_selects_the_retired_entry_if_a_majority_is_renamed() {
+    fn retired_entry_is_not_selected_while_an_added_one_could_match() {
+        for added in [("added-1", ""), ("HOST.added", ""), ("added-1", "127.0.0.1:2")] {
+            assert_name_is_ambiguous(select_name_in_replacement(added, ("HOST.retired", LOCAL_RECORD)));
+        }
+        assert_name_is_ambiguous(select_name_in_replacement(("added-1", ""), ("retired-1", LOCAL_RECORD)));
+    }
+
+    #[test]
+    fn retiring_host_starts_if_the_added_entries_are_other_machines() {
+        let name = select_name_in_replacement(("HOST.added", "192.0.2.1:1"), ("HOST.retired", LOCAL_RECORD));
+        // Only this test's own address is a loopback address.
+        assert!(name.unwrap_err().contains("only one of them is a loopback address"));
+        let previous_hosts = [OTHER_HOSTS[0], OTHER_HOSTS[1], ("HOST", LOCAL_RECORD)];
+        assert_eq!(select_own_name(&OTHER_HOSTS, &previous_hosts).unwrap(), "HOST");
+    }
+
+    /// Bugs 1323 and 1610. Under the new names, the hosts would be no majority of `previous_hosts`.
+    #[test]
+    fn host_name_selects_no_entry_if_a_majority_is_renamed() {
         let (kept, second_record) = (OTHER_HOSTS[0], "127.0.0.1:2");
         let hosts = [kept, ("added-1", LOCAL_RECORD), ("added-2", second_record)];
-        let name = select_own_name(&hosts, &[kept, ("HOST", LOCAL_RECORD), ("retired-2", second_record)]);
-        assert_eq!(name.as_deref(), Ok("HOST"));
-        let name = select_own_name(&hosts[..2], &[kept, ("HOST", ""), ("retired-2", "")]);
-        assert_eq!(name.unwrap_err(), "HOST: no record");
+        assert_name_is_ambiguous(select_own_name(
+            &hosts,
+            &[kept, ("HOST", LOCAL_RECORD), ("retired-2", second_record)],
+        ));
+        assert_name_is_ambiguous(select_own_name(&hosts[..2], &[kept, ("HOST", ""), ("retired-2", "")]));
+        assert_name_is_ambiguous(select_own_name(&[("added-1", LOCAL_RECORD)], &[("HOST", LOCAL_RECORD)]));
     }
 
     /// Bug 1523.
@@ -563,23 +582,8 @@ mod tests {
             let name = select_name_in_replacement(("added-1", LOCAL_RECORD), ("HOST", retired_record));
             assert_eq!(name.as_deref(), Ok("added-1"), "retired_record = {retired_record:?}");
         }
-        assert_eq!(select_name_in_replacement(("added-1", "127.0.0.1:2"), ("HOST", LOCAL_RECORD)).unwrap(), "HOST");
         let kept = ("kept-1", LOCAL_RECORD);
         assert_eq!(select_own_name(&[kept], &[kept, ("HOST", "")]).unwrap_err(), "HOST: no record");
-    }
-
-    /// Bug 1523. The machine could also be the retired one.
-    #[test]
-    #[should_panic(expected = "the replacement has selected the retired name")]
-    fn replacement_whose_name_does_not_resolve_does_not_select_the_retired_entry() {
-        let name = select_name_in_replacement(("added-1", ""), ("HOST", LOCAL_RECORD));
-        assert_ne!(name.as_deref(), Ok("HOST"), "the replacement has selected the retired name");
-    }
-
-    /// Bug 1323. The cluster could never adopt the new name.
-    #[test]
-    fn host_name_selects_the_retired_entry_if_every_host_is_renamed() {
-        assert_eq!(select_own_name(&[("added-1", LOCAL_RECORD)], &[("HOST", LOCAL_RECORD)]).unwrap(), "HOST");
     }
 
     /// Bug 1128. Even a top-level `address` does not select the record.
