@@ -74,7 +74,7 @@ pub fn run_hosts(args: ReportArgs) -> anyhow::Result<()> {
     let suspensions: BTreeMap<_, _> = status.daemons.iter().map(|daemon| (&daemon.name, daemon.is_suspended)).collect();
     for row in &mut rows {
         row.notes.extend(match suspensions.get(&row.name) {
-            None if status.generation.is_some() => Some("absent"),
+            None if status.generation.is_some() && !status.is_outdated => Some("absent"),
             Some(true) => Some("suspended"),
             _ => None,
         });

@@ -18,8 +18,8 @@ pub fn run_status(args: ReportArgs) -> anyhow::Result<()> {
         return write_json(&report);
     }
     let mut lines: Vec<_> = list_fields(&report).iter().map(|(label, value)| format!("{label}:\t{value}")).collect();
-    // Without a quorum, the daemon's view of the membership is outdated or empty.
-    if matches!(report.status.state, State::Searching | State::NoQuorum) {
+    // The daemon's own view of the membership then does not show which hosts run.
+    if report.status.is_outdated || matches!(report.status.state, State::Searching | State::NoQuorum) {
         let outcomes = list_outcomes(&args.daemon.query_survey(Topic::Summary)?);
         lines.extend(outcomes.iter().map(|(outcome, names)| format!("{outcome}:\t{names}")));
     }
@@ -48,6 +48,8 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         0 => String::new(),
         count => format!("; active non-voters: {count}"),
     };
+    let active_count =
+        if status.is_outdated { "unknown".to_owned() } else { format!("{} active", status.count_active_hosts()) };
     let mut fields = vec![
         ("daemon", format!("{name} at {}, pid {}, up {uptime}", report.address, report.process_id)),
         ("version", escape_message(&report.build_info.to_string())),
@@ -55,10 +57,7 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
         ("role", format!("{}{upstream}", VariantName(status.role))),
         ("state", VariantName(status.state).to_string()),
         ("clients", report.client_count.to_string()),
-        (
-            "daemons",
-            format!("{} active, {} configured{suffix}", status.count_active_hosts(), status.configured_daemon_count),
-        ),
+        ("daemons", format!("{active_count}, {} configured{suffix}", status.configured_daemon_count)),
     ];
     if !status.failure_domain.is_empty() {
         fields.push(("failure domain", escape_text(&status.failure_domain).to_string()));

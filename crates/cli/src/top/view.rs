@@ -47,7 +47,8 @@ fn build_ring(dashboard: &Dashboard) -> impl Widget {
     }
     spans.pop();
     let suffix = if status.is_ring_complete { "" } else { ", incomplete" };
-    let title = format!("Ring of {}{suffix}", status.ring.len());
+    let title =
+        if status.is_outdated { "Ring unknown".to_owned() } else { format!("Ring of {}{suffix}", status.ring.len()) };
     Paragraph::new(Line::from(spans)).wrap(Wrap { trim: true }).block(build_section(title))
 }
 

@@ -225,3 +225,17 @@ fn cluster_starts_although_a_listed_host_serves_another_one_with_another_key() {
     cluster.wait_for_status(1, "an uptime of 1 s", |report| report.uptime_ms >= 1000);
     assert_eq!(cluster.query_status(0).unwrap().status.state, State::Active, "the majority has founded no cluster");
 }
+
+/// Bug 1325. `removal_timeout_ms` outlasts the test, so that the daemon keeps its generation.
+#[test]
+fn daemon_without_contact_reports_the_other_states_as_unknown() {
+    let mut cluster = TestCluster::start(3, &["removal_timeout_ms=600000"]);
+    let metrics_address = cluster.query_status(0).unwrap().metrics_address.unwrap();
+    assert_contains(&fetch_page(metrics_address, "/metrics").1, &["ordercast_active_hosts 3"]);
+    [1, 2].into_iter().for_each(|index| cluster.send_signal(index, Signal::SIGKILL).unwrap());
+    cluster.wait_for_status(0, "the loss of the quorum", |report| report.status.state == State::NoQuorum);
+    let report = cluster.query_status(0).unwrap();
+    assert!(report.status.is_outdated && report.status.daemons.is_empty() && report.absent_hosts.is_empty());
+    assert_contains(&cluster.run_command(0, &["status"], b""), &["unknown, 3 configured"]);
+    assert!(!fetch_page(metrics_address, "/metrics").1.contains("ordercast_active_hosts"));
+}

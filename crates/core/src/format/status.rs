@@ -92,12 +92,33 @@ pub struct Status {
     pub has_other_proposal: bool,
     /// An estimate of the time until the last admitted daemon, and the hosts that a new list has added, count for quorum.
     pub voter_wait_ms: u64,
+    /// Whether this daemon is not admitted, lags or has lost contact, so that it does not know the other daemons' states.
+    #[serde(default)]
+    pub is_outdated: bool,
     pub daemons: Vec<DaemonStatus>,
     /// The refusals within the last `removal_timeout`, without those that this daemon received before its admission.
     pub refusals: Vec<Refusal>,
 }
 
 impl Status {
+    /// Empties the lists and counts of daemons if they are outdated. Operators get only this form.
+    pub fn omit_outdated_states(self) -> Self {
+        if !self.is_outdated {
+            return self;
+        }
+        Self {
+            ring: Vec::new(),
+            retired_replicas: Vec::new(),
+            is_ring_complete: false,
+            replica_count: 0,
+            active_daemon_count: 0,
+            active_non_voter_count: 0,
+            host_list_mismatch: None,
+            daemons: Vec::new(),
+            ..self
+        }
+    }
+
     /// Counts the active daemons that the cluster's host list names.
     pub fn count_active_hosts(&self) -> usize {
         self.active_daemon_count.saturating_sub(self.active_non_voter_count)

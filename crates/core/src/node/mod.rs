@@ -545,6 +545,11 @@ impl Node {
             let duration = estimate_voter_wait(settings, max_timeout, host_count, active_host_count == host_count);
             Some(started_at + self.paused + duration - self.lifecycle.clients.caller_time)
         });
+        let is_current = participant.is_some_and(|participant| {
+            let silence = self.lifecycle.clients.caller_time - (participant.heard_at + self.paused);
+            let max_silence = Timeouts::UNAVAILABILITY_SILENCE.scale_to(self.config.settings.suspicion_timeout);
+            !participant.is_suspended() && (self.lifecycle.is_available || silence < max_silence)
+        });
         let readiness = delivery.map(|delivery| delivery.readiness).unwrap_or_default();
         let eligible_count = active_host_count.saturating_sub(readiness.leaf_only_count);
         let listed_member_count = members.iter().filter(|(name, _)| is_listed(name)).count();
@@ -580,6 +585,7 @@ impl Node {
             has_current_settings: self.lifecycle.has_current_settings(),
             has_other_proposal: readiness.has_other_proposal,
             voter_wait_ms: voter_wait.unwrap_or_default().as_millis() as u64,
+            is_outdated: !is_current,
             daemons,
             refusals: self.list_refusals(),
         }

@@ -110,7 +110,7 @@ pub struct StatusReport {
     pub address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
     pub client_count: usize,
-    /// The names in this daemon's `hosts` that `status.daemons` lacks.
+    /// The names in this daemon's `hosts` that `status.daemons` lacks. Empty if that is outdated.
     pub absent_hosts: Vec<String>,
     /// The names in this daemon's `hosts` for which it has no address.
     pub unresolved_hosts: Vec<String>,
@@ -150,6 +150,9 @@ pub struct Metrics {
     /// The length of [`StatusReport::faults`].
     pub fault_count: usize,
     pub uptime_ms: u64,
+    /// See [`Status::is_outdated`]. The next two counts are then unknown, and 0.
+    #[serde(default)]
+    pub is_outdated: bool,
     pub active_daemon_count: usize,
     #[serde(default)]
     pub active_host_count: usize,

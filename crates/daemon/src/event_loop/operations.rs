@@ -75,13 +75,13 @@ impl EventLoop {
     }
 
     fn get_status_report(&mut self) -> StatusReport {
-        let status = self.node.get_status();
+        let status = self.node.get_status().omit_outdated_states();
         let present_names: HashSet<_> = status.daemons.iter().map(|daemon| &daemon.name).collect();
         let hosts = &self.config.node.hosts;
         let unresolved_hosts = hosts.iter().filter(|host| host.address.is_none());
         let absent_names = hosts.iter().map(|host| &host.name).filter(|name| !present_names.contains(name));
         StatusReport {
-            absent_hosts: absent_names.cloned().collect(),
+            absent_hosts: absent_names.filter(|_| !status.is_outdated).cloned().collect(),
             unresolved_hosts: unresolved_hosts.map(|host| host.name.clone()).collect(),
             previous_host_count: self.config.node.previous_hosts.len(),
             faults: self.maintenance.faults.clone(),
@@ -104,12 +104,13 @@ impl EventLoop {
     }
 
     pub fn get_metrics(&mut self) -> Metrics {
-        let status = self.node.get_status();
+        let status = self.node.get_status().omit_outdated_states();
         Metrics {
             role: status.role,
             state: status.state,
             fault_count: self.maintenance.faults.len(),
             uptime_ms: self.get_uptime_ms(),
+            is_outdated: status.is_outdated,
             active_daemon_count: status.active_daemon_count,
             active_host_count: status.count_active_hosts(),
             configured_daemon_count: status.configured_daemon_count,

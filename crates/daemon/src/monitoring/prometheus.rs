@@ -35,8 +35,6 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("active", (metrics.state == State::Active && metrics.fault_count == 0).into(), "1 if this daemon is active in a cluster with a quorum, and can serve clients."),
         ("replica", (metrics.role != Role::Leaf).into(), "1 if this daemon is a replica, on the ring or not."),
         ("ring_member", (metrics.role == Role::RingMember).into(), "1 if this daemon circulates the token."),
-        ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
-        ("active_hosts", metrics.active_host_count as u64, "Active daemons that count for quorum."),
         ("configured_daemons", metrics.configured_daemon_count as u64, "Hosts that count for quorum."),
         ("protocol_version", metrics.protocol_version.into(), "The protocol version that the cluster uses."),
         ("uptime_seconds", metrics.uptime_ms / 1000, "Time since the daemon started."),
@@ -51,6 +49,15 @@ fn list_gauges(metrics: &Metrics) -> Vec<Sample> {
         ("retained_bytes", protocol.retained_bytes, "Items that some daemon has not acknowledged."),
         ("udp_receive_buffer_bytes", network.receive_buffer_bytes, "Receive buffer that the kernel granted."),
     ]
+}
+
+/// An outdated daemon omits them.
+fn list_cluster_gauges(metrics: &Metrics) -> impl Iterator<Item = Sample> {
+    let gauges = [
+        ("active_daemons", metrics.active_daemon_count as u64, "Active daemons in the cluster."),
+        ("active_hosts", metrics.active_host_count as u64, "Active daemons that count for quorum."),
+    ];
+    gauges.into_iter().filter(|_| !metrics.is_outdated)
 }
 
 #[rustfmt::skip]
@@ -111,7 +118,7 @@ impl Collector for Metrics {
             .encode_descriptor("build_info", help, None, MetricType::Gauge)?
             .encode_family(&labels)?
             .encode_gauge(&1i64)?;
-        for (name, value, help) in list_gauges(self) {
+        for (name, value, help) in list_gauges(self).into_iter().chain(list_cluster_gauges(self)) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))?;
         }
         for (name, value, help) in list_counters(self) {

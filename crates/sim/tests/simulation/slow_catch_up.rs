@@ -108,8 +108,7 @@ fn leaf_reports_a_suspension_that_waits_behind_its_backlog() {
 
 /// Bug 1325. The other daemon's suspension waits behind the backlog too.
 #[test]
-#[should_panic(expected = "the leaf counts the crashed daemon as active")]
-fn lagging_leaf_reports_the_current_count_of_active_daemons() {
+fn lagging_leaf_reports_no_states_until_they_are_current() {
     let (mut simulation, [member, leaf]) = suspend_lagging_leaf();
     let other_member = simulation.cluster.list_ring_members().into_iter().find(|&host| host != member).unwrap();
     simulation.cluster.inject_fault(Fault::Crash(vec![other_member]));
@@ -117,8 +116,12 @@ fn lagging_leaf_reports_the_current_count_of_active_daemons() {
         cluster.get_status(member).active_daemon_count == HOST_COUNT - 2
     });
     simulation.run_for(300 * MILLISECOND);
-    let active_count = simulation.cluster.get_status(leaf).active_daemon_count;
-    assert_eq!(active_count, HOST_COUNT - 2, "the leaf counts the crashed daemon as active");
+    let get_report = |cluster: &ordercast_sim::Cluster, host| cluster.get_status(host).omit_outdated_states();
+    let status = get_report(&simulation.cluster, leaf);
+    assert!(status.is_outdated && status.daemons.is_empty() && status.ring.is_empty(), "{status:?}");
+    assert_eq!(get_report(&simulation.cluster, member).active_daemon_count, HOST_COUNT - 2);
+    simulation.wait_until("the leaf is current", 60 * SECOND, |cluster| !get_report(cluster, leaf).is_outdated);
+    assert_eq!(get_report(&simulation.cluster, leaf).active_daemon_count, HOST_COUNT - 1);
 }
 
 /// With one poll in 100 ms, the leaf needs far longer than `removal_timeout` to deliver one window of its stream.
