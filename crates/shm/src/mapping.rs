@@ -135,16 +135,19 @@ impl Mapping {
     }
 
     /// Lists the parts of a data range that are in pages without memory, relative to its start. A read allocates those.
-    /// It omits the range's first page, and the retained ones.
+    /// It omits the range's first page, and the retained ones. If the kernel does not tell, every page counts as absent.
     #[inline]
     pub fn list_absent_parts(&self, offset: usize, byte_count: usize) -> Vec<Range<usize>> {
         let (start, page_bytes) = (HEADER_BYTES + offset, rustix::param::page_size());
         let first_page = (start + 1).next_multiple_of(page_bytes).max(RETAINED_FILE_BYTES);
         let Some(length @ 1..) = (start + byte_count).checked_sub(first_page) else { return Vec::new() };
-        let mut states = vec![1; length.div_ceil(page_bytes)];
+        let mut states = vec![0; length.div_ceil(page_bytes)];
         // SAFETY: `get_pointer` checks the range, which starts at a page. `states` has one byte for each of its pages.
-        // After a failure, all pages count as present.
-        unsafe { mincore(self.get_pointer(first_page - HEADER_BYTES, length).cast(), length, states.as_mut_ptr()) };
+        let result =
+            unsafe { mincore(self.get_pointer(first_page - HEADER_BYTES, length).cast(), length, states.as_mut_ptr()) };
+        if result != 0 {
+            states.fill(0);
+        }
         let part_starts = (first_page - start..).step_by(page_bytes).zip(states).filter(|(_, state)| state & 1 == 0);
         part_starts.map(|(part_start, _)| part_start..byte_count.min(part_start + page_bytes)).collect()
     }
