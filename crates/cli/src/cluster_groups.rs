@@ -35,23 +35,56 @@ struct GroupRates {
     max_received: Option<f32>,
 }
 
-/// Returns the busiest groups that have reached a daemon, and the busiest that have not.
-fn select_groups(reports: Vec<(String, Report)>) -> Vec<GroupRow> {
+/// Reads every page of the measurement `id`, and names the daemons whose rates are missing on standard error.
+fn collect_rates(
+    daemon: &SocketArgs,
+    id: u64,
+    omitted_names: &mut BTreeSet<String>,
+) -> anyhow::Result<BTreeMap<String, GroupRates>> {
     let mut groups = BTreeMap::<String, GroupRates>::new();
-    for (daemon, report) in reports {
-        let Report::Traffic(traffic) = report else { continue };
-        for (name, rate) in traffic.sent {
-            groups.entry(name).or_default().sent.push((rate, daemon.clone()));
-        }
-        for (name, rate) in traffic.received {
-            let max_received = &mut groups.entry(name).or_default().max_received;
-            *max_received = Some(max_received.map_or(rate, |max_rate| max_rate.max(rate)));
+    let [mut unmeasured_names, mut incomplete_names] = [BTreeSet::new(), BTreeSet::new()];
+    let mut page_count = 1;
+    for page_index in 0.. {
+        let topic = match page_index {
+            0 => Topic::TrafficById(id),
+            _ if page_index < page_count => Topic::TrafficPage { id, page_index },
+            _ => break,
+        };
+        let reports = collect_reports(daemon, topic, omitted_names)?;
+        let has_rates = reports.iter().any(|(_, report)| matches!(report, Report::Traffic(_)));
+        ensure!(has_rates, "too many other measurements are running; try again later");
+        for (daemon_name, report) in reports {
+            let Report::Traffic(traffic) = report else {
+                unmeasured_names.insert(daemon_name);
+                continue;
+            };
+            page_count = page_count.max(traffic.page_count);
+            for (name, rate) in traffic.sent {
+                groups.entry(name).or_default().sent.push((rate, daemon_name.clone()));
+            }
+            for (name, rate) in traffic.received {
+                let max_received = &mut groups.entry(name).or_default().max_received;
+                *max_received = Some(max_received.map_or(rate, |max_rate| max_rate.max(rate)));
+            }
+            incomplete_names.extend(traffic.is_incomplete.then_some(daemon_name));
         }
     }
+    for (names, subject, cause) in
+        [(unmeasured_names, "the rates", "not measured"), (incomplete_names, "some groups", "too many to count")]
+    {
+        if !names.is_empty() {
+            write_diagnostic(format!("ordercast: the report omits {subject} on {}: {cause}", join_names(&names)));
+        }
+    }
+    Ok(groups)
+}
+
+/// Returns the busiest groups that have reached a daemon, and the busiest that have not.
+fn select_groups(groups: BTreeMap<String, GroupRates>) -> Vec<GroupRow> {
     let mut rows: [Vec<GroupRow>; 2] = Default::default();
     for (name, GroupRates { mut sent, max_received }) in groups {
         sent.sort_by(|left, right| right.0.total_cmp(&left.0));
-        // The sum lacks the senders on daemons that have not answered, or that send to very many groups.
+        // The sum lacks the senders on daemons that have not answered.
         let messages_per_second = sent.iter().map(|(rate, _)| rate).sum::<f32>().max(max_received.unwrap_or(0.0));
         let sender_daemons = sent.into_iter().map(|(_, daemon)| daemon).collect();
         let row = GroupRow { name, messages_per_second, sender_daemons, ..GroupRow::default() };
@@ -98,14 +131,7 @@ pub fn run_cluster_groups(args: &ReportArgs, interval: Duration) -> anyhow::Resu
     args.daemon.query_survey(Topic::BeginTraffic { interval, id })?;
     thread::sleep(interval + 2 * TRAFFIC_MARGIN);
     let mut omitted_names = BTreeSet::new();
-    let reports = collect_reports(&args.daemon, Topic::TrafficById(id), &mut omitted_names)?.into_iter();
-    let (reports, omitted): (Vec<_>, Vec<_>) = reports.partition(|(_, report)| matches!(report, Report::Traffic(_)));
-    ensure!(!reports.is_empty(), "too many other measurements are running; try again later");
-    if !omitted.is_empty() {
-        let names = join_names(omitted.iter().map(|(name, _)| name));
-        write_diagnostic(format!("ordercast: the report omits the rates on {names}: not measured"));
-    }
-    let mut rows = select_groups(reports);
+    let mut rows = select_groups(collect_rates(&args.daemon, id, &mut omitted_names)?);
     count_members(&args.daemon, &mut rows, &mut omitted_names)?;
     sort_rows(&mut rows);
     if args.json {

@@ -327,3 +327,26 @@ fn group_report_names_a_daemon_that_misses_only_the_survey_of_the_rates() {
     let output = command.args(["groups", "--cluster", "--socket"]).arg(socket_path).output().unwrap();
     assert_eq!(String::from_utf8(output.stderr).unwrap(), "ordercast: the report omits paused: unreachable\n");
 }
+
+/// The busier groups have a member, and fill several pages of the sender's report.
+#[test]
+fn group_report_finds_a_quiet_group_without_members_among_many() {
+    let cluster = TestCluster::start(3, &[]);
+    let groups = Vec::from_iter((0..500).map(|index| format!("{index:0200}")));
+    let [mut member, mut sender] = [1, 2].map(|index| Connection::connect(cluster.get_socket_path(index)).unwrap());
+    groups.iter().for_each(|group| member.join(group).unwrap());
+    member.flush(Some(TIMEOUT)).unwrap();
+    wait_until("only the quiet group has no member", || {
+        let mut process = Process::start(&mut cluster.build_command(0, &["groups", "--cluster", "--json"]));
+        while process.child.try_wait().unwrap().is_none() {
+            for group in groups.iter().chain(&groups).map(String::as_str).chain(["misspelled"]) {
+                sender.send_blocking(Service::Agreed, &[group], b"", Some(TIMEOUT)).unwrap();
+            }
+            sender.flush(Some(TIMEOUT)).unwrap();
+            while member.try_receive().unwrap().is_some() {}
+        }
+        let rows = process.wait_for_exit().expect_json();
+        let names = rows.as_array().unwrap().iter().filter(|row| row["member_count"] == 0).map(|row| &row["name"]);
+        names.eq(["misspelled"])
+    });
+}

@@ -198,11 +198,16 @@ pub struct GroupStatus {
 /// A group's name, and its messages per second.
 pub type GroupRate = (String, f32);
 
-/// The busiest groups of one daemon, in descending order.
+/// One page of a daemon's groups, which are in descending order of their rates.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GroupTraffic {
     pub sent: Vec<GroupRate>,
     pub received: Vec<GroupRate>,
+    #[serde(default)]
+    pub page_count: usize,
+    /// Whether the daemon had too many groups to count all.
+    #[serde(default)]
+    pub is_incomplete: bool,
 }
 
 /// Totals since the node was created, and current sizes.

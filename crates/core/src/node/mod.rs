@@ -672,8 +672,8 @@ impl Node {
     }
 
     /// Returns `None` if the measurement `id` has not begun here, or has been discarded.
-    pub fn get_group_traffic(&self, now: Time, id: u64) -> Option<GroupTraffic> {
-        self.lifecycle.clients.traffic.as_ref()?.build_report(now, id)
+    pub fn get_group_traffic(&mut self, now: Time, id: u64, page_index: usize) -> Option<GroupTraffic> {
+        self.lifecycle.clients.traffic.as_mut()?.build_report(now, id, page_index)
     }
 
     pub fn count_local_members(&self, group: &str) -> usize {

@@ -27,8 +27,13 @@ pub enum Topic {
     },
     /// The result of the measurement with the id 0.
     Traffic,
-    /// The result of the measurement with this id.
+    /// The first page of the result of the measurement with this id.
     TrafficById(u64),
+    /// A further page of that.
+    TrafficPage {
+        id: u64,
+        page_index: usize,
+    },
     /// The number of local members of each of these groups.
     MemberCounts(Vec<String>),
 }

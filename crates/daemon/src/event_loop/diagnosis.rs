@@ -96,14 +96,19 @@ impl EventLoop {
                 self.node.begin_traffic_counts(now, id, start..start + interval.min(MAX_TRAFFIC_INTERVAL));
                 Report::BeginTraffic
             }
-            Topic::Traffic => Report::Traffic(self.node.get_group_traffic(now, 0).unwrap_or_default()),
-            Topic::TrafficById(id) => self.node.get_group_traffic(now, id).map_or(Report::NoTraffic, Report::Traffic),
+            Topic::Traffic => Report::Traffic(self.node.get_group_traffic(now, 0, 0).unwrap_or_default()),
+            Topic::TrafficById(id) => self.build_traffic_report(now, id, 0),
+            Topic::TrafficPage { id, page_index } => self.build_traffic_report(now, id, page_index),
             Topic::MemberCounts(groups) => {
                 Report::MemberCounts(groups.iter().map(|group| self.node.count_local_members(group)).collect())
             }
         };
         let non_voters = if needs_non_voters { self.node.list_daemon_addresses() } else { Vec::new() };
         Response { id, addressee, name: self.config.node.name.clone(), non_voters, report }
+    }
+
+    fn build_traffic_report(&mut self, now: Time, id: u64, page_index: usize) -> Report {
+        self.node.get_group_traffic(now, id, page_index).map_or(Report::NoTraffic, Report::Traffic)
     }
 
     fn compute_addresses_digest(&self) -> String {
