@@ -15,19 +15,14 @@ mod host_result;
 mod hosts;
 mod interrupt;
 mod names;
-mod overrides;
 mod parallel;
 mod payload;
 #[cfg(feature = "peers")]
 mod peer;
-mod plan;
 mod process;
-mod random;
 mod readiness;
 mod report;
 mod run;
-mod schedule;
-mod workload;
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -40,7 +35,8 @@ pub use args::BenchArgs;
 pub use cluster::command::{ClusterArgs, run_cluster};
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use ordercast_daemon::config::RingSize;
-pub use overrides::Override;
+pub use ordercast_workload::overrides::Override;
+use ordercast_workload::{overrides, plan, random, schedule, workload};
 use serde::Serialize;
 
 use crate::cluster::format_daemon_name;

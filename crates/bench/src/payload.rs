@@ -3,9 +3,8 @@
 use fastrand::Rng;
 
 use crate::random::{Stream, create_rng};
-use crate::workload::Workload;
+use crate::workload::{MIN_PAYLOAD_BYTES, Workload};
 
-pub const MIN_PAYLOAD_BYTES: usize = 8;
 /// Distinct start offsets in the pool. Small enough for the pool to stay in the CPU cache.
 const OFFSET_COUNT: usize = 2048;
 

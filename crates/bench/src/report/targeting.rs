@@ -60,11 +60,11 @@ impl Targeting {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::workload::tests::load_small_workload;
 
     #[test]
     fn targeting_ends_after_the_recovery_or_the_rejoin() {
-        let workload = load_small_workload(&[]).unwrap();
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/small.toml");
+        let workload = Workload::load(path.as_ref(), &[]).unwrap();
         let create_record = |fault_index: usize, daemon_index: usize| FaultRecord {
             fault: workload.faults[fault_index],
             targets: vec![daemon_index],

@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use ordercast_daemon::admin::{Direction, PeerFilter, Query, ShaperRule};
+use ordercast_workload::targets::{Candidates, select_targets};
 
 use super::Run;
-use super::targets::{Candidates, select_targets};
 use crate::fault_record::FaultRecord;
 use crate::generator::protocol::Command;
 use crate::workload::{Action, Fault};

@@ -6,7 +6,6 @@ mod generators;
 mod load;
 mod meter;
 mod observer;
-mod targets;
 mod totals;
 
 use std::os::unix::process::ExitStatusExt;

@@ -1,7 +1,7 @@
 //! Follows the replicas and the cluster's events through the status of one daemon at a time.
 
 use ordercast_daemon::admin::{Event, Role, State, StatusReport};
-use serde::{Deserialize, Serialize};
+use ordercast_workload::targets::Replicas;
 
 use crate::clock::{Clock, MILLISECOND_NS};
 use crate::cluster::{LocalCluster, parse_daemon_name};
@@ -13,14 +13,6 @@ const SAME_DAEMON_TOLERANCE_NS: u64 = 3 * MILLISECOND_NS;
 /// How much later one undisturbed daemon may see an event than another.
 const OTHER_DAEMON_TOLERANCE_NS: u64 = 500 * MILLISECOND_NS;
 const MAX_ATTEMPT_COUNT: usize = 3;
-
-/// Daemon indices.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Replicas {
-    pub ring: Vec<usize>,
-    /// The replicas outside the ring.
-    pub followers: Vec<usize>,
-}
 
 #[derive(Default)]
 pub struct Observer {

@@ -2,9 +2,17 @@
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
-use super::observer::Replicas;
 use crate::workload::{Action, Fault, Target, Workload};
+
+/// Daemon indices.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Replicas {
+    pub ring: Vec<usize>,
+    /// The replicas outside the ring.
+    pub followers: Vec<usize>,
+}
 
 /// The cluster at the start of a fault.
 pub struct Candidates<'a> {

@@ -6,8 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, ensure};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
 
-use super::{Action, Fault, GroupClass, RandomFaults, SlowReaders, Target, Workload};
-use crate::payload::MIN_PAYLOAD_BYTES;
+use super::{Action, Fault, GroupClass, MIN_PAYLOAD_BYTES, RandomFaults, SlowReaders, Target, Workload};
 
 /// Times are recorded as 32-bit microseconds, which overflow after 71 minutes.
 const SECONDS: RangeInclusive<f64> = 0.0..=3600.0;

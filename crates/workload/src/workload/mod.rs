@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub use self::fault::{Action, Fault, RandomFaults, Target};
 use crate::overrides::Override;
 
+/// A payload starts with its `send_index` and its scheduled time.
+pub const MIN_PAYLOAD_BYTES: usize = 8;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
