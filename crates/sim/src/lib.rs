@@ -18,6 +18,7 @@ mod event_loop;
 mod fault_export;
 mod faults;
 mod founding_faults;
+pub mod host_model;
 mod limits;
 mod network;
 mod operations;

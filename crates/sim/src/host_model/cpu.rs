@@ -1,0 +1,127 @@
+//! A host's cores. A job runs to its end on the core that is free first, and a hypervisor's stalls lengthen it.
+
+use std::f64::consts::TAU;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ordercast_core::Time;
+use ordercast_workload::random::draw_exponential;
+
+use super::profile::CpuProfile;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Thread {
+    Tunnel,
+    Daemon,
+    Clients,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CpuUsage {
+    /// By [`Thread`].
+    pub work_times: [Duration; 3],
+    pub steal_time: Duration,
+}
+
+pub(super) struct Cpu {
+    pub usage: CpuUsage,
+    /// The end of each core's last job.
+    core_ends: Vec<Time>,
+    /// The end of each thread's last job.
+    thread_ends: [Time; 3],
+    /// Of the present job.
+    core_index: usize,
+    thread: Thread,
+    /// This host's time for some work, divided by that of a median host.
+    cost_factor: f64,
+    stalls: Stalls,
+    rng: Rng,
+}
+
+/// Stalls arrive at a constant rate per unit of work, so an idle host has none. Their lengths have a Pareto distribution.
+struct Stalls {
+    min_ns: f64,
+    max_ns: f64,
+    mean_gap_ns: f64,
+    /// The work until the next one.
+    remaining_ns: f64,
+    rng: Rng,
+}
+
+impl Stalls {
+    fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
+        let normal_deviate = (2.0 * draw_exponential(&mut rng)).sqrt() * (TAU * rng.f64()).cos();
+        let steal_ratio = profile.steal_ratio * (profile.steal_spread * normal_deviate).exp();
+        let [min_ns, max_ns] = [profile.min_stall_us, profile.max_stall_us].map(|time_us| time_us * 1e3);
+        let mean_ns = (max_ns / min_ns).ln() / (1.0 / min_ns - 1.0 / max_ns);
+        let mean_gap_ns = mean_ns / steal_ratio;
+        Self { min_ns, max_ns, mean_gap_ns, remaining_ns: mean_gap_ns * draw_exponential(&mut rng), rng }
+    }
+
+    /// Returns the sum of the stalls during `work_ns`.
+    #[inline]
+    fn draw_stall_ns(&mut self, work_ns: f64) -> f64 {
+        let mut stall_ns = 0.0;
+        self.remaining_ns -= work_ns;
+        while self.remaining_ns < 0.0 {
+            self.remaining_ns += self.mean_gap_ns * draw_exponential(&mut self.rng);
+            stall_ns += 1.0 / (1.0 / self.min_ns - self.rng.f64() * (1.0 / self.min_ns - 1.0 / self.max_ns));
+        }
+        stall_ns
+    }
+}
+
+impl Cpu {
+    pub fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
+        Self {
+            usage: CpuUsage::default(),
+            core_ends: vec![Time(0); profile.core_count],
+            thread_ends: [Time(0); 3],
+            core_index: 0,
+            thread: Thread::Daemon,
+            cost_factor: profile.speed_ratio.powf(rng.f64() - 0.5),
+            stalls: Stalls::new(profile, rng.fork()),
+            rng,
+        }
+    }
+
+    pub fn get_thread_end(&self, thread: Thread) -> Time {
+        self.thread_ends[thread as usize]
+    }
+
+    /// Starts a job of `thread`, which has work from `ready_at`, unless it would not start before `deadline`. Returns its start.
+    #[inline]
+    pub fn begin_job(&mut self, thread: Thread, ready_at: Time, deadline: Time) -> Option<Time> {
+        let (core_end, core_index) = self.core_ends.iter().copied().zip(0..).min().expect("core_count is positive");
+        let start = ready_at.max(self.get_thread_end(thread)).max(core_end);
+        if start >= deadline {
+            return None;
+        }
+        self.core_index = core_index;
+        self.thread = thread;
+        self.set_job_end(start);
+        Some(start)
+    }
+
+    /// Adds work to the present job, and returns when that is done.
+    #[inline]
+    pub fn run_work(&mut self, cost_ns: f64) -> Time {
+        let work_ns = cost_ns * self.cost_factor;
+        let stall_ns = self.stalls.draw_stall_ns(work_ns) as u64;
+        self.usage.work_times[self.thread as usize] += Duration::from_nanos(work_ns as u64);
+        self.usage.steal_time += Duration::from_nanos(stall_ns);
+        let end = Time(self.core_ends[self.core_index].0 + work_ns as u64 + stall_ns);
+        self.set_job_end(end);
+        end
+    }
+
+    /// Delays the next job of the present thread by an exponential time, without occupying a core.
+    pub fn delay_thread(&mut self, mean_ns: f64) {
+        self.thread_ends[self.thread as usize].0 += (mean_ns * draw_exponential(&mut self.rng)) as u64;
+    }
+
+    fn set_job_end(&mut self, end: Time) {
+        self.core_ends[self.core_index] = end;
+        self.thread_ends[self.thread as usize] = end;
+    }
+}

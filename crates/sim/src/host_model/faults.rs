@@ -1,0 +1,119 @@
+//! Injects a workload's faults.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use ordercast_checker::FaultKind;
+use ordercast_core::Time;
+use ordercast_core::status::Role;
+use ordercast_workload::random::{Stream, create_rng};
+use ordercast_workload::targets::{Candidates, Replicas, select_targets};
+use ordercast_workload::workload::{Action, Fault, Workload};
+
+use super::cluster::{LossRule, ModelCluster};
+use crate::{HostIndex, get_host_name};
+
+struct FaultRecord {
+    fault: Fault,
+    hosts: Vec<HostIndex>,
+    started_at: Time,
+    ended_at: Option<Time>,
+}
+
+pub(super) struct Faults<'a> {
+    workload: &'a Workload,
+    /// By start time.
+    pending: VecDeque<Fault>,
+    records: Vec<FaultRecord>,
+    rng: Rng,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(workload: &'a Workload) -> Result<Self> {
+        let pending = VecDeque::from(workload.expand_faults());
+        for Fault { action, .. } in &pending {
+            let is_supported = matches!(action, Action::Pause | Action::Kill | Action::Partition | Action::Loss);
+            ensure!(
+                is_supported,
+                "a fault's action is {action:?}, but the model has only pause, kill, partition and loss"
+            );
+        }
+        Ok(Self { workload, pending, records: Vec::new(), rng: create_rng(workload.seed, Stream::FaultTargets) })
+    }
+
+    /// Ends and starts the faults that are due.
+    pub fn update_faults(&mut self, cluster: &mut ModelCluster) -> Result<()> {
+        let now = cluster.now;
+        self.end_faults(cluster, |record| {
+            record.fault.duration_s.is_some_and(|duration_s| (now - record.started_at).as_secs_f64() >= duration_s)
+        });
+        let interval_start = cluster.environment.measured_interval.start;
+        while self.pending.front().is_some_and(|fault| interval_start + Duration::from_secs_f64(fault.at_s) <= now)
+            && let Some(fault) = self.pending.pop_front()
+        {
+            self.start_fault(cluster, fault)
+                .with_context(|| format!("cannot start the fault at_s = {}", fault.at_s))?;
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, cluster: &mut ModelCluster, fault: Fault) -> Result<()> {
+        let [ring, followers] = [Role::RingMember, Role::Replica].map(|role| cluster.list_hosts_with_role(role));
+        let active_records = self.records.iter().filter(|record| record.ended_at.is_none());
+        let candidates = Candidates {
+            replicas: &Replicas { ring, followers },
+            excluded: &Vec::from_iter(active_records.flat_map(|record| record.hosts.clone())),
+            previous: self.records.last().map_or(&[], |record| &record.hosts),
+        };
+        let hosts = select_targets(self.workload, &fault, &candidates, &mut self.rng)?;
+        cluster.environment.targeted_hosts.extend(&hosts);
+        match fault.action {
+            Action::Pause => hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = Time::NEVER),
+            Action::Kill => hosts.iter().for_each(|&host| cluster.hosts[host].kill_daemon(cluster.now)),
+            _ => cluster.environment.loss_rules.push(LossRule {
+                fault_index: self.records.len(),
+                hosts: hosts.clone(),
+                probability: fault.loss_percent.unwrap_or(100.0) / 100.0,
+                is_one_way: fault.one_way,
+            }),
+        }
+        self.records.push(FaultRecord { fault, hosts, started_at: cluster.now, ended_at: None });
+        Ok(())
+    }
+
+    pub fn end_all_faults(&mut self, cluster: &mut ModelCluster) {
+        self.end_faults(cluster, |_| true);
+    }
+
+    fn end_faults(&mut self, cluster: &mut ModelCluster, is_due: impl Fn(&FaultRecord) -> bool) {
+        let now = cluster.now;
+        for (index, record) in self.records.iter_mut().enumerate() {
+            if record.ended_at.is_some() || !is_due(record) {
+                continue;
+            }
+            record.ended_at = Some(now);
+            match record.fault.action {
+                Action::Pause => record.hosts.iter().for_each(|&host| cluster.hosts[host].paused_until = now),
+                Action::Kill => record.hosts.iter().for_each(|&host| cluster.hosts[host].start_daemon(now)),
+                _ => cluster.environment.loss_rules.retain(|rule| rule.fault_index != index),
+            }
+        }
+    }
+
+    /// Returns the faults so far, for the checker.
+    pub fn export_faults(&self) -> Vec<ordercast_checker::Fault> {
+        let export_fault = |record: &FaultRecord| ordercast_checker::Fault {
+            kind: match record.fault.action {
+                Action::Pause => FaultKind::Pause,
+                Action::Kill => FaultKind::Kill,
+                _ => FaultKind::Degraded,
+            },
+            daemon_names: record.hosts.iter().copied().map(get_host_name).collect(),
+            start_ns: record.started_at.0,
+            end_ns: record.ended_at.map(|time| time.0),
+        };
+        self.records.iter().map(export_fault).collect()
+    }
+}

@@ -1,0 +1,25 @@
+//! Runs a benchmark's workload on models of hosts, to predict its latencies and bottlenecks. See `docs/host-model.md`.
+//!
+//! Each `host` has a `cpu` that three serial threads share: the `daemon`, the network `interface`'s tunnel, and the
+//! `clients`. A [`HostProfile`] has their costs, which are all for work that the node actually does.
+//!
+//! This has an event loop of its own, because [`Cluster`](crate::Cluster) runs on one thread and inspects every datagram.
+//! Here the hosts run in parallel, in steps of the shortest network delay. The result depends only on the inputs.
+
+mod clients;
+mod cluster;
+mod cpu;
+mod daemon;
+mod faults;
+mod host;
+mod interface;
+mod output;
+mod profile;
+mod report;
+mod run;
+#[cfg(test)]
+mod tests;
+
+pub use profile::HostProfile;
+pub use report::{LatencyQuantiles, LoadReport, RoleUsage};
+pub use run::{LoadOptions, run_load};

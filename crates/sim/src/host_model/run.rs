@@ -1,0 +1,163 @@
+//! The phases of a run, which are those of the benchmark: formation, initial joins, warm-up, measured interval, drain.
+
+use std::iter::Peekable;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ordercast_checker::{End, Scenario, check_history};
+use ordercast_core::Time;
+use ordercast_workload::plan::Plan;
+use ordercast_workload::schedule::{Operation, OperationKind, Schedule};
+use ordercast_workload::workload::Workload;
+
+use super::cluster::ModelCluster;
+use super::faults::Faults;
+use super::profile::HostProfile;
+use super::report::LoadReport;
+use crate::Parameters;
+
+/// For the formation, and for the initial joins.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time without an event that ends the initial joins, and the drain. Any stream's lag is shorter or suspends it.
+const JOIN_SILENCE: Duration = Duration::from_millis(40);
+const DRAIN_SILENCE: Duration = Duration::from_millis(300);
+/// Faults start and end at multiples of this.
+const SLICE_DURATION: Duration = Duration::from_millis(10);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct LoadOptions {
+    /// Each daemon has a host. The model ignores `[network]` and the slow readers.
+    pub workload: Workload,
+    pub profile: HostProfile,
+    pub ring_size: Option<usize>,
+    pub replica_count: Option<usize>,
+    /// The latencies omit the deliveries that are later than this after the load.
+    pub drain_timeout: Duration,
+    /// Whether the clients' histories are recorded and checked.
+    pub is_checked: bool,
+}
+
+struct Run<'a> {
+    cluster: ModelCluster,
+    schedule: Peekable<Schedule<'a>>,
+    faults: Faults<'a>,
+    report_progress: &'a (dyn Fn(Time, &str) + Sync),
+}
+
+/// Runs the workload on the threads of the current Rayon pool. `report_progress` gets the virtual time and a line of text.
+///
+/// # Errors
+/// If the workload is not supported, a phase before the load times out, or a checked run has a violation.
+pub fn run_load(options: &LoadOptions, report_progress: &(dyn Fn(Time, &str) + Sync)) -> Result<LoadReport> {
+    let workload = &options.workload;
+    let plan = Plan::new(workload.clone())?;
+    let (parameters, profile) = (build_parameters(options), options.profile.clone());
+    let mut run = Run {
+        faults: Faults::new(workload)?,
+        cluster: ModelCluster::new(&parameters, profile, plan.format_group_names(), options.is_checked),
+        schedule: Schedule::new(&plan).peekable(),
+        report_progress,
+    };
+    let is_formed = run.cluster.wait_until(PHASE_TIMEOUT, ModelCluster::is_formed);
+    ensure!(is_formed, "the cluster has not formed in {PHASE_TIMEOUT:?}");
+    report_progress(run.cluster.now, "the cluster has formed");
+    run.join_groups(&plan)?;
+    report_progress(run.cluster.now, "the clients have joined their groups");
+
+    let duration = Duration::from_secs_f64(workload.duration_s);
+    let interval_start = run.cluster.now + Duration::from_secs_f64(workload.warmup_s);
+    run.cluster.environment.load_start = run.cluster.now;
+    run.cluster.environment.measured_interval = interval_start..interval_start + duration;
+    run.apply_load(interval_start, "warm-up")?;
+    run.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
+    let ordered_count = run.apply_load(interval_start + duration, "measured")?;
+    let usages = Vec::from_iter(run.cluster.hosts.iter_mut().map(|host| host.end_interval(duration)));
+
+    run.faults.end_all_faults(&mut run.cluster);
+    let is_drained = run.cluster.wait_until(options.drain_timeout, |cluster| cluster.is_idle(DRAIN_SILENCE));
+    report_progress(run.cluster.now, if is_drained { "the drain has ended" } else { "the drain has timed out" });
+    let report = LoadReport::new(&run.cluster, &usages, ordered_count);
+    if options.is_checked {
+        run.check_histories(if is_drained { End::Drained } else { End::DrainTimeout })?;
+        report_progress(run.cluster.now, "the history has no violation");
+    }
+    Ok(report)
+}
+
+fn build_parameters(options: &LoadOptions) -> Parameters {
+    let workload = &options.workload;
+    let mut parameters = Parameters::new(workload.daemon_count);
+    parameters.seed = workload.seed;
+    parameters.failure_domain_count = match (workload.failure_domain_count, options.profile.network.zone_count) {
+        // As in the benchmark on separate hosts.
+        (0, 1) => workload.daemon_count,
+        (0, zone_count) => zone_count,
+        (domain_count, _) => domain_count,
+    };
+    parameters.settings.ring_size = options.ring_size.unwrap_or(parameters.settings.ring_size);
+    parameters.tuning.replica_count = options.replica_count;
+    parameters
+}
+
+impl Run<'_> {
+    fn join_groups(&mut self, plan: &Plan) -> Result<()> {
+        let (workload, now) = (&plan.workload, self.cluster.now);
+        for (index, host) in self.cluster.hosts.iter_mut().enumerate() {
+            let node = &mut host.daemon.as_mut().expect("no fault has started").node;
+            node.set_time(now);
+            for client_index in workload.list_client_indices(index) {
+                host.clients.connect_client(now, node, &format!("c{client_index}"));
+            }
+        }
+        for (group_index, group) in (0..).zip(&plan.groups) {
+            for &client_index in &group.members {
+                let operation = Operation { time_us: 0, client_index, group_index, kind: OperationKind::Join };
+                self.cluster.hosts[workload.get_daemon_index(client_index)].clients.queue_operation(now, operation);
+            }
+        }
+        let has_joined = self.cluster.wait_until(PHASE_TIMEOUT, |cluster| cluster.is_idle(JOIN_SILENCE));
+        ensure!(has_joined, "the initial joins have not ended in {PHASE_TIMEOUT:?}");
+        Ok(())
+    }
+
+    /// Runs the schedule and the faults until `deadline`. Returns the number of sends that were ordered meanwhile.
+    fn apply_load(&mut self, deadline: Time, phase: &str) -> Result<u64> {
+        let initial_count = self.count_ordered_sends();
+        while self.cluster.now < deadline {
+            let (start, start_count) = (self.cluster.now, self.count_ordered_sends());
+            let end = deadline.min(start + PROGRESS_INTERVAL);
+            while self.cluster.now < end {
+                self.faults.update_faults(&mut self.cluster)?;
+                self.run_slice(end.min(self.cluster.now + SLICE_DURATION));
+            }
+            let rate = (self.count_ordered_sends() - start_count) as f64 / (end - start).as_secs_f64();
+            (self.report_progress)(end, &format!("{phase}: {rate:.0} sends/s ordered"));
+        }
+        Ok(self.count_ordered_sends() - initial_count)
+    }
+
+    fn run_slice(&mut self, end: Time) {
+        let ModelCluster { hosts, environment, .. } = &mut self.cluster;
+        let get_time = |operation: &Operation| environment.load_start + Duration::from_micros(operation.time_us.into());
+        while let Some(operation) = self.schedule.next_if(|operation| get_time(operation) < end) {
+            let host = operation.client_index as usize % hosts.len();
+            hosts[host].clients.queue_operation(get_time(&operation), operation);
+        }
+        self.cluster.run_until(end);
+    }
+
+    fn count_ordered_sends(&self) -> u64 {
+        self.cluster.hosts.iter().map(|host| host.clients.totals.ordered_send_count).sum()
+    }
+
+    fn check_histories(&mut self, end: End) -> Result<()> {
+        let ModelCluster { now, hosts, .. } = &mut self.cluster;
+        hosts.iter_mut().for_each(|host| host.clients.end_all_clients(*now, end));
+        let logs = hosts.iter_mut().filter_map(|host| host.clients.take_log()).collect();
+        let scenario = Scenario { faults: self.faults.export_faults(), ..Scenario::new(hosts.len()) };
+        let summary = check_history(logs, &scenario).context("cannot read a history")?.summary;
+        let violations = Vec::from_iter(summary.violations.iter().map(ToString::to_string));
+        ensure!(violations.is_empty(), "{} violations:\n{}", summary.violation_count, violations.join("\n"));
+        Ok(())
+    }
+}

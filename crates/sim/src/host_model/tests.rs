@@ -1,0 +1,153 @@
+//! The mechanics of the model. `journal/host-model.md` compares its results with real hosts.
+
+use std::path::Path;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ordercast_core::Time;
+use ordercast_workload::overrides::Override;
+use ordercast_workload::workload::Workload;
+
+use super::cpu::{Cpu, Thread};
+use super::{HostProfile, LoadOptions, LoadReport, run_load};
+
+fn parse_overrides(overrides: &[&str]) -> Vec<Override> {
+    overrides.iter().map(|text| text.parse().unwrap()).collect()
+}
+
+fn load_profile(name: &str, overrides: &[&str]) -> HostProfile {
+    HostProfile::load_preset(name, &parse_overrides(overrides)).unwrap()
+}
+
+/// Has 3 ring members, 6 followers and 3 leaves, and 2,000 sends/s for half a second.
+fn build_options(profile: HostProfile, workload_overrides: &[&str]) -> LoadOptions {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/small.toml");
+    let defaults = ["daemon_count=12", "message_rate=2000", "membership_change_rate=0", "fault=[]", "slow_reader=[]"];
+    let overrides = parse_overrides(&[&defaults[..], &["warmup_s=0.2", "duration_s=0.5"], workload_overrides].concat());
+    let workload = Workload::load(&path, &overrides).unwrap();
+    let drain_timeout = Duration::from_secs(30);
+    LoadOptions { workload, profile, ring_size: Some(3), replica_count: Some(9), drain_timeout, is_checked: true }
+}
+
+fn run_on_threads(options: &LoadOptions, thread_count: usize) -> LoadReport {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+    pool.install(|| run_load(options, &|_, _| {})).unwrap()
+}
+
+/// Runs on hosts that have no cost but those in `profile_overrides`.
+fn run_with_costs(profile_overrides: &[&str]) -> LoadReport {
+    run_on_threads(&build_options(load_profile("delay-only", profile_overrides), &[]), 1)
+}
+
+fn assert_near(name: &str, actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual - expected).abs() <= tolerance * expected, "{name} is {actual}, and not near {expected}");
+}
+
+fn run_job(cpu: &mut Cpu, thread: Thread, cost_ns: f64) -> [u64; 2] {
+    let start = cpu.begin_job(thread, Time(0), Time::NEVER).unwrap();
+    [start.0, cpu.run_work(cost_ns).0]
+}
+
+#[test]
+fn job_waits_for_its_thread_and_for_a_core() {
+    let mut cpu = Cpu::new(&load_profile("delay-only", &["cpu.core_count=2"]).cpu, Rng::with_seed(1));
+    assert_eq!(run_job(&mut cpu, Thread::Daemon, 100.0), [0, 100]);
+    assert_eq!(run_job(&mut cpu, Thread::Tunnel, 40.0), [0, 40]);
+    assert_eq!(run_job(&mut cpu, Thread::Clients, 10.0), [40, 50]);
+    assert_eq!(cpu.begin_job(Thread::Daemon, Time(0), Time(100)), None);
+    assert_eq!(run_job(&mut cpu, Thread::Daemon, 5.0), [100, 105]);
+    assert_eq!(cpu.usage.work_times, [40, 105, 10].map(Duration::from_nanos));
+}
+
+#[test]
+fn speeds_span_the_speed_ratio() {
+    let (profile, mut rng) = (load_profile("delay-only", &["cpu.speed_ratio=2"]), Rng::with_seed(1));
+    let mut times =
+        Vec::from_iter((0..1000).map(|_| run_job(&mut Cpu::new(&profile.cpu, rng.fork()), Thread::Daemon, 1e6)[1]));
+    times.sort_unstable();
+    assert_near("the median time", times[500] as f64, 1e6, 0.05);
+    assert_near("the ratio", times[999] as f64 / times[0] as f64, 2.0, 0.02);
+}
+
+#[test]
+fn stalls_add_the_steal_ratio_to_the_work() {
+    let overrides = ["cpu.steal_ratio=0.25", "cpu.min_stall_us=50", "cpu.max_stall_us=5000"];
+    let mut cpu = Cpu::new(&load_profile("delay-only", &overrides).cpu, Rng::with_seed(1));
+    let times = Vec::from_iter((0..1_000_000).map(|_| run_job(&mut cpu, Thread::Daemon, 1e4)));
+    assert_near("the steal time", cpu.usage.steal_time.as_secs_f64(), 2.5, 0.05);
+    assert_near("the longest job", times.iter().map(|[start, end]| end - start).max().unwrap() as f64, 5e6, 0.1);
+}
+
+#[test]
+fn invalid_profile_names_the_key() {
+    for (name, change, expected) in [
+        ("fast", "cpu.core_count=1", "\"fast\" is not one of"),
+        ("cloud", "cpu.core_count=0", "cpu.core_count is 0"),
+        ("cloud", "daemon.byte_ns=-1", "daemon.byte_ns is -1"),
+        ("measured", "daemon.bit_ns=1", "bit_ns"),
+        ("measured", "network.cross_zone_delay_us=1", "network.cross_zone_delay_us is 1"),
+    ] {
+        let message = format!("{:#}", HostProfile::load_preset(name, &parse_overrides(&[change])).unwrap_err());
+        assert!(message.contains(expected), "{message:?} does not contain {expected:?}");
+    }
+}
+
+#[test]
+fn result_does_not_depend_on_the_thread_count() {
+    let options = build_options(load_profile("measured", &["network.loss_percent=1"]), &["membership_change_rate=100"]);
+    let [first, second] = [1, 3].map(|thread_count| run_on_threads(&options, thread_count));
+    assert!(first.retransmission_rate > 0.0);
+    let format_figures = |report| format!("{:?}", LoadReport { real_member_item_ns: 0.0, ..report });
+    assert_eq!(format_figures(first), format_figures(second));
+}
+
+#[test]
+fn stages_are_multiples_of_the_network_delay() {
+    let report = run_with_costs(&["network.zone_delay_us=2000", "network.cross_zone_delay_us=2000"]);
+    assert_eq!(report.delivery_count, report.expected_delivery_count);
+    assert_near("transit_ms", report.transit_ms, 2.0, 0.02);
+    let stage_ms = &report.path.stage_ms;
+    assert_near("the round trip to the backups", stage_ms["backups"].p50, 4.0, 0.1);
+    assert_near("the round trip of a stream", stage_ms["stream"].p99, 4.0, 0.1);
+    assert!(stage_ms["ordering"].p50 > stage_ms["commit"].p50 + 4.0, "{stage_ms:?}");
+    assert!(report.safe_ms.p50 > report.agreed_ms.p50, "{report}");
+}
+
+#[test]
+fn cores_are_the_product_of_the_work_and_its_cost() {
+    let report = run_with_costs(&["daemon.applied_item_ns=100000", "client.event_ns=10000"]);
+    assert!(report.replica.daemon_cores[0] > 100e-6 * report.ordered_rate, "{report}");
+    assert!(report.replica.daemon_cores[0] < 200e-6 * report.ordered_rate, "{report}");
+    assert!(report.leaf.daemon_cores[1] < 0.01, "{report}");
+    let delivery_rate = report.delivery_count as f64 / 0.5 / 12.0;
+    assert_near("the clients' cores", report.replica.client_cores[0], 10e-6 * delivery_rate, 0.3);
+
+    let report = run_with_costs(&["daemon.sent_packet_ns=20000"]);
+    assert_near("the daemon's cores", report.replica.daemon_cores[0], 20e-6 * report.replica.batch_rate[0], 0.1);
+}
+
+#[test]
+fn tunnel_uses_one_core_however_many_are_idle() {
+    let [fast, slow] = ["tunnel.packet_ns=10000", "tunnel.packet_ns=200000"].map(|cost| run_with_costs(&[cost]));
+    assert!((0.8..1.001).contains(&slow.replica.tunnel_cores[1]), "{slow}");
+    assert!(slow.transit_ms > 1.5 * fast.transit_ms, "{} ms after {} ms", slow.transit_ms, fast.transit_ms);
+}
+
+#[test]
+fn weak_uplinks_limit_the_rate_and_cause_backpressure() {
+    let profile = load_profile("delay-only", &["network.weak_uplink_share=1", "network.weak_uplink_mbit_s=40"]);
+    let report = run_on_threads(&build_options(profile, &["message_rate=12000"]), 1);
+    assert!((30.0..41.0).contains(&report.replica.sent_mbit_s[1]), "{report}");
+    assert!(report.ordered_rate < 0.9 * report.accepted_rate, "{report}");
+    assert!(report.path.backpressure_share["replica"]["intake_window"] > 0.1, "{report}");
+}
+
+#[test]
+fn faults_affect_only_their_targets() {
+    for (action, is_disconnecting) in [("pause", false), ("partition", false), ("kill", true)] {
+        let fault = format!("fault=[{{at_s=0.05, action='{action}', target='replica', duration_s=0.4}}]");
+        let report = run_on_threads(&build_options(load_profile("measured", &[]), &[&fault]), 1);
+        assert!(report.event_counts.contains_key("suspension (Silent)"), "{action}: {report}");
+        assert_eq!(report.disconnect_count > 0, is_disconnecting, "{action}: {report}");
+    }
+}
