@@ -1,4 +1,4 @@
-# 1370: a candidate waits for the lease of other elections (open)
+# 1370: a candidate waited for the lease of other elections
 
 **Found by** the design of the fifth fix of [bug 308](bug-308-two-leaders.md) (a model), whose cost it is.
 
@@ -19,3 +19,5 @@ Those claims took 9.0 MB instead of 1.5 MB with two leaves, which extrapolates t
 | Each founder submits its whole table after its admission | It would work. It needs incremental items, a record type, and a rule that defers claims until each founder's table has arrived |
 
 **Test.** `test_leases_of_other_elections_delay_no_claim_in_the_next_generation` passes with 63 elections, and is an expected failure with 64.
+
+**Fix.** [`longest-lease.md`](longest-lease.md) deletes the inherited table. Every founding now delays every election, but by at most `max_lease_ms` and an eighth, instead of up to two hours.

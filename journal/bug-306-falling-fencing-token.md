@@ -38,3 +38,5 @@ That test fails without the check of the limits, and `link_to_another_file_is_re
 Of the 13 that fail, 11 test the daemon's part of bugs 306, 317 and 822. The other two crash one of two remaining ring members, after which that daemon orders nothing for 60 s.
 
 **Side effect.** The two bytes in a request for admission changed the simulator's timing, and both tests of 120 partitions failed until 9448b62 fixed bug 418. Before that fix, five of six seeds failed with and without this change.
+
+**Final fix.** Tokens no longer depend on a candidate's clock, so a reboot loses nothing that matters: see [`fencing-tokens.md`](fencing-tokens.md).

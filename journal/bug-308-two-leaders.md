@@ -1,4 +1,4 @@
-# 308: two candidates led, and neither yielded (partly open)
+# 308: two candidates led, and neither yielded
 
 **Found by** an independent test of earlier leads (a model), on 1f108d6, with the script `mixed_leases_two_leaders`.
 
@@ -54,3 +54,8 @@ So the daemon would have to give a plain client a message that nobody has sent, 
 `test_lease_outlasts_a_generation_beside_many_elections_with_longer_ones` fails without the fifth, and is an expected failure with a reboot. `full_tables_cover_every_removed_lease_for_two_more_generations` covers both limits, and fails without either upper bound.
 `longest_leases_follow_claims_removals_and_expiries` fails if an expiry does not update the table, and `test_lease_of_a_later_daemon_counts_if_every_founder_has_lost_it` without the sixth fix.
 `test_candidate_without_the_capability_claims_learns_of_a_longer_lease`, `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader` and `test_leader_has_no_token_after_a_pause_that_its_clock_omits` are expected to fail.
+
+## Final fix
+
+The argument against a complete fix assumed a longest lease of 1 h. [`longest-lease.md`](longest-lease.md) lowers that to a setting, and replaces the fourth to sixth fixes and the third fix's part for 1f108d6.
+A leader whose own clock omits a pause is outside the fault model, and keeps its expected failure.

@@ -42,3 +42,6 @@ A longer default lease would turn this outage into the two leaders of [bug 308](
 What remains is a faster recovery of the ring, or a longer `lease` on all candidates, which the documentation recommends.
 
 **Test.** `test_default_lease_outlasts_a_member_failure_under_load` is expected to fail.
+
+**Since [`max_lease_ms`](longest-lease.md)**, unequal leases are safe in every generation, so an application can raise its lease one candidate at a time.
+The default stays at 0.3 s. The 0.6 s that outlasts this stall would double each failover, and the lost terms are an outage of one lease and no wrong answer.

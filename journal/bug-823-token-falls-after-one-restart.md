@@ -9,3 +9,5 @@
 **Fix.** At first only the documents changed. The [second fix of bug 306](bug-306-falling-fencing-token.md) lets the restarted daemon keep the token if its socket is on a tmpfs, and the third also if it is on a disk. After a reboot, the case remains, and that entry shows why no fix exists.
 
 **Test.** `test_token_rises_although_every_founder_has_restarted`, in which only one of two founders has the token. The script held once with its directory on a tmpfs, and was broken on a disk before the third fix. The test covers both.
+
+**Final fix.** Tokens no longer depend on a candidate's clock, so a reboot loses nothing that matters: see [`fencing-tokens.md`](fencing-tokens.md).

@@ -28,12 +28,17 @@ def socket_parent():
 
 @pytest.fixture
 def start_cluster(executables, socket_parent):
-    """Returns a function that starts daemons with extra TOML `settings`."""
+    """Returns a function that starts daemons with extra TOML `settings`.
+
+    A founding delays every election by `max_lease` seconds. `None` selects the daemon's default.
+    """
     clusters = []
     # The path of a Unix socket is limited to 107 bytes, which tmp_path can exceed.
     with tempfile.TemporaryDirectory(dir=socket_parent) as directory:
 
-        def start_daemons(daemon_count=1, settings=""):
+        def start_daemons(daemon_count=1, settings="", max_lease=0.5):
+            if max_lease is not None:
+                settings = f"max_lease_ms = {round(1000 * max_lease)}\n{settings}"
             clusters.append(Cluster(executables["ordercast"], Path(directory), daemon_count, settings))
             clusters[-1].wait_until_formed()
             return clusters[-1]

@@ -43,6 +43,8 @@ class Cluster:
         self.executable = executable
         self.socket_paths = [str(directory / f"d{index}.sock") for index in range(daemon_count)]
         self.processes = []
+        # By index, the environment of a daemon's next process. `None` selects that of this process.
+        self.environments = {}
         self.port_locks = ExitStack()
         ports = [reserve_port(self.port_locks) for _ in range(daemon_count)]
         hosts = ", ".join(f'{{ name = "d{index}", address = "127.0.0.1:{port}" }}' for index, port in enumerate(ports))
@@ -81,7 +83,15 @@ class Cluster:
 
     def restart_daemon(self, index):
         self.kill_daemon(index)
-        self.processes[index] = subprocess.Popen(self.processes[index].args)
+        self.processes[index] = subprocess.Popen(self.processes[index].args, env=self.environments.get(index))
+
+    def reboot_daemons(self, *indices):
+        """Restarts the daemons together, without their fencing tokens."""
+        for index in indices:
+            self.kill_daemon(index)
+            self.delete_token_file(index)
+        for index in indices:
+            self.restart_daemon(index)
 
     def delete_token_file(self, index):
         """Has the effect of a reboot on a daemon's fencing tokens, so a link on a disk remains."""

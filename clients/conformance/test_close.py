@@ -129,7 +129,7 @@ def test_close_discards_events_that_fill_the_receive_buffer(start_cluster, open_
 
 
 def test_close_reports_a_loss_that_is_queued_behind_deposed(start_cluster, connect_client):
-    cluster = start_cluster()
+    cluster = start_cluster(max_lease=2)
     client = connect_client(cluster.socket_paths[0], command="open")
     client.run_command("join_election", name="dispatch", lease=2)
     client.receive_type("elected")

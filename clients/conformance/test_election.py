@@ -1,6 +1,5 @@
 """Leader election in each client. The rival uses the other language, so that the two implementations must agree."""
 
-import itertools
 import socket
 import struct
 import subprocess
@@ -62,7 +61,7 @@ def test_leader_that_stops_receiving_has_no_token_when_successor_starts(start_cl
 
 
 def test_renewals_extend_the_term_and_are_no_events(start_cluster, connect_client):
-    (socket_path,) = start_cluster().socket_paths
+    (socket_path,) = start_cluster(max_lease=2).socket_paths
     # The leader does not renew while the test starts a process, which can take longer than the lease.
     sender = connect_client(socket_path)
     leader, token = open_leader(connect_client, socket_path, lease=2)
@@ -93,14 +92,14 @@ def test_successor_waits_for_foreign_lease_until_its_holder_leaves(start_cluster
     client.run_command("join_election", name="dispatch", lease=LEASE)
     client.receive_type("connected")
     client.flush()
-    # The holder's clock is far ahead, and its lease lasts an hour.
+    # The holder's token does not come from a daemon, and its lease lasts an hour.
     holder.send(["dispatch#election"], struct.pack("<QI", 1 << 62, 3_600_000))
     holder.flush()
     with pytest.raises(ClientError, match="timeout"):
         client.receive(3 * LEASE)
     holder.run_command("leave", group="dispatch#election")
     token = client.receive()["token"]
-    assert token == (1 << 62) + 1
+    assert token < FUTURE_TOKEN
 
     client.run_command("leave_election", name="dispatch")
     assert client.run_command("get_fencing_token", name="dispatch") is None
@@ -117,7 +116,6 @@ def test_new_candidate_waits_one_lease(start_cluster, connect_client):
 GROUP = "dispatch#election"
 # About 30 years ahead of every clock.
 FUTURE_TOKEN = time.time_ns() // 1000 + 10**15
-CLAIM_TOKENS = itertools.count(FUTURE_TOKEN, 1000)
 
 
 def open_standby(connect_client, socket_path, holder, lease=LEASE):
@@ -155,22 +153,6 @@ def test_candidate_does_not_claim_after_the_view_of_an_earlier_join(start_cluste
     client.receive_type("elected")
 
 
-def test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster(start_cluster, connect_client):
-    cluster = start_cluster()
-    with ordercast.connect(cluster.socket_paths[0]) as holder:
-        client = open_standby(connect_client, cluster.socket_paths[0], holder)
-        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50))
-        holder.send("other", b"")
-        client.receive_type("message")
-    client.run_command("leave_election", name="dispatch")
-    cluster.kill_daemon(0)
-    cluster.delete_token_file(0)
-    cluster.restart_daemon(0)
-    client.receive_type("connected")
-    client.run_command("join_election", name="dispatch", lease=LEASE)
-    assert client.receive_type("elected")["token"] > FUTURE_TOKEN
-
-
 def test_stray_messages_do_not_delay_a_claim(start_cluster, connect_client):
     (socket_path,) = start_cluster().socket_paths
     with ordercast.connect(socket_path) as member, ordercast.connect(socket_path) as stranger:
@@ -182,7 +164,7 @@ def test_stray_messages_do_not_delay_a_claim(start_cluster, connect_client):
 
 
 def test_standby_reads_its_events_before_it_claims(start_cluster, connect_client):
-    (socket_path,) = start_cluster().socket_paths
+    (socket_path,) = start_cluster(max_lease=3).socket_paths
     with ordercast.connect(socket_path, receive_own_messages=False) as holder:
         # The two receives below must be less than a sixth of it apart.
         lease = 3
@@ -203,8 +185,8 @@ def test_standby_reads_its_events_before_it_claims(start_cluster, connect_client
 
 
 def test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader(start_cluster, connect_client):
-    (socket_path,) = start_cluster().socket_paths
     lease = 1.8
+    (socket_path,) = start_cluster(max_lease=lease).socket_paths
     with ordercast.connect(socket_path, receive_own_messages=False) as rival:
         leader, token = open_leader(connect_client, socket_path, lease)
         rival.join(GROUP)
@@ -218,7 +200,7 @@ def test_leader_renews_at_once_for_a_new_candidate_and_yields_to_another_leader(
 
 
 def test_shorter_lease_waits_for_a_leader_that_does_not_receive(start_cluster, connect_client, open_rival):
-    paths = start_cluster(3).socket_paths
+    paths = start_cluster(3, max_lease=3).socket_paths
     rival = open_rival(paths[1])
     leader, token = open_leader(connect_client, paths[0], lease=3)
     rival.run_command("join_election", name="dispatch", lease=0.3)
@@ -227,7 +209,7 @@ def test_shorter_lease_waits_for_a_leader_that_does_not_receive(start_cluster, c
 
 
 def test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowing_it(start_cluster, connect_client):
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, max_lease=5)
     rival = connect_client(cluster.socket_paths[1], command="open")
     with ordercast.connect(cluster.socket_paths[2]) as observer:
         observer.join(GROUP)
@@ -241,159 +223,126 @@ def test_shorter_lease_waits_for_a_leader_that_has_left_the_views_without_knowin
     assert leader.run_command("get_fencing_token", name="dispatch") is None
 
 
-def submit_claim(socket_path, lease_ms, last_bytes=b""):
-    """Returns what a new member receives until its claim's delivery, after which it writes `last_bytes`."""
-    claim = struct.pack("<QI", next(CLAIM_TOKENS), lease_ms)
+def test_shorter_lease_waits_for_the_lease_of_an_evicted_member(start_cluster, connect_client):
+    (socket_path,) = start_cluster(max_lease=2).socket_paths
+    # The wait after the founding ends first.
+    open_leader(connect_client, socket_path)[0].close()
     with socket.socket(socket.AF_UNIX) as member:
         member.settimeout(TIMEOUT)
         member.connect(socket_path)
         member.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
-        received_bytes = member.recv(1)
-        member.sendall(_codec.encode_group_request(_codec.JOIN, GROUP))
-        member.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, claim))
-        while claim not in received_bytes:
-            data = member.recv(4096)
-            assert data
-            received_bytes += data
-        member.sendall(last_bytes)
-        while last_bytes and member.recv(4096):
+        member.recv(1)
+        claim_frame = _codec.encode_send(ordercast.Service.SAFE, GROUP, struct.pack("<QI", 1, 2000))
+        start_time = time.monotonic()
+        # The invalid frame causes the eviction.
+        member.sendall(_codec.encode_group_request(_codec.JOIN, GROUP) + claim_frame + struct.pack("<IB", 1, 0x7F))
+        while member.recv(4096):
             pass
-    return received_bytes
-
-
-def is_lease_repeated(socket_path, lease_ms):
-    return GROUP.encode() + struct.pack("<QI", 0, lease_ms) in submit_claim(socket_path, 50)
-
-
-def test_lease_of_an_evicted_member_is_repeated_until_it_expires(start_cluster):
-    (socket_path,) = start_cluster().socket_paths
-    start_time = time.monotonic()
-    submit_claim(socket_path, 2000, last_bytes=struct.pack("<IB", 1, 0x7F))
-    wait_until(lambda: not is_lease_repeated(socket_path, 2000))
+    open_leader(connect_client, socket_path, lease=0.3)
     assert time.monotonic() - start_time > 2
 
 
-def test_shorter_lease_waits_for_a_leader_of_an_earlier_generation(start_cluster, connect_client):
-    cluster = start_cluster()
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_shorter_lease_waits_for_a_leader_of_an_earlier_generation(start_cluster, connect_client, is_reboot):
+    cluster = start_cluster(max_lease=3)
     rival = connect_client(cluster.socket_paths[0], command="open")
     leader, token = open_leader(connect_client, cluster.socket_paths[0], lease=3)
+    cluster.kill_daemon(0)
+    if is_reboot:
+        cluster.delete_token_file(0)
     cluster.restart_daemon(0)
     rival.run_command("join_election", name="dispatch", lease=0.3)
     assert rival.receive_type("elected")["token"] > token
     assert leader.run_command("get_fencing_token", name="dispatch") is None
 
 
-def claim_other_elections(holder, election_count, lease_ms):
-    for index in range(election_count):
-        holder.join(f"{index}#election")
-        holder.send(f"{index}#election", struct.pack("<QI", 1, lease_ms))
-    holder.send("other", b"", service=ordercast.Service.SAFE)
-    holder.flush(TIMEOUT)
+def test_no_term_starts_for_max_lease_after_a_founding(start_cluster, connect_client):
+    start_time = time.monotonic()
+    (socket_path,) = start_cluster(max_lease=2).socket_paths
+    open_leader(connect_client, socket_path, lease=0.3)
+    assert time.monotonic() - start_time > 2
 
 
-@pytest.mark.parametrize(
-    "is_reboot",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308"))],
-)
-def test_lease_outlasts_a_generation_beside_many_elections_with_longer_ones(start_cluster, is_reboot):
-    cluster = start_cluster()
-    with ordercast.connect(cluster.socket_paths[0]) as holder:
-        holder.join(GROUP)
-        holder.send(GROUP, struct.pack("<QI", 1, 3_000_000))
-        claim_other_elections(holder, 200, 3_600_000)
-        cluster.kill_daemon(0)
-    if is_reboot:
-        cluster.delete_token_file(0)
-    cluster.restart_daemon(0)
-    cluster.wait_until_formed()
-    assert any(is_lease_repeated(cluster.socket_paths[0], lease_ms) for lease_ms in (3_000_000, 3_600_000))
-
-
-@pytest.mark.parametrize(
-    "election_count",
-    [63, pytest.param(64, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370"))],
-)
-def test_leases_of_other_elections_delay_no_claim_in_the_next_generation(start_cluster, election_count):
-    cluster = start_cluster()
-    with ordercast.connect(cluster.socket_paths[0]) as holder:
-        claim_other_elections(holder, election_count, 3_600_000)
-        cluster.restart_daemon(0)
-    cluster.wait_until_formed()
-    assert not is_lease_repeated(cluster.socket_paths[0], 3_600_000)
-
-
-def test_lease_outlasts_two_generations_with_one_surviving_daemon_unless_its_holder_has_left(start_cluster):
-    cluster = start_cluster(2, "removal_timeout_ms = 2000")
-    with ordercast.connect(cluster.socket_paths[0]) as holder:
-        for lease_ms in (3_600_000, 3_000_000):
-            holder.leave(GROUP)
-            holder.join(GROUP)
-            holder.send(GROUP, struct.pack("<QI", 1, lease_ms))
-            holder.send("other", b"", service=ordercast.Service.SAFE)
-            holder.flush(TIMEOUT)
-        for index, socket_path in enumerate(cluster.socket_paths):
-            with ordercast.connect(cluster.socket_paths[1 - index]) as observer:
-                cluster.kill_daemon(index)
-                with pytest.raises(ordercast.DisconnectedError, match="NO_QUORUM"):
-                    observer.receive(TIMEOUT)
-            cluster.delete_token_file(index)
-            cluster.restart_daemon(index)
-            cluster.wait_until_formed()
-            assert is_lease_repeated(socket_path, 3_000_000)
-
-
-def test_lease_of_a_later_daemon_counts_if_every_founder_has_lost_it(start_cluster):
-    cluster = start_cluster(3)
-    paths = cluster.socket_paths
-    with ordercast.connect(paths[2]) as holder:
-        holder.join(GROUP)
-        holder.send(GROUP, struct.pack("<QI", 1, 3_600_000))
-        holder.send("other", b"", service=ordercast.Service.SAFE)
-        holder.flush(TIMEOUT)
-        for index in (2, 1, 0):
-            cluster.kill_daemon(index)
-    for index in (0, 1):
-        cluster.delete_token_file(index)
-        cluster.restart_daemon(index)
-    subprocess.run([cluster.executable, "wait", "--socket", paths[0], "--daemons", "2"], check=True)
-    cluster.restart_daemon(2)
-    cluster.wait_until_formed()
-    assert is_lease_repeated(paths[0], 3_600_000)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: such a client need not be a candidate")
-def test_candidate_without_the_capability_claims_learns_of_a_longer_lease(start_cluster):
-    (socket_path,) = start_cluster().socket_paths
-    submit_claim(socket_path, 3_600_000, last_bytes=struct.pack("<IB", 1, 0x7F))
-    with ordercast.connect(socket_path) as candidate:
-        candidate.join(GROUP)
-        candidate.send(GROUP, struct.pack("<QI", 1, 300))
-        candidate.receive(TIMEOUT)
-        assert candidate.receive(TIMEOUT).sender != candidate.member
-
-
-def test_shorter_lease_waits_for_a_leader_without_the_capability_claims(start_cluster, connect_client):
-    (socket_path,) = start_cluster().socket_paths
-    client = connect_client(socket_path, command="open")
-    with ordercast.connect(socket_path) as leader, ordercast.connect(socket_path) as plain_member:
-        claim_time, payloads = time.monotonic(), [struct.pack("<QI", 1, lease_ms) for lease_ms in (3000, 50)]
-        for member, payload in zip((leader, plain_member), payloads, strict=True):
-            member.join(GROUP)
-            member.send(GROUP, payload)
-            member.receive(TIMEOUT)
-            message = member.receive(TIMEOUT)
-            assert (message.sender, message.service, message.payload) == (
-                member.member,
-                ordercast.Service.AGREED,
-                payload,
-            )
-        client.run_command("join_election", name="dispatch", lease=0.3)
+def expect_lease_denial(client, max_lease_ms):
+    with pytest.raises(ClientError, match=f"dispatch#election.*max_lease_ms = {max_lease_ms}") as caught:
         client.receive_type("elected")
-        assert time.monotonic() - claim_time > 3
+    assert caught.value.name == "invalid_argument"
+
+
+def test_default_limit_is_5_s(start_cluster):
+    (socket_path,) = start_cluster(max_lease=None).socket_paths
+    with ordercast.ReconnectingConnection(socket_path) as candidate:
+        candidate.join_election("other", lease=5.001)
+        with pytest.raises(ValueError, match="max_lease_ms = 5000"):
+            next(event for event in candidate if type(event) is ordercast.Elected)
+
+
+def test_longer_lease_is_denied_until_a_reload_allows_it(start_cluster, connect_client):
+    cluster = start_cluster()
+    client = connect_client(cluster.socket_paths[0], command="open")
+    client.run_command("join_election", name="dispatch", lease=0.6)
+    for _ in range(2):
+        expect_lease_denial(client, 500)
+    cluster.replace_settings(0, "max_lease_ms = 500", "max_lease_ms = 600")
+    wait_until(lambda: is_elected(client))
+    cluster.replace_settings(0, "max_lease_ms = 600", "max_lease_ms = 400")
+    expect_lease_denial(client, 400)
+    wait_until(lambda: client.run_command("get_fencing_token", name="dispatch") is None)
+
+
+def is_elected(client):
+    with suppress(ClientError):
+        return client.receive()["type"] == "elected"
+
+
+def test_client_without_the_capability_lease_denials_gets_send_denied(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+    with socket.socket(socket.AF_UNIX) as member, member.makefile("rb") as frames:
+        member.settimeout(TIMEOUT)
+        member.connect(socket_path)
+        # The capabilities are `denials` and `claims`.
+        member.sendall(_codec.encode_hello(None, True, None)[:-4] + struct.pack("<I", 3))
+        frames.read(int.from_bytes(frames.read(4), "little"))
+        member.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, struct.pack("<QI", 1, 501)))
+        while (frame := frames.read(int.from_bytes(frames.read(4), "little")))[0] == _codec.CREDIT:
+            pass
+    assert frame == bytes([_codec.SEND_DENIED]) + bytes(8) + GROUP.encode()
+
+
+def test_limit_is_that_of_a_majority_and_every_founding_covers_it(start_cluster, connect_client, open_rival):
+    cluster = start_cluster(3)
+    cluster.replace_settings(0, "max_lease_ms = 500", "max_lease_ms = 3000")
+    leader, rival = connect_client(cluster.socket_paths[0], command="open"), open_rival(cluster.socket_paths[2])
+    leader.run_command("join_election", name="dispatch", lease=3)
+    expect_lease_denial(leader, 500)
+    cluster.replace_settings(1, "max_lease_ms = 500", "max_lease_ms = 3000")
+    wait_until(lambda: is_elected(leader))
+    token = leader.run_command("get_fencing_token", name="dispatch")
+    # Only one of the two founders states the longer limit, and the rival's daemon does not.
+    with cluster.pause_daemons(0):
+        cluster.reboot_daemons(1, 2)
+        rival.run_command("join_election", name="dispatch", lease=0.3)
+        assert rival.receive_type("elected")["token"] > token
+        assert leader.run_command("get_fencing_token", name="dispatch") is None
+
+
+def test_elections_of_an_earlier_generation_delay_no_claim_beyond_max_lease(start_cluster, connect_client):
+    cluster = start_cluster()
+    with ordercast.connect(cluster.socket_paths[0]) as holder:
+        for index in range(200):
+            holder.join(f"{index}#election")
+            holder.send(f"{index}#election", struct.pack("<QI", 1, 3_600_000), service=ordercast.Service.SAFE)
+        holder.flush(TIMEOUT)
+        cluster.restart_daemon(0)
+    open_leader(connect_client, cluster.socket_paths[0])
 
 
 def test_longer_lease_of_an_earlier_claim_ends_with_its_membership(start_cluster, connect_client):
-    (socket_path,) = start_cluster().socket_paths
+    cluster = start_cluster()
+    (socket_path,) = cluster.socket_paths
+    # A higher limit at the founding would delay every claim.
+    cluster.replace_settings(0, "max_lease_ms = 500", "max_lease_ms = 3600000")
+    open_leader(connect_client, socket_path)[0].close()
     join_frame, leave_frame = (_codec.encode_group_request(kind, GROUP) for kind in (_codec.JOIN, _codec.LEAVE))
     claim = struct.pack("<QI", FUTURE_TOKEN, 3_600_000)
     with ordercast.connect(socket_path) as observer, socket.socket(socket.AF_UNIX) as holder:
@@ -418,7 +367,55 @@ def test_longer_lease_of_an_earlier_claim_ends_with_its_membership(start_cluster
         open_leader(connect_client, socket_path)
 
 
-def test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead(start_cluster, connect_client):
+def restart_with_token(cluster, index, token):
+    cluster.kill_daemon(index)
+    Path(f"{cluster.socket_paths[index]}.tokens").write_text(f"{token}\n")
+    cluster.restart_daemon(index)
+    cluster.wait_until_formed()
+
+
+def elect_candidate(socket_path):
+    """Returns the token of a new candidate's term."""
+    with ordercast.ReconnectingConnection(socket_path) as candidate:
+        candidate.join_election("dispatch", lease=LEASE)
+        events = iter(lambda: candidate.receive(TIMEOUT), None)
+        return next(event.token for event in events if type(event) is ordercast.Elected)
+
+
+def test_token_of_a_claim_does_not_depend_on_the_candidate(start_cluster):
+    (socket_path,) = start_cluster().socket_paths
+    token = elect_candidate(socket_path)
+    with ordercast.connect(socket_path) as observer, socket.socket(socket.AF_UNIX) as candidate:
+        observer.join(GROUP)
+        observer.receive(TIMEOUT)
+        candidate.connect(socket_path)
+        candidate.sendall(_codec.encode_hello(None, True, None, sends_claims=True))
+        candidate.recv(1)
+        candidate.sendall(_codec.encode_group_request(_codec.JOIN, GROUP))
+        candidate.sendall(_codec.encode_send(ordercast.Service.SAFE, GROUP, struct.pack("<QI", FUTURE_TOKEN, 500)))
+        payload = next(event.payload for event in observer if type(event) is ordercast.Message)
+    assert payload == struct.pack("<QI", token + 64, 500)
+
+
+@pytest.mark.parametrize("clock_offset_s", [10**8, -(10**8)])
+@pytest.mark.parametrize("daemon_index", [0, 1])
+def test_one_wrong_clock_changes_no_token(start_cluster, tmp_path, daemon_index, clock_offset_s):
+    """That daemon is the founder and the candidate's, or neither. Then all hosts reboot with correct clocks."""
+    cluster = start_cluster(3)
+    library, offset_path = tmp_path / "clock_offset.so", tmp_path / "offsets"
+    source_path = Path(__file__).parents[2] / "crates/cli/tests/process/clock_offset.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source_path], check=True)
+    offset_path.write_bytes(struct.pack("qq", clock_offset_s, 0))
+    tokens = [elect_candidate(cluster.socket_paths[0])]
+    for environment in ({"LD_PRELOAD": library, "CLOCK_OFFSET_FILE": offset_path}, None):
+        cluster.environments[daemon_index] = environment
+        cluster.reboot_daemons(0, 1, 2)
+        cluster.wait_until_formed()
+        tokens.append(elect_candidate(cluster.socket_paths[0]))
+    assert tokens[0] < tokens[1] < tokens[2] < time.time_ns() // 1000 + 10_000
+
+
+def test_daemons_remember_a_token_that_is_ahead_of_their_clocks(start_cluster, connect_client):
     cluster = start_cluster(3, "removal_timeout_ms = 2500")
     paths, tokens = cluster.socket_paths, [FUTURE_TOKEN]
 
@@ -428,19 +425,16 @@ def test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead(start_cl
         assert tokens[-1] < token < FUTURE_TOKEN + 10_000
         tokens.append(token)
 
+    restart_with_token(cluster, 1, FUTURE_TOKEN)
     with ordercast.connect(paths[1]) as holder:
         holder.join(GROUP)
-        # The daemon changes no message of a plain connection, and no message can exhaust the tokens.
-        claims = [struct.pack("<QI", token, 50) for token in (FUTURE_TOKEN, 1, (1 << 63) - 2)]
+        # The daemon changes no message of a plain connection, and takes no token from it.
+        claims = [struct.pack("<QI", token, 50) for token in (2 * FUTURE_TOKEN, 1, (1 << 63) - 2)]
         for claim in claims:
             holder.send(GROUP, claim, service=ordercast.Service.SAFE, timeout=TIMEOUT)
             assert next(event.payload for event in holder if type(event) is ordercast.Message) == claim
     run_candidate()
-    other_candidate = connect_client(paths[1], command="open")
-    other_candidate.run_command("join_election", name="other", lease=LEASE)
-    assert other_candidate.receive_type("elected")["token"] < FUTURE_TOKEN
-    other_candidate.kill_process()
-    cluster.restart_daemon(0)
+    cluster.reboot_daemons(0)
     cluster.wait_until_formed()
     run_candidate()
 
@@ -484,24 +478,22 @@ def test_claim_delays_no_later_request_and_ends_with_the_membership(start_cluste
         candidate.sendall(b"".join(frames[name] for name in ["join", *request_names, "end"]))
         events = iter(lambda: observer.receive(TIMEOUT), None)
         payloads = (event.payload for event in events if type(event) is ordercast.Message)
-        names = ["claim" if payload == claim else payload.decode() for payload in iter(payloads.__next__, b"end")]
+        names = [
+            "claim" if payload[8:] == claim[8:] else payload.decode() for payload in iter(payloads.__next__, b"end")
+        ]
     assert names == expected_names
 
 
 @pytest.mark.parametrize("socket_parent", SOCKET_PARENTS)
 @pytest.mark.parametrize("daemon_count", [1, 3])
-@pytest.mark.parametrize(
-    "is_reboot",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 306"))],
-)
+@pytest.mark.parametrize("is_reboot", [False, True])
 def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_count, is_reboot):
     cluster = start_cluster(daemon_count)
-    with ordercast.connect(cluster.socket_paths[0]) as holder, ordercast.connect(cluster.socket_paths[-1]) as observer:
-        holder.join(GROUP)
-        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
-        # A busy machine can suspend the last daemon, and a flush would then not wait for it.
-        holder.send(observer.member.direct_address, b"")
-        observer.receive(TIMEOUT)
+    if not is_reboot:
+        # No clock may hide the loss of a file.
+        restart_with_token(cluster, 0, FUTURE_TOKEN)
+    # A busy machine can suspend any other daemon, and a claim would then not wait for it.
+    token = elect_candidate(cluster.socket_paths[-1])
     for index in range(daemon_count):
         cluster.kill_daemon(index)
         # Of three daemons, only the last keeps its file.
@@ -509,10 +501,7 @@ def test_token_rises_although_every_founder_has_restarted(start_cluster, daemon_
             cluster.delete_token_file(index)
     for index in {0, daemon_count - 1}:
         cluster.restart_daemon(index)
-    with ordercast.ReconnectingConnection(cluster.socket_paths[0]) as candidate:
-        candidate.join_election("dispatch")
-        events = iter(lambda: candidate.receive(TIMEOUT), None)
-        assert next(event.token for event in events if type(event) is ordercast.Elected) > FUTURE_TOKEN
+    assert elect_candidate(cluster.socket_paths[0]) > token > (0 if is_reboot else FUTURE_TOKEN)
 
 
 @pytest.mark.parametrize("socket_parent", SOCKET_PARENTS)
@@ -523,14 +512,11 @@ def test_token_file_is_written_again_after_a_failure_or_a_deletion(start_cluster
 
     def has_token():
         with suppress(FileNotFoundError):
-            return str(FUTURE_TOKEN) in path.read_text()
+            return str(token) in path.read_text()
 
     path.unlink(missing_ok=True)
     path.mkdir()
-    with ordercast.connect(socket_path) as holder:
-        holder.join(GROUP)
-        holder.send(GROUP, struct.pack("<QI", FUTURE_TOKEN, 50), service=ordercast.Service.SAFE)
-        holder.flush(TIMEOUT)
+    token = elect_candidate(socket_path)
     path.rmdir()
     path.touch()
     wait_until(has_token)

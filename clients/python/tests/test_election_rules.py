@@ -12,18 +12,19 @@ OWN, RIVAL = Member(1, "own@d0"), Member(2, "rival@d1")
 
 
 class Candidate:
-    """Has a lease of 1 s, joins at time 0, and sends its claim at time 1."""
+    """Has a lease of 1 s, joins at time 0, and sends its claim with the token 100 at time 1."""
 
     def __init__(self):
         self.events, self.payloads = [], []
         self.election = Election("e", 1, self.events.append)
+        self.election._highest_token = 99
         self.election.handle_view(View(0, 0, ViewCause.JOIN, "", (OWN,), (OWN, RIVAL)), OWN.connection_id, 0)
         assert not self.try_send(0.99)
         assert self.try_send(1)
 
     def try_send(self, now):
         payload_count = len(self.payloads)
-        self.election.handle_time(now, 100, lambda payload: self.payloads.append(payload) is None)
+        self.election.handle_time(now, lambda payload: self.payloads.append(payload) is None)
         return len(self.payloads) > payload_count
 
     def deliver_message(self, sender, now):
@@ -131,7 +132,7 @@ def test_candidate_with_unread_events_claims_only_while_it_keeps_receiving():
 
 
 @pytest.mark.parametrize(
-    ("rival_token", "expected_service", "expected_token"), [(562, Service.AGREED, 563), (563, Service.SAFE, 9000)]
+    ("rival_token", "expected_service", "expected_token"), [(562, Service.AGREED, 563), (563, Service.SAFE, 564)]
 )
 def test_late_safe_claim_is_repeated_as_agreed_with_a_reserved_token(rival_token, expected_service, expected_token):
     candidate = Candidate()
@@ -139,7 +140,7 @@ def test_late_safe_claim_is_repeated_as_agreed_with_a_reserved_token(rival_token
     election.handle_message(Message(0, OWN, Service.SAFE, (), struct.pack("<QI", 500, 1000)), OWN.connection_id, 2)
     deliver_payload(candidate, RIVAL, struct.pack("<QI", rival_token, 1000), 2)
     assert election.get_service(3) is expected_service
-    election.handle_time(3, 9000, lambda payload: candidate.payloads.append(payload) is None)
+    election.handle_time(3, lambda payload: candidate.payloads.append(payload) is None)
     candidate.deliver_message(OWN, 3.1)
     assert candidate.events == [Elected("e", expected_token)]
     assert election.get_service(5) is Service.SAFE
@@ -155,15 +156,8 @@ def start_term(lease, join_time):
 
 def exchange_message(election, send_time, delay):
     payloads = []
-    election.handle_time(send_time, 100, lambda payload: payloads.append(payload) is None)
+    election.handle_time(send_time, lambda payload: payloads.append(payload) is None)
     election.handle_message(Message(0, OWN, Service.AGREED, (), payloads[0]), OWN.connection_id, send_time + delay)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: rebooted founders know no lease")
-def test_candidate_with_a_shorter_lease_waits_for_a_paused_leader():
-    """The candidate gets no message in the leader's name, as after the reboot of a majority."""
-    elections = [start_term(lease=3, join_time=0), start_term(lease=0.3, join_time=3.1)]
-    assert None in [election.get_token(3.5) for election in elections]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 308: only the leader's clock ends its term")

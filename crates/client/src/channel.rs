@@ -54,6 +54,8 @@ pub struct Channel {
     /// The denied sends that receives have reported, and those that a receive or a flush has.
     received_denial_count: u64,
     reported_denial_count: u64,
+    /// The limit that has caused the last received denial, unless the access rules have.
+    pub exceeded_max_lease_ms: Option<u32>,
 }
 
 impl Channel {
@@ -92,6 +94,7 @@ impl Channel {
             refused_count: 0,
             received_denial_count: 0,
             reported_denial_count: 0,
+            exceeded_max_lease_ms: None,
         })
     }
 
@@ -179,7 +182,8 @@ impl Channel {
             }
             Carrier::Socket(socket) => Ok(socket.take_frame()),
         };
-        if let Ok(Ok(SendDenial { send_index, group })) = frame.map(SendDenial::decode) {
+        if let Ok(Ok(SendDenial { send_index, max_lease_ms, group })) = frame.map(SendDenial::decode) {
+            self.exceeded_max_lease_ms = max_lease_ms;
             self.received_denial_count += 1;
             self.reported_denial_count = self.reported_denial_count.max(self.received_denial_count);
             return Err(Error::SendDenied { send_index, group: group.into() });

@@ -54,4 +54,4 @@ pub use node::host_change::HostChangeError;
 pub use node::lifecycle::{MAX_BIND_WAIT, Presence};
 pub use node::settings_change::SettingsChangeError;
 pub use replication::stream::AwaitedPayload;
-pub use sequencer::{Corruption, MAX_MEMBERSHIP_COST_BYTES, TokenTable};
+pub use sequencer::{Corruption, MAX_CLOCK_TOKEN, MAX_MEMBERSHIP_COST_BYTES};

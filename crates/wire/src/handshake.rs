@@ -77,8 +77,10 @@ pub mod capability {
     /// [`SendDenial`](crate::session::SendDenial), [`JoinRefusal::AccessDenied`](crate::session::JoinRefusal) and
     /// [`Credit::denied_send_count`](crate::session::Credit).
     pub const DENIALS: u32 = 1;
-    /// The daemon may raise the token in each of the client's [claims](crate::lease::LeaseMessage::decode_claim).
+    /// The daemon assigns the token in each of the client's [claims](crate::lease::LeaseMessage::decode_claim).
     pub const CLAIMS: u32 = 2;
+    /// [`SendDenial::max_lease_ms`](crate::session::SendDenial).
+    pub const LEASE_DENIALS: u32 = 512;
     /// Only the process that has connected uses the socket, so the daemon may end the connection once that has exited.
     pub const SINGLE_PROCESS: u32 = 4;
     /// [`ControlFrame::Backlog`](crate::session::ControlFrame).

@@ -11,7 +11,7 @@ pub const MIN_LEASE: Duration = Duration::from_millis(50);
 pub const MAX_LEASE: Duration = Duration::from_secs(3600);
 /// A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 pub const RESERVED_TOKEN_COUNT: u64 = 64;
-/// The sender of the lease message that the daemons repeat for the candidates that have left the views.
+/// The sender of the lease message with which the daemons delay a claim.
 pub const REMOVED_CANDIDATE_ID: u64 = 0;
 /// Tokens fit in a signed 64-bit integer, such as a database column.
 const MAX_TOKEN: u64 = i64::MAX as u64;

@@ -16,6 +16,7 @@ pub const JOIN_REFUSED_FRAME: u8 = 0x12;
 pub const NOTICE_FRAME: u8 = 0x13;
 pub const SEND_DENIED_FRAME: u8 = 0x14;
 pub const TAIL_MARKER_FRAME: u8 = 0x15;
+pub const LEASE_DENIED_FRAME: u8 = 0x1c;
 pub const CREDIT_FRAME: u8 = 0x23;
 pub const FRAGMENT_FRAME: u8 = 0x24;
 pub const BACKLOG_FRAME: u8 = 0x25;
@@ -130,11 +131,13 @@ pub fn write_join_refusal(output: &mut Vec<u8>, group: &str, reason: JoinRefusal
     });
 }
 
-/// The daemon's access rules do not allow a send. It reaches none of its groups.
+/// The daemon's access rules, or the cluster's `max_lease_ms`, do not allow a send. It reaches none of its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SendDenial<'a> {
     /// The number of send frames before it on the connection.
     pub send_index: u64,
+    /// Present if it is a lease message with a longer lease than this.
+    pub max_lease_ms: Option<u32>,
     /// The first of its groups that is not allowed.
     pub group: &'a str,
 }
@@ -142,19 +145,23 @@ pub struct SendDenial<'a> {
 impl<'a> SendDenial<'a> {
     /// Appends a complete frame.
     pub fn write(&self, output: &mut Vec<u8>) {
-        write_frame(output, SEND_DENIED_FRAME, |output| {
+        let frame_type = if self.max_lease_ms.is_some() { LEASE_DENIED_FRAME } else { SEND_DENIED_FRAME };
+        write_frame(output, frame_type, |output| {
             output.extend_from_slice(&self.send_index.to_le_bytes());
+            output.extend(self.max_lease_ms.into_iter().flat_map(u32::to_le_bytes));
             output.extend_from_slice(self.group.as_bytes());
         });
     }
 
     /// Decodes a complete frame.
     pub fn decode(frame: &'a [u8]) -> Result<Self, DecodeError> {
-        let mut reader = match split_frame(frame)? {
-            (SEND_DENIED_FRAME, body) => Reader(body),
+        let (frame_type, mut reader) = match split_frame(frame)? {
+            (frame_type @ (SEND_DENIED_FRAME | LEASE_DENIED_FRAME), body) => (frame_type, Reader(body)),
             (frame_type, _) => return Err(DecodeError::UnexpectedFrame(frame_type)),
         };
-        Ok(Self { send_index: reader.read_u64()?, group: reader.read_text("group name")? })
+        let send_index = reader.read_u64()?;
+        let max_lease_ms = (frame_type == LEASE_DENIED_FRAME).then(|| reader.read_u32()).transpose()?;
+        Ok(Self { send_index, max_lease_ms, group: reader.read_text("group name")? })
     }
 }
 

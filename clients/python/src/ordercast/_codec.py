@@ -16,6 +16,7 @@ DAEMON_GROUP: Final = "$daemons"
 PROTOCOL_VERSION: Final = 1
 HELLO, SEND, JOIN, LEAVE, FLUSH = 0x01, 0x03, 0x04, 0x05, 0x06
 MESSAGE, VIEW, JOIN_REFUSED, NOTICE, SEND_DENIED, TAIL_MARKER = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15
+LEASE_DENIED: Final = 0x1C
 WELCOME, REJECT, CREDIT, FRAGMENT, BACKLOG = 0x20, 0x21, 0x23, 0x24, 0x25
 
 HEADER: Final = struct.Struct("<IB")
@@ -24,6 +25,7 @@ _HELLO_FIELDS: Final = struct.Struct("<IB?IB")
 _DENIALS_CAPABILITY, _CLAIMS_CAPABILITY, _SINGLE_PROCESS_CAPABILITY, _BACKLOG_CAPABILITY = 1, 2, 4, 8
 _BACKLOG_FILE_CAPABILITY: Final = 16
 _TAIL_CAPABILITY: Final = 32
+_LEASE_DENIALS_CAPABILITY: Final = 512
 _FLUSH_FRAME: Final = struct.Struct("<IBQ")
 _VIEW_FIELDS: Final = struct.Struct("<QQB")
 _MEMBER_FIELDS: Final = struct.Struct("<Q?")
@@ -59,7 +61,7 @@ def encode_hello(
     fields = _HELLO_FIELDS.pack(PROTOCOL_VERSION, 0, receive_own_messages, receive_limit_bytes or 0, len(encoded_name))
     capabilities = _DENIALS_CAPABILITY | _SINGLE_PROCESS_CAPABILITY | _BACKLOG_CAPABILITY | _BACKLOG_FILE_CAPABILITY
     capabilities |= _TAIL_CAPABILITY
-    capabilities |= _CLAIMS_CAPABILITY * sends_claims
+    capabilities |= (_CLAIMS_CAPABILITY | _LEASE_DENIALS_CAPABILITY) * sends_claims
     return _encode_frame(HELLO, fields + encoded_name + struct.pack("<I", capabilities))
 
 

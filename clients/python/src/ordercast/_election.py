@@ -22,7 +22,7 @@ _RELEASE_MESSAGE: Final = _MESSAGE_FIELDS.pack(0, 0)
 _MAX_TOKEN: Final = (1 << 63) - 1
 # A safe claim reserves this many tokens, starting with its own, for claims that are sent as agreed.
 _RESERVED_TOKEN_COUNT: Final = 64
-# The sender of the lease message that the daemons repeat for the candidates that have left the views.
+# The sender of the lease message with which the daemons delay a claim.
 _REMOVED_CANDIDATE_ID: Final = 0
 _RENEWALS_PER_LEASE: Final = 6
 # The last tenth allows for clock drift, and lets the application stop before a successor starts.
@@ -32,12 +32,10 @@ _TERM_FRACTION: Final = 0.9
 class Election:
     """Times are in seconds. `report_event` receives the start and the end of each term."""
 
-    def __init__(
-        self, name: str, lease: float, report_event: Callable[[Elected | Deposed], None], highest_token: int = 0
-    ) -> None:
+    def __init__(self, name: str, lease: float, report_event: Callable[[Elected | Deposed], None]) -> None:
         self._name, self._lease, self._report_event = name, lease, report_event
-        self.highest_token = highest_token
-        # The daemons raise every later safe claim to at least this token.
+        self._highest_token = 0
+        # The daemons give every later safe claim at least this token.
         self._reserved_end_token = 0
         # Whether the connection's last uncontested claim arrived less than one renewal interval before its expiry.
         self._has_late_claim = False
@@ -75,7 +73,7 @@ class Election:
     def get_service(self, now: float) -> Service:
         """Returns the service of the next lease message. A claim is safe, so that the daemons remember its token."""
         is_claim = self.get_token(now) is None and not self._is_claim_contested
-        return Service.SAFE if is_claim and self._get_reserved_token() is None else Service.AGREED
+        return Service.SAFE if is_claim and not self._can_claim_as_agreed() else Service.AGREED
 
     def defer_claim(self, now: float) -> bool:
         """Returns whether a claim is due, but must wait for the unread events, which can invalidate it.
@@ -88,12 +86,13 @@ class Election:
             self._deferral_time = now
         return now < self._deferral_time + self._lease / _RENEWALS_PER_LEASE
 
-    def handle_time(self, now: float, wall_clock_us: int, send_message: Callable[[bytes], bool]) -> None:
+    def handle_time(self, now: float, send_message: Callable[[bytes], bool]) -> None:
         """Ends an expired term, and sends a message that is due. `send_message` returns whether it was accepted."""
         if now >= self._expiry_time:
             self._end_term(now)
         if now >= self._get_send_time():
-            token = self._token or self._get_reserved_token() or max(wall_clock_us, self.highest_token + 1)
+            # The daemon replaces the token of a safe claim.
+            token = self._token or self._highest_token + 1
             self._contest_counts.clear()
             if self._is_claim_contested:
                 if send_message(_RELEASE_MESSAGE):
@@ -143,7 +142,7 @@ class Election:
         token, sender_lease_ms = _MESSAGE_FIELDS.unpack_from(message.payload)
         if token >= _MAX_TOKEN or not MIN_LEASE <= sender_lease_ms / 1000 <= MAX_LEASE:
             return
-        self.highest_token = max(self.highest_token, token)
+        self._highest_token = max(self._highest_token, token)
         if message.service is Service.SAFE:
             self._reserved_end_token = max(self._reserved_end_token, token + _RESERVED_TOKEN_COUNT)
         if now >= self._expiry_time:
@@ -180,10 +179,9 @@ class Election:
             self._delay_claim(now)
         self._pending_send_time = None
 
-    def _get_reserved_token(self) -> int | None:
-        """Returns the token for an agreed claim. While one active daemon is slow, every safe claim would be late."""
-        token = self.highest_token + 1
-        return token if self._has_late_claim and token < self._reserved_end_token else None
+    def _can_claim_as_agreed(self) -> bool:
+        """While one active daemon is slow, every safe claim would be late. An agreed one needs a reserved token."""
+        return self._has_late_claim and self._highest_token + 1 < self._reserved_end_token
 
     def _get_send_time(self) -> float:
         if self._pending_send_time is not None:

@@ -25,18 +25,15 @@ class Elections:
         # No election's deadline is earlier.
         self._deadline = math.inf
         self._scan_time = 0.0
-        # Of the elections that were left, because the application can join them again.
-        self._highest_token = 0
         self.has_deferred_claim = False
         """Whether a claim waits for the end of the queued events."""
 
     def add_election(self, name: str, lease: float) -> None:
-        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event, self._highest_token))
+        self._by_group.setdefault(name + GROUP_SUFFIX, Election(name, lease, self._report_event))
 
     def remove_election(self, group: str) -> None:
         if election := self._by_group.get(group):
             election.withdraw_candidacy(_read_clock())
-            self._highest_token = max(self._highest_token, election.highest_token)
             del self._by_group[group]
 
     def withdraw_candidacies(self) -> None:
@@ -58,13 +55,13 @@ class Elections:
 
         `is_drained` means that the connection has just had no event.
         """
-        now, wall_clock_us = _read_clock(), time.time_ns() // 1000
+        now = _read_clock()
         self.has_deferred_claim = False
         for group, election in self._by_group.items():
             if not is_drained and election.defer_claim(now):
                 self.has_deferred_claim = True
             else:
-                election.handle_time(now, wall_clock_us, partial(send_message, group, election.get_service(now)))
+                election.handle_time(now, partial(send_message, group, election.get_service(now)))
         self._deadline = min(map(Election.get_deadline, self._by_group.values()), default=math.inf)
         self._scan_time = _read_clock()
 

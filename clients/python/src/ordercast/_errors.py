@@ -52,6 +52,12 @@ class SendDeniedError(OrdercastError):
         return f"the daemon's access rules do not allow {subject}"
 
 
+class LeaseDenial(SendDeniedError):
+    """The denial of a lease above `max_lease_ms`, which the application receives as a `ValueError`."""
+
+    max_lease_ms: int
+
+
 class ReceiveBufferFullError(OrdercastError):
     """The call cannot wait until some events are received. No event is lost, and a request was not sent."""
 

@@ -94,7 +94,7 @@ class ReconnectingConnection(_ReconnectingBase, BlockingMixin[ReconnectingEvent]
         self._run_operation(self._reconnector.change_membership(_codec.LEAVE, check_application_group(group), timeout))
 
     def join_election(self, name: str, *, lease: float = DEFAULT_LEASE, timeout: float | None = None) -> None:
-        """Becomes a candidate in the election `name`, whose candidates must all pass the same `lease`."""
+        """Becomes a candidate in the election `name`. `lease` must not exceed the cluster's `max_lease_ms`."""
         self._run_operation(self._reconnector.join_election(name, lease, timeout))
 
     def leave_election(self, name: str, *, timeout: float | None = None) -> None:

@@ -18,6 +18,7 @@ from ._errors import (
     ClosingError,
     ConnectionEndedError,
     DisconnectedError,
+    LeaseDenial,
     NotConnectedError,
     OrdercastError,
     ReceiveBufferFullError,
@@ -172,6 +173,11 @@ class Reconnector:
                 except SendDeniedError as error:
                     if error.group is not None:
                         self._elections.handle_denial(error.group)
+                    if isinstance(error, LeaseDenial):
+                        # Unlike an interruption, this exception leaves the connection open.
+                        call.recovery = None
+                        limit = f"the cluster's max_lease_ms = {error.max_lease_ms}"
+                        raise ValueError(f"the lease in {error.group!r} exceeds {limit}") from None
                     raise
                 own_id, is_superseded_view = self._member.connection_id, False
                 if type(event) is not Message:

@@ -7,12 +7,13 @@ from typing import Final, cast
 
 from . import _codec
 from ._codec import HEADER, LENGTH_BYTES
-from ._errors import DisconnectedError, OrdercastError, ProtocolError, RejectedError, SendDeniedError
+from ._errors import DisconnectedError, LeaseDenial, OrdercastError, ProtocolError, RejectedError, SendDeniedError
 from ._events import Event, Member, Message, NoticeReason, Refusal, RejectReason, TailMarker, View
 
 _WELCOME_FIELDS: Final = struct.Struct("<QIII")
 _CREDIT_FIELDS: Final = struct.Struct("<Q?")
 _COUNT_FIELD: Final = struct.Struct("<Q")
+_LEASE_DENIAL_FIELDS: Final = struct.Struct("<QI")
 _REQUEST_OVERHEAD_BYTES: Final = 128
 _MAX_FRAME_BYTES: Final = 32_769
 # The sizes without any name or payload.
@@ -181,6 +182,11 @@ class Session:
                 (self.denied_send_count,) = _COUNT_FIELD.unpack(body[_CREDIT_FIELDS.size :])
         elif frame_type == _codec.SEND_DENIED:
             self.events.append(SendDeniedError(body[_COUNT_FIELD.size :].decode(), _COUNT_FIELD.unpack_from(body)[0]))
+            self._decoded_denial_count += 1
+        elif frame_type == _codec.LEASE_DENIED:
+            denial = LeaseDenial(body[_LEASE_DENIAL_FIELDS.size :].decode())
+            denial.send_index, denial.max_lease_ms = _LEASE_DENIAL_FIELDS.unpack_from(body)
+            self.events.append(denial)
             self._decoded_denial_count += 1
         elif frame_type == _codec.VIEW:
             self.events.append(_codec.decode_view(body))

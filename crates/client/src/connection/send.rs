@@ -166,6 +166,10 @@ connection.send(Service::Agreed, &["depot/7"], b"text")?;
         self.channel.check_denials()
     }
 
+    pub(crate) fn get_exceeded_max_lease_ms(&self) -> Option<u32> {
+        self.channel.exceeded_max_lease_ms
+    }
+
     pub(crate) fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes
     }

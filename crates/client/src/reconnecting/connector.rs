@@ -41,7 +41,7 @@ pub struct Connector {
 
 impl Connector {
     pub fn new(socket_path: PathBuf, mut options: ConnectOptions) -> io::Result<Self> {
-        options.capabilities |= capability::CLAIMS;
+        options.capabilities |= capability::CLAIMS | capability::LEASE_DENIALS;
         if options.name.is_none() {
             // The daemon orders a connection after the previous one of its name. A name that it generates differs each time.
             let mut random_bytes = [0; 8];

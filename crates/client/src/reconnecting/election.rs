@@ -39,8 +39,8 @@ struct Term {
 #[derive(Debug)]
 pub struct Election {
     lease: Duration,
-    pub highest_token: u64,
-    /// The daemons raise every later safe claim to at least this token.
+    highest_token: u64,
+    /// The daemons give every later safe claim at least this token.
     reserved_end_token: u64,
     /// Whether the current connection's last uncontested claim arrived less than one renewal interval before its expiry.
     has_late_claim: bool,
@@ -62,10 +62,10 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(lease: Duration, highest_token: u64) -> Self {
+    pub fn new(lease: Duration) -> Self {
         Self {
             lease,
-            highest_token,
+            highest_token: 0,
             reserved_end_token: 0,
             has_late_claim: false,
             member_ids: HashSet::new(),
@@ -104,7 +104,7 @@ impl Election {
     /// Returns the service of the next lease message. A claim is safe, so that the daemons remember its token.
     pub fn get_service(&self) -> Service {
         let is_claim = self.term.is_none() && !self.is_claim_contested;
-        if is_claim && self.get_reserved_token().is_none() { Service::Safe } else { Service::Agreed }
+        if is_claim && !self.can_claim_as_agreed() { Service::Safe } else { Service::Agreed }
     }
 
     /// Records the tokens that a safe message to the election's group has reserved.
@@ -126,12 +126,12 @@ impl Election {
     }
 
     /// `send_message` returns whether the payload was accepted. `now` must have been read before this call.
-    pub fn send_if_due(&mut self, now: Duration, wall_clock_us: u64, send_message: impl FnOnce(&[u8]) -> bool) {
+    pub fn send_if_due(&mut self, now: Duration, send_message: impl FnOnce(&[u8]) -> bool) {
         if self.get_send_time().is_none_or(|send_time| now < send_time) {
             return;
         }
-        let claim_token = self.get_reserved_token().unwrap_or(wall_clock_us.max(self.highest_token + 1));
-        let token = self.term.map_or(claim_token, |term| term.token);
+        // The daemon replaces the token of a safe claim.
+        let token = self.term.map_or(self.highest_token + 1, |term| term.token);
         let message =
             if self.is_claim_contested { LeaseMessage::RELEASE } else { LeaseMessage { token, lease: self.lease } };
         if send_message(&message.encode()) {
@@ -226,9 +226,9 @@ impl Election {
         }
     }
 
-    /// Returns the token for an agreed claim. While one active daemon is slow, every safe claim would be late.
-    fn get_reserved_token(&self) -> Option<u64> {
-        Some(self.highest_token + 1).filter(|&token| self.has_late_claim && token < self.reserved_end_token)
+    /// While one active daemon is slow, every safe claim would be late. An agreed one needs a reserved token.
+    fn can_claim_as_agreed(&self) -> bool {
+        self.has_late_claim && self.highest_token + 1 < self.reserved_end_token
     }
 
     fn get_send_time(&self) -> Option<Duration> {

@@ -1,7 +1,7 @@
 //! The elections of one connection: their groups, clocks and events.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ordercast_wire::lease::GROUP_SUFFIX;
 use rustix::time::{ClockId, clock_gettime};
@@ -24,8 +24,6 @@ pub struct Elections {
     /// No election's deadline is earlier.
     deadline: Option<Duration>,
     scanned_at: Duration,
-    /// Of the elections that were left, because the application can join them again.
-    highest_token: u64,
     /// Whether a claim waits for the end of the queued events.
     pub has_deferred_claim: bool,
     /// The events that the application has not received: at most two per term.
@@ -34,12 +32,11 @@ pub struct Elections {
 
 impl Elections {
     pub fn add_election(&mut self, group: String, lease: Duration) {
-        self.by_group.entry(group).or_insert_with(|| Election::new(lease, self.highest_token));
+        self.by_group.entry(group).or_insert_with(|| Election::new(lease));
     }
 
     pub fn remove_election(&mut self, group: &str) {
         if let Some(mut election) = self.by_group.remove(group) {
-            self.highest_token = self.highest_token.max(election.highest_token);
             self.events.extend(create_event(group, election.withdraw_candidacy(read_clock())));
         }
     }
@@ -69,7 +66,6 @@ impl Elections {
     /// has just had no event.
     pub fn scan_elections(&mut self, connection: &mut Connection, is_drained: bool) {
         self.has_deferred_claim = false;
-        let wall_clock_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let now = read_clock();
         for (group, election) in &mut self.by_group {
             self.events.extend(create_event(group, election.expire_term(now)));
@@ -80,7 +76,7 @@ impl Elections {
             let service = election.get_service();
             // The next receive reports the end of the connection.
             let send_message = |payload: &[u8]| connection.send(service, &[group], payload).is_ok();
-            election.send_if_due(now, wall_clock_us, send_message);
+            election.send_if_due(now, send_message);
         }
         (self.deadline, self.scanned_at) = (self.by_group.values().filter_map(Election::get_deadline).min(), now);
     }

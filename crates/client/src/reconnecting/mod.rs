@@ -124,6 +124,7 @@ impl ReconnectingConnection {
     ///
     /// # Errors
     /// [`Error::Timeout`], or an error that no retry can resolve, such as an invalid client name.
+    /// [`Error::InvalidArgument`] for each claim or renewal whose lease exceeds the cluster's `max_lease_ms`.
     /// [`Error::SendDenied`] for each denied message, an election's included. The connection stays open.
     /// [`Error::SendsDenied`] before `ConnectionLost`, for the denials that the end of the connection has discarded.
     pub fn receive(&mut self, timeout: Option<Duration>) -> Result<ReconnectingEvent> {
@@ -178,9 +179,15 @@ impl ReconnectingConnection {
                     return Ok(None);
                 }
                 Err(Error::SendDenied { send_index, group }) => {
+                    let max_lease_ms = connection.get_exceeded_max_lease_ms();
                     self.elections.handle_denial(&group);
                     self.set_wakeup(self.elections.get_deadline());
-                    return Err(Error::SendDenied { send_index, group });
+                    return Err(match max_lease_ms {
+                        Some(limit) => Error::InvalidArgument(format!(
+                            "the lease in {group:?} exceeds the cluster's max_lease_ms = {limit}"
+                        )),
+                        None => Error::SendDenied { send_index, group },
+                    });
                 }
                 Err(cause) => self.record_loss(cause)?,
             }

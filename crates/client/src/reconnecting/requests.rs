@@ -61,7 +61,7 @@ impl ReconnectingConnection {
         self.change_membership(check_application_group(group)?, false)
     }
 
-    /// Becomes a candidate in the election `name`, whose candidates must all pass the same `lease`.
+    /// Becomes a candidate in the election `name`. `lease` must not exceed the cluster's `max_lease_ms`.
     ///
     /// Only receive calls renew the lease, so a leader that stops receiving is replaced.
     ///

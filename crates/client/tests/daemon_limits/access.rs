@@ -71,7 +71,10 @@ fn denied_requests_are_reported_and_counted_and_the_others_take_effect() {
         + write_send(&stream, &["write/1", "open/1"], b"last");
     let expected_event = EventRef::JoinRefused { group: "write/1", reason: JoinRefusal::AccessDenied };
     assert_eq!(EventRef::decode(&read_event(&stream)), Ok(expected_event));
-    assert_eq!(SendDenial::decode(&read_event(&stream)), Ok(SendDenial { send_index: 1, group: "read/1" }));
+    assert_eq!(
+        SendDenial::decode(&read_event(&stream)),
+        Ok(SendDenial { send_index: 1, max_lease_ms: None, group: "read/1" })
+    );
     assert_eq!(SendDenial::decode(&read_event(&stream)).unwrap().send_index, 2);
     let mut credits = std::iter::repeat_with(|| decode_credit(&read_raw_frame(&stream)).unwrap());
     assert_eq!(credits.find(|credit| credit.confirmed_bytes == sent_bytes).unwrap().denied_send_count, 2);

@@ -56,6 +56,8 @@ pub struct Tuning {
     pub max_group_table_bytes: u64,
     /// The number of replicas, with the ring members, while this daemon leads the ring. `None` is automatic.
     pub replica_count: Option<usize>,
+    /// The longest lease of an election that this daemon allows. The cluster allows what a majority of the hosts does.
+    pub max_lease: Duration,
     /// Whether this daemon stays a leaf, unless it founds a generation and no other can replace it.
     pub is_leaf_only: bool,
     /// Whether the daemon's file has `access`. A generation can require that.
@@ -88,6 +90,7 @@ impl Default for Tuning {
             max_membership_count: 1_000_000,
             max_group_table_bytes: crate::sequencer::DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,
+            max_lease: Duration::from_secs(5),
             is_leaf_only: false,
             has_access_rules: false,
             receive_buffer_bytes: 4 << 20,

@@ -86,6 +86,8 @@ pub(crate) struct ProposalRecord {
     /// What the daemon's paths pass.
     pub datagram_limit: DatagramLimit,
     pub has_access_rules: bool,
+    /// See [`Tuning::max_lease`](crate::Tuning::max_lease).
+    pub max_lease: Duration,
 }
 
 /// A proposal of a longer `suspicion_timeout`, for a ring that cannot renew its lease and thus orders no origin's record.

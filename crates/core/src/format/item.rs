@@ -20,7 +20,6 @@ use crate::format::host_list::HostList;
 use crate::format::routing::GroupName;
 use crate::format::status::{Event, ReformationReason};
 use crate::sequencer::Readiness;
-use crate::sequencer::TokenTable;
 
 /// A group's index, its name and its members. It precedes the first join on a daemon.
 pub(crate) const MEMBER_LIST_ITEM: u8 = 0x80;
@@ -145,8 +144,13 @@ pub(crate) enum ClusterItem {
     Handover(Option<u64>),
     /// Every active daemon has its items up to this position. Only to the origins of the safe messages among those.
     Acknowledged(u64),
-    /// The token of a claim, or the generation's tokens after an admission.
-    FencingTokens(TokenTable),
+    /// After each change, and after an admission.
+    Elections {
+        highest_token: u64,
+        max_lease: std::time::Duration,
+    },
+    /// Asks for a [`RecordType::ClockReading`](crate::format::record::RecordType::ClockReading).
+    ClockQuery,
     /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
     /// [`Item::checksum`] over the daemon's earlier items.
     PositionSum(u64),

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use ordercast_wire::event::NoticeReason;
 
+use crate::Time;
 use crate::format::metrics::{BackpressureReason, Stage};
 use crate::format::status::Event;
-use crate::{Time, TokenTable};
 
 /// The caller's handle for a client connection: a small index, which it may reuse once the connection has ended.
 pub type ClientKey = usize;
@@ -98,8 +98,13 @@ pub trait Output {
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
 
-    /// Reports the tokens for this daemon's next process. Store them before a later datagram, which can acknowledge them.
-    fn record_fencing_tokens(&mut self, _tokens: &TokenTable) {}
+    /// Reports the token for this daemon's next process. Store it before a later datagram, which can acknowledge it.
+    fn record_fencing_token(&mut self, _token: u64) {}
+
+    /// Returns the microseconds since 1970. Only fencing tokens depend on it.
+    fn read_wall_clock_us(&self) -> u64 {
+        0
+    }
 
     /// Reports an event for logs and diagnosis.
     fn report_event(&mut self, event: Event);

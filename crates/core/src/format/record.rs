@@ -57,6 +57,8 @@ pub(crate) enum RecordType {
     Claim,
     /// One byte: whether the origin's following messages are delayed.
     SendDelay,
+    /// The origin's wall clock in microseconds, as a `u64`.
+    ClockReading,
 }
 
 impl RecordType {

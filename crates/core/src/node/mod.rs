@@ -304,7 +304,6 @@ impl Node {
 
     /// Queues a safe claim like a send, but later requests may overtake it. It is confirmed before its delivery, which
     /// happens only if the connection stays a member of its group until then.
-    /// An agreed one is ordered like a send, and the sequencer only records its lease.
     pub fn submit_claim(&mut self, client: ClientKey, content: Content<'_>) {
         self.queue_request(client, Request::Send(content), RecordType::Claim).expect("only a join can fail");
     }
@@ -322,14 +321,19 @@ impl Node {
         self.lifecycle.clients.submit_request(&self.config, client, request, send_type, delivery)
     }
 
-    /// Returns at least the fencing token of each claim to `group` that precedes an event that this daemon has delivered.
-    pub fn get_highest_token(&self, group: &str) -> u64 {
-        self.lifecycle.clients.fencing_tokens.get_highest_token(group)
+    /// Returns at least the fencing token of each claim that precedes an event that this daemon has delivered.
+    pub fn get_highest_token(&self) -> u64 {
+        self.lifecycle.clients.highest_token
     }
 
-    /// Call it before the first poll, so that the daemon states `tokens` at its admission.
-    pub fn inherit_tokens(&mut self, tokens: &crate::TokenTable) {
-        self.lifecycle.clients.fencing_tokens.merge_table(tokens);
+    /// Call it before the first poll, so that the daemon states `token` at its admission.
+    pub fn inherit_token(&mut self, token: u64) {
+        self.lifecycle.clients.highest_token = token;
+    }
+
+    /// Returns the longest lease that the cluster allows. The caller submits no claim or renewal with a longer one.
+    pub fn get_max_lease(&self) -> Duration {
+        self.lifecycle.get_participant().map_or(Duration::ZERO, |participant| participant.delivery.max_lease)
     }
 
     /// Whether the connection is a member of `group` once its queued requests are ordered, unless a join is refused.
@@ -437,11 +441,12 @@ impl Node {
     }
 
     /// Proposes the [`DynamicSettings`](crate::DynamicSettings) of `config`, with its `previous_suspicion_timeout`.
-    /// The cluster adopts them once every daemon proposes them, and the `failure_domain` of `config` at once.
+    /// The cluster adopts them once every daemon proposes them, and the `failure_domain` and `max_lease` of `config` at once.
     pub fn set_settings(&mut self, config: &Config) -> Result<(), SettingsChangeError> {
         self.check_settings(config)?;
         self.config.failure_domain.clone_from(&config.failure_domain);
         self.config.tuning.has_access_rules = config.tuning.has_access_rules;
+        self.config.tuning.max_lease = config.tuning.max_lease;
         self.lifecycle.admission.applicant.proposal = SettingsProposal::from_config(config);
         self.lifecycle.admission.withdrawn_proposal = None;
         self.config.settings.set_dynamic_settings(self.lifecycle.get_effective_settings());

@@ -157,18 +157,28 @@ impl Lifecycle {
         inherited_label.take_if(|_| is_domain_changed);
         let datagram_limit = context.path_monitor.get_own_limit();
         let has_access_rules = context.config.tuning.has_access_rules;
+        let max_lease = context.config.tuning.max_lease;
         let is_changed = exchange.sent_proposal != proposal
             || participant.identity.datagram_limit != datagram_limit
-            || participant.identity.has_access_rules != has_access_rules;
+            || participant.identity.has_access_rules != has_access_rules
+            || participant.identity.max_lease != max_lease;
         if is_changed || exchange.needs_record || is_step_due || is_domain_changed {
             participant.identity.datagram_limit = datagram_limit;
             participant.identity.has_access_rules = has_access_rules;
+            participant.identity.max_lease = max_lease;
             let failure_domain = is_domain_changed.then(|| context.config.failure_domain.clone());
             participant.identity.failure_domain.clone_from(&context.config.failure_domain);
             let elapsed_timeout = is_step_due.then_some(exchange.state.current.suspicion_timeout);
             (exchange.sent_proposal, exchange.is_unconfirmed, exchange.needs_record) = (proposal, true, false);
             let mut body = Vec::new();
-            let record = ProposalRecord { proposal, elapsed_timeout, failure_domain, datagram_limit, has_access_rules };
+            let record = ProposalRecord {
+                proposal,
+                elapsed_timeout,
+                failure_domain,
+                datagram_limit,
+                has_access_rules,
+                max_lease,
+            };
             append_encoded(&mut body, &record);
             exchange.origin_seq = self.clients.origin.push_record(RecordType::SettingsProposal, &[&body]);
             context.wake_now();

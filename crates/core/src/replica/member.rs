@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::lease::QuorumLease;
+use super::lease_expiry::LeaseExpiry;
 use super::upstream::Upstream;
 use crate::controller::failure_detector::{LatenessReport, StateChangeBatcher};
 use crate::controller::placement::{Planner, select_spare_host};
@@ -31,6 +32,7 @@ pub(crate) struct Member {
     forwarding: Forwarding,
     batcher: StateChangeBatcher,
     lease: QuorumLease,
+    lease_expiry: LeaseExpiry,
 
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
@@ -54,6 +56,7 @@ impl Member {
             forwarding: Forwarding::default(),
             batcher: StateChangeBatcher::default(),
             lease: QuorumLease::new(upstream.streams.is_lease_lapsed),
+            lease_expiry: LeaseExpiry::default(),
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
@@ -282,6 +285,10 @@ impl Member {
         }
         let lease_state = &mut self.circulation.get_token_mut().lease;
         let has_lease = self.lease.visit_token(context, &mut self.upstream, &self.ring, lease_state);
+        if has_lease && self.ring.index == Some(0) {
+            let leases = self.upstream.replicated.sequencer.iterate_absent_leases();
+            self.lease_expiry.poll_record(context.now, leases).inspect(|record| add_record(&record.encode()));
+        }
         let is_bulk_paused = self.circulation.summary.is_some_and(|summary| summary.load.is_delivery_behind);
         let (index, token) = (self.ring.index.expect("the ring lists this daemon"), self.circulation.get_token_mut());
         let budget_bytes =

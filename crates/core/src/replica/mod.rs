@@ -7,6 +7,7 @@ mod follower;
 mod incremental_drop;
 pub(crate) mod item_recovery;
 mod lease;
+mod lease_expiry;
 mod member;
 mod meter;
 pub(crate) mod origin_exchange;

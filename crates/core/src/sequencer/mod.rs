@@ -20,6 +20,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use ordercast_wire::Reader;
 use ordercast_wire::event::{MESSAGE_FRAME, ViewCause};
 use ordercast_wire::frame::{peek_frame, split_frame};
 
@@ -33,7 +34,7 @@ use crate::format::record::{ControlRecord, RecordType, StateChange, read_checksu
 use crate::format::routing::{Route, split_member};
 use crate::format::status::{ReformationReason, RemovalReason};
 use crate::format::version::append_versioned;
-pub use elections::claims::TokenTable;
+pub use elections::MAX_CLOCK_TOKEN;
 use export::Export;
 pub(crate) use groups::DEFAULT_GROUP_TABLE_BYTES;
 pub(crate) use groups::Group;
@@ -216,7 +217,6 @@ impl Sequencer {
             None => (entry.len() - offset, Err(Malformed)),
         };
         if offset + byte_count == entry.len() {
-            self.publish_leases();
             self.advance_confirmation_rounds();
         }
         (byte_count, result)
@@ -260,6 +260,7 @@ impl Sequencer {
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
             RecordType::SendDelay => self.set_send_delay(origin, postcard::from_bytes(&body)?),
+            RecordType::ClockReading => self.record_clock_reading(origin, Reader(&body).read_u64()?),
             RecordType::HostList => self.propose_hosts(origin, postcard::from_bytes(&body)?),
             _ => self.apply_client_record(origin, record_type, body)?,
         }
@@ -291,7 +292,7 @@ impl Sequencer {
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
             ControlRecord::DecayFailureCounts => self.decay_failure_counts(),
             ControlRecord::ExpireLeases { removal_number, elapsed } => {
-                self.safe.leases.expire_leases(removal_number, elapsed)
+                self.safe.elections.leases.expire_leases(removal_number, elapsed)
             }
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
@@ -312,10 +313,9 @@ impl Sequencer {
     fn apply_client_record(&mut self, origin: Slot, record_type: RecordType, body: Bytes) -> Result<(), Malformed> {
         let (connection_id, _) = split_member(&body)?;
         if record_type == RecordType::Claim {
-            self.record_lease(origin, &body);
+            self.check_claim(origin, &body);
         }
         let record_type = match record_type {
-            RecordType::Claim if !Route::decode(&body)?.is_safe => RecordType::Message,
             RecordType::Claim if self.safe.has_waiting_records(origin, connection_id) => RecordType::Message,
             RecordType::Claim => {
                 self.defer_claim(origin, connection_id, body);
@@ -360,7 +360,7 @@ impl Sequencer {
             RecordType::Leave => {
                 let name = reader.read_name("group name")?;
                 self.safe.discard_claims(origin, connection_id, name);
-                self.safe.leases.remove_members(name, ViewCause::Leave, |key| key == (origin, connection_id));
+                self.safe.elections.leases.remove_members(name, ViewCause::Leave, |key| key == (origin, connection_id));
                 self.leave_group(origin, connection_id, name);
             }
             _ => return Err(Malformed),

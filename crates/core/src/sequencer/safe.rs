@@ -11,8 +11,8 @@ use hashbrown::{HashMap, HashSet};
 use ordercast_wire::lease::GROUP_SUFFIX;
 use serde::{Deserialize, Serialize};
 
-use super::elections::leases::ClaimedLeases;
-use super::{Sequencer, TokenTable};
+use super::Sequencer;
+use super::elections::Elections;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
@@ -51,9 +51,8 @@ pub(crate) struct SafeMessages {
     waiting_payloads: HashSet<PayloadId>,
     /// The position and the origin of each released message that some active daemon has not acknowledged. Ascending.
     unacknowledged: VecDeque<(u64, Slot)>,
-    /// The fencing tokens of the claims among the safe messages.
-    pub(super) tokens: TokenTable,
-    pub(super) leases: ClaimedLeases,
+    /// What follows from the claims among the safe messages.
+    pub(super) elections: Elections,
 }
 
 impl SafeMessages {
@@ -144,7 +143,6 @@ impl Sequencer {
     }
 
     fn emit_safe_payload(&mut self, origin: Slot, connection_id: u64, body: Bytes, is_detached: bool) {
-        self.record_claim(&body);
         let id = self.position + 1;
         debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
         self.safe.unreleased.push_back(UnreleasedMessage {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ordercast_core::ClientKey;
 use ordercast_wire::request::Request;
@@ -22,6 +23,8 @@ pub struct AccessState {
     pub accepts_denials: bool,
     /// Whether it has announced `CLAIMS`.
     pub accepts_raised_claims: bool,
+    /// Whether it has announced `LEASE_DENIALS`.
+    pub accepts_lease_denials: bool,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
     pub denied_send_count: u64,
@@ -92,17 +95,47 @@ impl Clients {
         );
     }
 
-    /// Fails if the client cannot be told of the denial, since it would then take the message for ordered.
     #[cold]
     pub(super) fn deny_send(&mut self, key: ClientKey, group: String, cost_bytes: usize) -> Result<(), InputError> {
         self.log_denial(key, "send", &group);
+        self.report_denial(key, group, None, cost_bytes)
+    }
+
+    /// Denies a claim or a renewal whose `lease` exceeds the cluster's `max_lease`.
+    #[cold]
+    pub(super) fn deny_lease(
+        &mut self,
+        key: ClientKey,
+        group: String,
+        lease: Duration,
+        max_lease: Duration,
+        cost_bytes: usize,
+    ) -> Result<(), InputError> {
+        let (lease_ms, max_lease_ms) = (lease.as_millis() as u32, max_lease.as_millis() as u32);
+        let connection = &mut self.connections[key];
+        if !std::mem::replace(&mut connection.access.has_logged_denial, true) {
+            tracing::warn!(client = ?connection.name, ?group, lease_ms, max_lease_ms, "denied a lease above max_lease_ms");
+        }
+        let max_lease_ms = connection.access.accepts_lease_denials.then_some(max_lease_ms);
+        self.report_denial(key, group, max_lease_ms, cost_bytes)
+    }
+
+    /// Fails if the client cannot be told of the denial, since it would then take the message for ordered.
+    fn report_denial(
+        &mut self,
+        key: ClientKey,
+        group: String,
+        max_lease_ms: Option<u32>,
+        cost_bytes: usize,
+    ) -> Result<(), InputError> {
         self.counters.denied_send_count += 1;
         let connection = &mut self.connections[key];
         let (access, mut frame) = (&mut connection.access, Vec::new());
         if !access.accepts_denials {
             return Err(InputError::SendDenied { group });
         }
-        SendDenial { send_index: connection.sent_count + access.denied_send_count, group: &group }.write(&mut frame);
+        SendDenial { send_index: connection.sent_count + access.denied_send_count, max_lease_ms, group: &group }
+            .write(&mut frame);
         access.denied_send_count += 1;
         if let Output::Queue(events) = &mut connection.output {
             events.set_denied_send_count(access.denied_send_count);

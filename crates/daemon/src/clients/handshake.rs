@@ -29,7 +29,7 @@ use super::{Clients, SETUP_COST_BYTES, WAKEUP_TOKEN_BIT};
 
 pub const SOCKET_INTEREST: EpollFlags = EpollFlags::EPOLLIN.union(EpollFlags::EPOLLET);
 /// `GRANT` and every lower bit.
-const IMPLEMENTED_CAPABILITIES: u32 = capability::GRANT | (capability::GRANT - 1);
+const IMPLEMENTED_CAPABILITIES: u32 = capability::GRANT | (capability::GRANT - 1) | capability::LEASE_DENIALS;
 /// How long a client has to send its first frame, and how long a hello waits for its client name.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client has to read a reply or a rejection.
@@ -180,6 +180,7 @@ impl Clients {
                 let capabilities = hello.read_capabilities(&frame);
                 connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
+                connection.access.accepts_lease_denials = capabilities & capability::LEASE_DENIALS != 0;
                 if let Output::Socket(output) = &mut connection.output {
                     output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
                 }

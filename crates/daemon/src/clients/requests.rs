@@ -225,18 +225,18 @@ impl Clients {
             }
             return Ok(cost_bytes);
         }
-        let raised_claim = access.accepts_raised_claims.then(|| raise_claim(request, node)).flatten();
-        let claim = match &raised_claim {
-            Some(encoded) => Some(Content::decode(encoded)?),
-            None if access.accepts_raised_claims => None,
-            None => find_agreed_claim(request),
-        };
-        let result = match claim {
-            Some(content) => {
-                node.submit_claim(key, content);
+        let lease_message = access.accepts_raised_claims.then(|| find_lease_message(request)).flatten();
+        let result = match lease_message {
+            Some((_, group, message)) if message.lease > node.get_max_lease() => {
+                let group = group.to_owned();
+                self.deny_lease(key, group, message.lease, node.get_max_lease(), cost_bytes)?;
+                return Ok(cost_bytes);
+            }
+            Some((content, _, message)) if content.service == Service::Safe => {
+                node.submit_claim(key, Content::decode(&assign_token(content, message, node))?);
                 Ok(())
             }
-            None => node.submit_request(key, request),
+            _ => node.submit_request(key, request),
         };
         match (request, result) {
             (Request::Send(_), result) => {
@@ -272,20 +272,15 @@ impl Clients {
     }
 }
 
-/// If `request` is a claim, returns its content with a token above those that `node` knows. A new candidate has
-/// received no earlier token, and its clock can be behind that of an earlier leader.
+/// Returns the content, the group and the message if `request` is a claim or a renewal.
 #[inline]
-fn raise_claim(request: Request, node: &Node) -> Option<Vec<u8>> {
+fn find_lease_message(request: Request<'_>) -> Option<(Content<'_>, &str, LeaseMessage)> {
     let Request::Send(content) = request else { return None };
-    let (group, claim) = LeaseMessage::decode_claim(content)?;
-    let payload =
-        LeaseMessage { token: claim.token.max(node.get_highest_token(group) + RESERVED_TOKEN_COUNT), ..claim }.encode();
-    Some([&content.encoded[..content.encoded.len() - payload.len()], &payload].concat())
+    LeaseMessage::decode_content(content).map(|(group, message)| (content, group, message))
 }
 
-/// Returns the content of an agreed lease message. Any of those can be the claim of a client without the capability `CLAIMS`.
-#[inline]
-fn find_agreed_claim(request: Request<'_>) -> Option<Content<'_>> {
-    let Request::Send(content) = request else { return None };
-    (content.service == Service::Agreed && LeaseMessage::decode_content(content).is_some()).then_some(content)
+/// Returns the encoded `content` of `claim`, with the cluster's next token instead of the candidate's.
+fn assign_token(content: Content, claim: LeaseMessage, node: &Node) -> Vec<u8> {
+    let payload = LeaseMessage { token: node.get_highest_token() + RESERVED_TOKEN_COUNT, ..claim }.encode();
+    [&content.encoded[..content.encoded.len() - payload.len()], &payload].concat()
 }

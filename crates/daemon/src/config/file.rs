@@ -44,6 +44,8 @@ pub struct ConfigFile {
     /// The value of `suspicion_timeout_ms` before a decrease.
     pub previous_suspicion_timeout_ms: Option<u64>,
     pub removal_timeout_ms: u64,
+    /// The longest lease of an election.
+    pub max_lease_ms: u64,
     /// Without it, the lowest that the build supports.
     pub protocol_version: Option<u8>,
     /// Without it, 1,500 between loopback addresses, and otherwise 1,400.
@@ -79,6 +81,7 @@ impl Default for ConfigFile {
             leaf_only: false,
             suspicion_timeout_ms: settings.suspicion_timeout.as_millis() as u64,
             removal_timeout_ms: settings.removal_timeout.as_millis() as u64,
+            max_lease_ms: Tuning::default().max_lease.as_millis() as u64,
             previous_suspicion_timeout_ms: None,
             protocol_version: None,
             mtu: None,

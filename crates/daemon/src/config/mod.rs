@@ -27,6 +27,7 @@ use hosts::LOOKUP_GRACE_PERIOD;
 pub(crate) use hosts::{VersionAddresses, is_local, is_name_certain, is_unassigned};
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
+use ordercast_wire::lease::{MAX_LEASE, MIN_LEASE};
 use ordercast_wire::limits::{MAX_DAEMON_COUNT, MAX_PAYLOAD_BYTES};
 
 use crate::build_info::get_supported_versions;
@@ -325,6 +326,7 @@ fn check_ranges(file: &ConfigFile) -> anyhow::Result<()> {
     check_range("replica_count", file.replica_count.unwrap_or(1), 1..=MAX_DAEMON_COUNT)?;
     check_range("suspicion_timeout_ms", file.suspicion_timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
     check_range("removal_timeout_ms", file.removal_timeout_ms, 2 * file.suspicion_timeout_ms..=MAX_TIMEOUT_MS)?;
+    check_range("max_lease_ms", file.max_lease_ms, MIN_LEASE.as_millis() as u64..=MAX_LEASE.as_millis() as u64)?;
     if let Some(timeout_ms) = file.previous_suspicion_timeout_ms {
         check_range("previous_suspicion_timeout_ms", timeout_ms, 10..=MAX_TIMEOUT_MS / 2)?;
     }
@@ -396,6 +398,7 @@ fn derive_tuning(file: &ConfigFile) -> Tuning {
         is_accelerated: file.tuning.accelerated,
         multicast_address: file.multicast_address,
         replica_count: file.replica_count,
+        max_lease: Duration::from_millis(file.max_lease_ms),
         is_leaf_only: file.leaf_only,
         has_access_rules: file.access.is_some(),
         previous_suspicion_timeout: Duration::from_millis(file.previous_suspicion_timeout_ms.unwrap_or(0)),

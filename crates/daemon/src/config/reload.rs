@@ -14,6 +14,7 @@ const RELOADED_KEYS: &[&str] = &[
     "hosts",
     "key_file",
     "log_level",
+    "max_lease_ms",
     "previous_hosts",
     "previous_suspicion_timeout_ms",
     "protocol_version",

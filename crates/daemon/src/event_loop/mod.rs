@@ -134,7 +134,7 @@ impl EventLoop {
         node_config.tuning.inherited_presence = presence;
         let token_file = TokenFile::open(&config.socket_path);
         let mut node = Node::new(node_config.clone(), draw_unique_value(), now);
-        node.inherit_tokens(&token_file.tokens);
+        node.inherit_token(token_file.token);
         Ok(Self {
             network,
             clients,
@@ -236,7 +236,7 @@ impl EventLoop {
         clients.update_catch_up(now, deadline, node.get_state());
         self.node_deadline =
             node.poll_output(now, &mut NodeOutput { sender: &mut network.sender, clients, history, token_file });
-        token_file.store_tokens();
+        token_file.store_token();
         network.sender.flush_datagrams();
         restore_guard.renew_random_state(now, node, network);
         self.update_predecessor_fault();

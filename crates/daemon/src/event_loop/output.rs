@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ordercast_core::metrics::{BackpressureReason, Stage};
 use ordercast_core::status::Event;
-use ordercast_core::{ClientKey, CopyBacklog, Output, Time, TokenTable};
+use ordercast_core::{ClientKey, CopyBacklog, Output, Time};
 use ordercast_wire::event::NoticeReason;
 
 use super::token_file::TokenFile;
@@ -43,7 +43,7 @@ impl Output for NodeOutput<'_> {
     fn push_datagram(&mut self, header: &[u8], body: &[u8]) {
         self.history.path.recorder.push_datagram(header, body);
         // The sender flushes a full buffer at once.
-        self.token_file.store_tokens();
+        self.token_file.store_token();
         self.sender.push_datagram(header, body);
     }
 
@@ -101,8 +101,12 @@ impl Output for NodeOutput<'_> {
         self.clients.end_client(client, reason);
     }
 
-    fn record_fencing_tokens(&mut self, tokens: &TokenTable) {
-        self.token_file.set_tokens(tokens);
+    fn record_fencing_token(&mut self, token: u64) {
+        self.token_file.set_token(token);
+    }
+
+    fn read_wall_clock_us(&self) -> u64 {
+        crate::clock::read_wall_clock_ns() / 1000
     }
 
     fn report_event(&mut self, event: Event) {
@@ -130,10 +134,9 @@ mod tests {
         let mut event_loop = EventLoop::new(&source.load_config().unwrap(), None).unwrap();
         let EventLoop { network, clients, history, token_file, .. } = &mut event_loop;
         let mut output = NodeOutput { sender: &mut network.sender, clients, history, token_file };
-        let tokens = serde_json::from_str(r#"{"entries":[],"shared_token":7,"leases":null}"#).unwrap();
-        output.record_fencing_tokens(&tokens);
+        output.record_fencing_token(7);
         output.begin_datagrams(&[]);
         output.push_datagram(b"header", b"body");
-        assert_eq!(TokenFile::open(&socket_path).tokens, tokens);
+        assert_eq!(TokenFile::open(&socket_path).token, 7);
     }
 }

@@ -1,7 +1,7 @@
-//! Gives the next process of this daemon the fencing tokens that this one knows.
+//! Gives the next process of this daemon the highest fencing token that this one knows.
 //!
 //! A generation can be founded by daemons that have all restarted or missed a claim. Its tokens would otherwise depend
-//! on the candidates' clocks. The file exists only in memory: no state may persist on a disk, whose writes can also
+//! on the wall clocks. The file exists only in memory: no state may persist on a disk, whose writes can also
 //! stall the event loop.
 
 use std::io;
@@ -9,21 +9,20 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
-use ordercast_core::TokenTable;
+use ordercast_core::MAX_CLOCK_TOKEN;
 
 use super::lease_file::{is_absent, replace_file};
 
 const LINK_TARGET_DIRECTORY: &str = "/dev/shm";
 const LINK_TARGET_PREFIX: &str = "ordercast-tokens-";
 
-/// The file `SOCKET_PATH.tokens`, with one line of JSON. A stale or foreign file is safe, as it can only raise tokens
-/// and delay claims.
+/// The file `SOCKET_PATH.tokens`, with one decimal number. A stale or foreign file is safe, as it can only raise tokens.
 pub(super) struct TokenFile {
     path: PathBuf,
     /// Whether the directory is on a tmpfs. Otherwise `path` is a symbolic link into [`LINK_TARGET_DIRECTORY`].
     is_in_memory: bool,
     /// The latest value, or else that of the previous process.
-    pub tokens: TokenTable,
+    pub token: u64,
     is_write_due: bool,
     has_failed: bool,
 }
@@ -67,13 +66,16 @@ fn replace_link_target(link_path: &Path, line: &str) -> io::Result<()> {
     replace_file(&prepare_link_target(link_path)?, line)
 }
 
-/// Returns `None` if the file is absent or damaged.
-fn read_tokens(path: &Path) -> Option<TokenTable> {
-    let tokens = serde_json::from_slice(&std::fs::read(path).ok()?).ok().filter(TokenTable::is_within_limits);
-    if tokens.is_none() {
-        tracing::warn!(path = %path.display(), "the fencing tokens of the previous process are damaged, and are ignored");
+/// Returns the highest number in the file, or `None` if it is absent or damaged. A number that no clock and no claims can
+/// produce could exhaust the tokens.
+fn read_token(path: &Path) -> Option<u64> {
+    let text = std::fs::read_to_string(path).ok()?;
+    let numbers = text.split(|character: char| !character.is_ascii_digit()).flat_map(str::parse);
+    let token = numbers.max().filter(|&token| token < 2 * MAX_CLOCK_TOKEN);
+    if token.is_none() {
+        tracing::warn!(path = %path.display(), "the fencing token of the previous process is damaged, and is ignored");
     }
-    tokens
+    token
 }
 
 impl TokenFile {
@@ -87,20 +89,19 @@ impl TokenFile {
             _ = prepare_link_target(&path);
         }
         let content_path = if is_in_memory { Some(path.clone()) } else { find_link_target(&path) };
-        let tokens = content_path.as_deref().and_then(read_tokens).unwrap_or_default();
-        Self { path, is_in_memory, tokens, is_write_due: false, has_failed: false }
+        let token = content_path.as_deref().and_then(read_token).unwrap_or_default();
+        Self { path, is_in_memory, token, is_write_due: false, has_failed: false }
     }
 
     /// Does not write, so that the claims of one batch share a write.
-    pub fn set_tokens(&mut self, tokens: &TokenTable) {
-        if self.tokens != *tokens {
-            (self.tokens, self.is_write_due) = (tokens.clone(), true);
-        }
+    pub fn set_token(&mut self, token: u64) {
+        self.is_write_due |= self.token != token;
+        self.token = token;
     }
 
-    /// Writes the tokens if they have changed.
+    /// Writes the token if it has changed.
     #[inline]
-    pub fn store_tokens(&mut self) {
+    pub fn store_token(&mut self) {
         if self.is_write_due {
             self.is_write_due = false;
             self.write_file();
@@ -109,18 +110,18 @@ impl TokenFile {
 
     /// Writes the file again after a deletion or a failed write.
     pub fn restore_file(&mut self) {
-        if self.has_failed || (self.tokens != TokenTable::default() && is_absent(&self.path)) {
+        if self.has_failed || (self.token > 0 && is_absent(&self.path)) {
             self.write_file();
         }
     }
 
     fn write_file(&mut self) {
-        let (path, line) = (&self.path, serde_json::to_string(&self.tokens).expect("a table has only integers"));
+        let (path, line) = (&self.path, self.token.to_string());
         let result = if self.is_in_memory { replace_file(path, &line) } else { replace_link_target(path, &line) };
         if !std::mem::replace(&mut self.has_failed, result.is_err())
             && let Err(error) = result
         {
-            tracing::warn!(path = %path.display(), %error, "cannot store the fencing tokens for the next process");
+            tracing::warn!(path = %path.display(), %error, "cannot store the fencing token for the next process");
         }
     }
 }
@@ -132,18 +133,18 @@ mod tests {
     #[test]
     fn file_with_a_value_beyond_its_limit_is_ignored() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let is_accepted = |token: u64, shared_token: u64, lease_s: u64, lease_count: usize| {
-            let leases = vec![(std::time::Duration::from_secs(lease_s), [1; 4]); lease_count];
-            let entries = [([1; 4], token)];
-            let table = serde_json::json!({ "entries": entries, "shared_token": shared_token, "leases": leases });
-            std::fs::write(&file, table.to_string()).unwrap();
-            read_tokens(file.path()).is_some()
+        let parse_text = |text: &str| {
+            std::fs::write(&file, text).unwrap();
+            read_token(file.path())
         };
-        assert!(is_accepted((1 << 56) + 1_000_000, 1 << 56, 3600, 8));
+        let max_token = MAX_CLOCK_TOKEN + 1_000_000;
+        assert_eq!(parse_text(&format!("{max_token}\n")), Some(max_token));
+        // The table that version 0.2.0 has left.
+        assert_eq!(parse_text(r#"{"entries":[[[1,2,3,4],900]],"shared_token":800,"leases":null}"#), Some(900));
         for token in [i64::MAX as u64 - 1, 1 << 63, u64::MAX] {
-            assert!(!is_accepted(token, 0, 1, 1) && !is_accepted(1, token, 1, 1), "token = {token}");
+            assert_eq!(parse_text(&token.to_string()), None, "token = {token}");
         }
-        assert!(!is_accepted(1, 0, 3601, 1) && !is_accepted(1, 0, 1, 2000));
+        assert_eq!(parse_text(""), None);
     }
 
     #[test]

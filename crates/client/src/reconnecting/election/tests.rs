@@ -15,7 +15,6 @@ enum Item {
 struct Candidate {
     election: Election,
     connection_id: u64,
-    clock_offset_ms: u64,
     outbox: VecDeque<Item>,
     /// `None` until the join is ordered.
     log_index: Option<usize>,
@@ -40,24 +39,30 @@ fn list_members(log: &[(u64, Item)]) -> Vec<Member> {
     members
 }
 
-/// Returns the state of connection 1, which may claim at once, in an election with connection 2.
+/// Does what a daemon does with a safe claim, if it knows no more than `log`.
+fn assign_token(claim: &[u8], log: &[(u64, Item)]) -> Vec<u8> {
+    let decode_token = |(_, item): &(u64, Item)| match item {
+        Item::Message(payload) => Some(LeaseMessage::decode(payload)?.token),
+        Item::View(_) => None,
+    };
+    let token = log.iter().filter_map(decode_token).max().unwrap_or(0) + RESERVED_TOKEN_COUNT;
+    LeaseMessage { token, ..LeaseMessage::decode(claim).unwrap() }.encode()
+}
+
+/// Returns the state of connection 1, which may claim the token 100 at once, in an election with connection 2.
 fn create_election(lease: Duration) -> Election {
-    Election { next_send_at: Some(Duration::ZERO), member_ids: [1, 2].into(), ..Election::new(lease, 0) }
+    Election {
+        next_send_at: Some(Duration::ZERO),
+        member_ids: [1, 2].into(),
+        highest_token: 99,
+        ..Election::new(lease)
+    }
 }
 
 impl Candidate {
-    fn new(connection_id: u64, clock_offset_ms: u64) -> Self {
-        let (election, outbox) =
-            (Election::new(Duration::from_millis(LEASE_MS), 0), [Item::View(ViewCause::Join)].into());
-        Self {
-            election,
-            connection_id,
-            clock_offset_ms,
-            outbox,
-            log_index: None,
-            stalled_until_ms: [0; 3],
-            safe_delay_ms: 0,
-        }
+    fn new(connection_id: u64) -> Self {
+        let (election, outbox) = (Election::new(Duration::from_millis(LEASE_MS)), [Item::View(ViewCause::Join)].into());
+        Self { election, connection_id, outbox, log_index: None, stalled_until_ms: [0; 3], safe_delay_ms: 0 }
     }
 
     fn run_step(&mut self, now_ms: u64, log: &mut Vec<(u64, Item)>) -> Vec<Transition> {
@@ -86,10 +91,13 @@ impl Candidate {
                 }
             }
         }
-        let delay_ms = if self.election.get_service() == Service::Safe { self.safe_delay_ms } else { 0 };
-        self.election.send_if_due(now, (now_ms + self.clock_offset_ms) * 1000, |payload| {
+        let is_safe = self.election.get_service() == Service::Safe;
+        let delay_ms = if is_safe { self.safe_delay_ms } else { 0 };
+        self.election.send_if_due(now, |payload| {
             self.stalled_until_ms[0] = self.stalled_until_ms[0].max(now_ms + delay_ms);
-            self.outbox.push_back(Item::Message(payload.to_vec()));
+            let received_items = &log[..self.log_index.unwrap_or(0)];
+            let payload = if is_safe { assign_token(payload, received_items) } else { payload.to_vec() };
+            self.outbox.push_back(Item::Message(payload));
             true
         });
         transitions
@@ -107,11 +115,11 @@ fn terms_never_overlap_and_tokens_increase_with_slow_claims() {
 }
 
 fn run_random_schedules(safe_delay_ms: u64) {
-    let create_candidate = |id, clock_offset_ms| Candidate { safe_delay_ms, ..Candidate::new(id, clock_offset_ms) };
+    let create_candidate = |id| Candidate { safe_delay_ms, ..Candidate::new(id) };
     let mut term_count = 0;
     for seed in 0..200 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let mut candidates: Vec<_> = (0..1 + seed % 4).map(|id| create_candidate(id, random.u64(..LEASE_MS))).collect();
+        let mut candidates: Vec<_> = (0..1 + seed % 4).map(create_candidate).collect();
         let (mut log, mut last_token) = (Vec::new(), 0);
         // A candidate whose daemon has failed may not know of it, and keeps its term until the expiry.
         let mut removed_elections = Vec::new();
@@ -122,7 +130,7 @@ fn run_random_schedules(safe_delay_ms: u64) {
                 7 => {
                     let cause = random.choice([ViewCause::Disconnect, ViewCause::DaemonFailed]).unwrap();
                     log.push((candidates[index].connection_id, Item::View(cause)));
-                    let successor = create_candidate(10 + now_ms, random.u64(..LEASE_MS));
+                    let successor = create_candidate(10 + now_ms);
                     let removed = std::mem::replace(&mut candidates[index], successor);
                     removed_elections.extend((cause == ViewCause::DaemonFailed).then_some(removed.election));
                 }
@@ -145,9 +153,9 @@ fn run_random_schedules(safe_delay_ms: u64) {
 }
 
 #[test]
-fn successor_of_a_paused_leader_starts_within_one_lease_despite_clock_skew() {
+fn successor_of_a_paused_leader_starts_within_one_lease() {
     for pause_ms in 1000..1060 {
-        let mut candidates = [Candidate::new(0, 3_600_000), Candidate::new(1, 0), Candidate::new(2, 0)];
+        let mut candidates = [0, 1, 2].map(Candidate::new);
         let (mut log, mut transitions) = (Vec::new(), Vec::new());
         for now_ms in 0..pause_ms + LEASE_MS + 5 {
             if now_ms == pause_ms {
@@ -165,7 +173,7 @@ fn denied_claim_and_denied_renewal_are_repeated() {
     let to_time = Duration::from_millis;
     let try_send = |election: &mut Election, now_ms| {
         let mut sent_payload = None;
-        election.send_if_due(to_time(now_ms), 100, |payload| sent_payload.replace(payload.to_vec()).is_none());
+        election.send_if_due(to_time(now_ms), |payload| sent_payload.replace(payload.to_vec()).is_none());
         sent_payload
     };
     let mut election = create_election(to_time(1000));
@@ -187,7 +195,7 @@ fn repeated_token_of_a_rival_ends_the_term() {
     let encode_message = |token| LeaseMessage { token, lease }.encode();
     for rival_token in [1, 1000] {
         let mut election = create_election(lease);
-        election.send_if_due(now, 100, |_| true);
+        election.send_if_due(now, |_| true);
         let transitions = [(1, 100), (2, 500), (2, rival_token), (2, rival_token)]
             .map(|(sender_id, token)| election.handle_message(&encode_message(token), sender_id, 1, now));
         assert_eq!(transitions, [Some(Transition::Elected(100)), None, None, Some(Transition::Deposed(100))]);
@@ -203,7 +211,7 @@ fn candidate_with_unread_events_claims_only_while_it_keeps_receiving() {
 
 #[test]
 fn each_exit_of_a_leader_gives_a_successor_at_once() {
-    let mut candidates: Vec<_> = (0..4).map(|id| Candidate::new(id, 0)).collect();
+    let mut candidates: Vec<_> = (0..4).map(Candidate::new).collect();
     let (mut log, mut exit_times_ms) = (Vec::new(), Vec::new());
     for now_ms in 0..2000 {
         let now = Duration::from_millis(now_ms);
@@ -221,8 +229,7 @@ fn each_exit_of_a_leader_gives_a_successor_at_once() {
 fn exit_of_a_leader_during_the_claims_of_two_rivals_gives_a_successor_within_one_lease() {
     for first_delay_ms in 1..50 {
         for second_delay_ms in first_delay_ms..50 {
-            let mut candidates =
-                Vec::from_iter((0..3).map(|id| Candidate { safe_delay_ms: 50, ..Candidate::new(id, 0) }));
+            let mut candidates = Vec::from_iter((0..3).map(|id| Candidate { safe_delay_ms: 50, ..Candidate::new(id) }));
             candidates[1].stalled_until_ms[0] = first_delay_ms;
             candidates[2].stalled_until_ms[0] = second_delay_ms;
             let mut log = Vec::new();
@@ -245,7 +252,7 @@ fn release_validates_a_claim_only_if_the_rival_has_sent_one_message() {
     let (lease, now) = (Duration::from_secs(1), Duration::ZERO);
     for (message_count, expected_transition) in [(1, Some(Transition::Elected(100))), (2, None)] {
         let mut election = create_election(lease);
-        election.send_if_due(now, 100, |_| true);
+        election.send_if_due(now, |_| true);
         for token in 0..message_count {
             election.handle_message(&LeaseMessage { token: 500 + token, lease }.encode(), 2, 1, now);
         }
@@ -261,15 +268,15 @@ fn release_validates_a_claim_only_if_the_rival_has_sent_one_message() {
 fn late_safe_claim_is_repeated_as_agreed_with_a_reserved_token() {
     let lease = Duration::from_secs(1);
     let encode_message = |token| LeaseMessage { token, lease }.encode();
-    for (rival_token, expected_service, expected_token) in [(562, Service::Agreed, 563), (563, Service::Safe, 9000)] {
+    for (rival_token, expected_service, expected_token) in [(562, Service::Agreed, 563), (563, Service::Safe, 564)] {
         let mut election = create_election(lease);
-        election.send_if_due(Duration::ZERO, 500, |_| true);
+        election.send_if_due(Duration::ZERO, |_| true);
         election.record_reservation(&encode_message(500));
         assert_eq!(election.handle_message(&encode_message(500), 1, 1, lease), None);
         election.handle_message(&encode_message(rival_token), 2, 1, lease);
         assert_eq!(election.get_service(), expected_service);
         let mut claim = None;
-        election.send_if_due(lease * 2, 9000, |payload| claim.replace(payload.to_vec()).is_none());
+        election.send_if_due(lease * 2, |payload| claim.replace(payload.to_vec()).is_none());
         let transition = election.handle_message(&claim.unwrap(), 1, 1, lease * 2);
         assert_eq!(transition, Some(Transition::Elected(expected_token)));
     }
@@ -279,7 +286,7 @@ fn late_safe_claim_is_repeated_as_agreed_with_a_reserved_token() {
 fn safe_claim_that_leaves_no_time_for_a_renewal_is_repeated_as_agreed() {
     let lease = Duration::from_secs(1);
     let (mut election, claim) = (create_election(lease), LeaseMessage { token: 500, lease }.encode());
-    election.send_if_due(Duration::ZERO, 500, |_| true);
+    election.send_if_due(Duration::ZERO, |_| true);
     election.record_reservation(&claim);
     assert_eq!(election.handle_message(&claim, 1, 1, lease * 89 / 100), Some(Transition::Elected(500)));
     assert_eq!(election.expire_term(lease), Some(Transition::Deposed(500)));

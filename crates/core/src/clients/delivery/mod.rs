@@ -25,6 +25,7 @@ use crate::format::item::{
     QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
+use crate::format::record::RecordType;
 use crate::format::rollback::Watermark;
 use crate::format::routing::{Route, iterate_frames};
 use crate::format::status::{Event, ReformationReason};
@@ -118,6 +119,8 @@ pub(crate) struct Delivery {
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
     pub readiness: Readiness,
+    /// The longest lease of an election that the cluster allows.
+    pub max_lease: std::time::Duration,
     pub large_groups: LargeGroups,
     safe_payloads: SafePayloads,
     frame_buffer: Vec<u8>,
@@ -398,9 +401,15 @@ impl Delivery {
                 self.has_seen_quorum |= self.has_quorum() && self.founding_deadline.is_none();
             }
             ClusterItem::LargeGroup { name, size } => _ = self.large_groups.set_size(&name, size),
-            ClusterItem::FencingTokens(tokens) => {
-                clients.fencing_tokens.merge_table(&tokens);
-                context.output.record_fencing_tokens(&clients.fencing_tokens);
+            ClusterItem::Elections { highest_token, max_lease } => {
+                clients.highest_token = clients.highest_token.max(highest_token);
+                context.output.record_fencing_token(clients.highest_token);
+                self.max_lease = max_lease;
+            }
+            ClusterItem::ClockQuery => {
+                let wall_clock_us = context.output.read_wall_clock_us();
+                clients.origin.push_record(RecordType::ClockReading, &[&wall_clock_us.to_le_bytes()]);
+                context.wake_now();
             }
             ClusterItem::LongerLease { connection_id, body } => {
                 if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {

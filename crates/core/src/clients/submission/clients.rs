@@ -20,7 +20,6 @@ use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
 use crate::format::message_checksum::compute_message_checksum;
 use crate::format::record::{RecordType, encode_disconnects};
-use crate::sequencer::TokenTable;
 use crate::sequencer::{DEFAULT_GROUP_TABLE_BYTES, RemovalRequest};
 use crate::transport::context::Context;
 use crate::{ClientKey, Config, Output, Time};
@@ -156,8 +155,8 @@ pub(crate) struct Clients {
     pub caller_time: Time,
     /// The position of the item that is being handled.
     pub position: u64,
-    /// Of every generation that this process has been in.
-    pub fencing_tokens: TokenTable,
+    /// The highest fencing token of every generation that this process has been in.
+    pub highest_token: u64,
     pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
@@ -199,7 +198,7 @@ impl Clients {
             buffer_limit: SendBufferLimit::default(),
             caller_time: Time(0),
             position: 0,
-            fencing_tokens: TokenTable::default(),
+            highest_token: 0,
             traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
@@ -640,7 +639,7 @@ impl Clients {
             id_count: self.id_count,
             discarded_request_count,
             caller_time: self.caller_time,
-            fencing_tokens: std::mem::take(&mut self.fencing_tokens),
+            highest_token: self.highest_token,
             ..Self::new(self.first_id, self.origin.next_seq)
         };
     }

@@ -50,7 +50,10 @@ pub(crate) struct Origin {
 
 fn is_request_end(record_type: RecordType) -> bool {
     !record_type.is_fragment()
-        && !matches!(record_type, RecordType::HostList | RecordType::SettingsProposal | RecordType::SendDelay)
+        && !matches!(
+            record_type,
+            RecordType::HostList | RecordType::SettingsProposal | RecordType::SendDelay | RecordType::ClockReading
+        )
 }
 
 /// Appends the body of `record` to the `body` of its fragments, and returns the result if that is an agreed message.

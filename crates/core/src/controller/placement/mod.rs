@@ -2,7 +2,6 @@
 
 mod demotions;
 mod follower_selection;
-mod lease_expiry;
 mod planner;
 mod promotion_checks;
 mod retirements;

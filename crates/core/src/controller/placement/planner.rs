@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::demotions::Demotions;
 use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers, select_surplus_followers};
-use super::lease_expiry::LeaseExpiry;
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use crate::Time;
@@ -50,7 +49,6 @@ pub(crate) struct Planner {
     snapshot_bytes: usize,
     pub demotions: Demotions,
     retirements: Retirements,
-    lease_expiry: LeaseExpiry,
     pub slow_replicas: SlowReplicaDetector,
     stalled_members: StalledMemberDetector,
     /// No further follower is demoted as slow before this, so that the last demotion is applied first.
@@ -182,9 +180,6 @@ impl Planner {
         }
         if self.demotions.check_decay(context.now, sequencer) {
             upstream.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
-        }
-        if let Some(record) = self.lease_expiry.poll_record(context.now, sequencer.iterate_removed_leases()) {
-            upstream.leaf_detector.queue_request(record);
         }
         let retired = self.retirements.list_due_slots(context, sequencer);
         let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));

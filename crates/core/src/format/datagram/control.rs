@@ -1,6 +1,7 @@
 //! Control messages. Each is idempotent, and whoever needs an answer repeats the request.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::replica::item_recovery::{ItemChunk, ItemRequest};
 use crate::replica::origin_exchange::OriginMessage;
 use crate::ring::reformation::{ReformationMessage, WitnessRequest};
 use crate::ring::{ForwardedRecords, MissingFragments, RingConfig, Token};
-use crate::sequencer::{RoundQuery, TokenTable};
+use crate::sequencer::RoundQuery;
 use crate::transport::retransmission_limit::QueueProbe;
 
 /// What a daemon states about itself when it asks for admission.
@@ -40,8 +41,10 @@ pub(crate) struct Identity {
     pub has_access_rules: bool,
     /// The position in the [`Control::Offer`] that this incarnation answers. It proves that the request is fresh.
     pub offer_position: u64,
-    /// What the process has learned in earlier incarnations. The sequencer empties it at the admission.
-    pub fencing_tokens: TokenTable,
+    /// The highest fencing token that the daemon has learned in earlier incarnations.
+    pub highest_token: u64,
+    /// See [`Tuning::max_lease`](crate::Tuning::max_lease).
+    pub max_lease: Duration,
     /// The process has been in no other generation since this position. The sequencer lowers it to that of the admission.
     pub presence_position: u64,
     pub proposal: SettingsProposal,
@@ -65,7 +68,8 @@ impl Identity {
             is_leaf_only: false,
             has_access_rules: false,
             offer_position: 0,
-            fencing_tokens: TokenTable::default(),
+            highest_token: 0,
+            max_lease: crate::Tuning::default().max_lease,
             presence_position: u64::MAX,
             proposal: Default::default(),
             datagram_limit: DatagramLimit::default(),

@@ -181,7 +181,7 @@ impl Sequencer {
     /// Returns the cost.
     fn remove_departed_members(&mut self, departure: &Departure, name: &str) -> usize {
         let cause = ViewCause::try_from(departure.cause).expect("the cause was decoded before");
-        self.safe.leases.remove_members(name, cause, |key| departure.keys.contains(&key));
+        self.safe.elections.leases.remove_members(name, cause, |key| departure.keys.contains(&key));
         self.remove_members(name, cause, |key| departure.keys.contains(&key))
     }
 }

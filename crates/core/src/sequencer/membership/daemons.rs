@@ -224,6 +224,7 @@ impl Sequencer {
         self.begin_stream(slot);
         self.report_predecessor(slot);
         self.send_settings(slot);
+        self.exchange_election_state(slot);
         if let Some(label) = inherited_label {
             self.emit_cluster_item(ClusterItem::InheritedFailureDomain(label), Some(slot));
         }
@@ -237,7 +238,6 @@ impl Sequencer {
         }
         self.send_large_groups(slot);
         self.repeat_send_delays(slot);
-        self.exchange_tokens(slot);
         self.resend_safe_payloads(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();

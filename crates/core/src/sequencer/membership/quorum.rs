@@ -177,6 +177,7 @@ impl Sequencer {
         }
         self.refresh_holders();
         self.adopt_agreed_settings(false);
+        self.update_max_lease();
         self.update_readiness();
         self.host_list_users = self.list_host_list_users();
         self.non_voting_members = self.count_non_voting_members();

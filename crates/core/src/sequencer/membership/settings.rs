@@ -47,10 +47,12 @@ impl Sequencer {
         identity.datagram_limit = record.datagram_limit;
         identity.has_access_rules = record.has_access_rules;
         identity.proposal.discard_previous_timeout(state);
+        identity.max_lease = record.max_lease;
         if let Some(failure_domain) = record.failure_domain {
             identity.failure_domain = failure_domain;
             self.update_holder_order();
         }
+        self.update_max_lease();
         // The daemon must learn of an adoption before it considers its proposal confirmed.
         self.adopt_agreed_settings(record.elapsed_timeout == Some(self.get_settings().suspicion_timeout));
         self.update_readiness();

@@ -1,4 +1,6 @@
-//! Measures how long the sequencer has kept the leases of removed candidates, because it has no clock.
+//! Measures how long the sequencer has kept the leases of absent candidates, because it has no clock.
+//!
+//! The ring's leader measures only under a quorum lease. Before that, an earlier generation may still renew a term.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

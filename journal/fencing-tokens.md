@@ -1,0 +1,38 @@
+# Fencing tokens from the hosts' median clock
+
+## Problem
+
+A token was the candidate's wall clock, raised above the tokens that the daemons remembered. One candidate's clock was 60 s ahead, all hosts rebooted, and the next token was lower by 57.8 million ([bug 306](bug-306-falling-fencing-token.md), [823](bug-823-token-falls-after-one-restart.md)).
+Without a disk, only a clock outlasts a reboot. But it need not be a single one.
+
+## Design
+
+At a generation's first election, the sequencer asks every active host for its wall clock, and raises the highest token to the lower median. The candidate's daemon gives each claim that token plus 64, and ignores the candidate's.
+A claim that precedes the answers, or whose daemon has not yet learned the result, fails and is repeated after 50 ms.
+
+The alternatives were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| The clock of the candidate's daemon, or of the founder | One wrong clock still decides |
+| Clocks in the founding votes or the requests for admission | A founder can pause after reading its clock, while the others run a generation and reboot. With two founders, its old reading is then the lower median |
+| A reading from every daemon at its first quorum | It adds a record to every start, also in clusters without elections, and the first quorum is the smallest sample |
+| A running median, so that each token is the present time | It needs periodic records. The last token is then as high as the clock, so a skew of seconds lowers the next generation's. With a fixed start, the clocks may be behind by the age of the earlier generation's first election |
+| The upper median | With two founders, one clock that is ahead would raise the tokens, which fall at the next reboot. The lower median instead needs both not to be behind, and only if both have also rebooted |
+
+Tokens rise by 64 for each round of claims, so they overtake a clock only above 15,000 rounds per second, each with a safe message.
+
+## Deleted
+
+The table of eight tokens with a shared bound existed so that one candidate's wrong clock raised only its own election. One number replaces it, in the sequencer, the request for admission and `SOCKET_PATH.tokens`.
+The libraries no longer read a wall clock or keep a token across elections, and a plain connection's message no longer raises a token.
+
+The file stays: it keeps tokens rising if the clocks step back and the daemons only restart. It is read as its highest number, so a token of 0.2.0 that is ahead also outlasts the upgrade.
+
+## Cost
+
+The first election of a generation takes 50 to 100 ms longer, and orders one record for each host.
+
+## Tests
+
+`test_one_wrong_clock_changes_no_token`, `test_token_of_a_claim_does_not_depend_on_the_candidate`, `test_token_rises_although_every_founder_has_restarted` and `test_daemons_remember_a_token_that_is_ahead_of_their_clocks`.
