@@ -16,3 +16,18 @@
 
 **A suspended replica.** The leader replies alone while the other replica's daemon is suspended. That replica still gets the update from its daemon, even after a crash of the leader's host: `test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alone`.
 The update is lost if it also loses its connection first. Both replicas have then failed, which is outside what a reply guarantees. Waiting for it instead would let one failure stop every reply, which was bug 712.
+
+## A majority
+
+That exception was still a loss of a confirmed update after two failures, and an example is copied. The leader now replies only once a majority of the configured replicas has the update.
+Two replicas then tolerate no failure, which reverses the fix of [bug 712](bug-712-hung-replica-blocks-replies.md) for that count, so the documents run three. Its timeout, and the rule for replicas of 1f108d6 ([bug 716](bug-716-mixed-dispatch-replicas.md)), are deleted.
+
+| Way to count the copies | Result |
+| --- | --- |
+| Each connection's latest `applied UPDATE_COUNT` | With five replicas, the leader, one replica and its restart are a majority |
+| The same, cleared at each view | A paused daemon can order the dead process's acknowledgement after its successor's join |
+| **Acknowledgements of the `set`'s position** | All senders were members at that position, so they are distinct processes. A replica that is synchronized later counts only for a resend |
+
+The first two were rejected on paper.
+
+**Tests.** `test_reply_waits_until_a_majority_has_the_update`, `test_leader_does_not_reply_alone`, `test_replica_and_its_restart_are_one_copy_of_an_update` and `test_recovery_waits_for_the_majority_that_has_a_confirmed_update`.

@@ -201,44 +201,87 @@ def test_denied_rows_neither_end_the_donor_nor_give_an_empty_table(start_cluster
     assert read_rows(socket_path, joiner) == expected_rows
 
 
-@pytest.mark.parametrize("is_resumed", [True, False])
-def test_reply_waits_until_a_second_replica_has_the_update(start_cluster, start_replica, is_resumed):
-    """A replica that stays paused delays the reply only until `REPLICA_TIMEOUT`."""
-    (socket_path,) = start_cluster().socket_paths
-    replicas = [start_replica(socket_path, 2) for _ in range(2)]
+def start_replicas(start_replica, socket_paths):
+    """Returns synchronized replicas. The first is in the language under test and leads, and the others are paused."""
+    languages = [{}, *({"language": ("rust", "python")[index % 2]} for index in range(len(socket_paths) - 1))]
+    count = len(socket_paths)
+    replicas = [start_replica(path, count, **language) for path, language in zip(socket_paths, languages, strict=True)]
     wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
-    replicas[1].process.send_signal(signal.SIGSTOP)
+    for replica in replicas[1:]:
+        replica.process.send_signal(signal.SIGSTOP)
+    # A paused replica cannot print the end of its term.
+    time.sleep(2 * ordercast.DEFAULT_LEASE)
     wait_until(replicas[0].is_leader)
+    return replicas
+
+
+def expect_no_reply(client, command):
+    with pytest.raises(TimeoutError):
+        request_row(client, command, timeout=3)
+
+
+@pytest.mark.parametrize("replica_count", [2, 3, 5])
+def test_reply_waits_until_a_majority_has_the_update(start_cluster, start_replica, replica_count):
+    (socket_path,) = start_cluster().socket_paths
+    replicas = start_replicas(start_replica, [socket_path] * replica_count)
+    for replica in replicas[1 : replica_count // 2]:
+        replica.process.send_signal(signal.SIGCONT)
     with ordercast.connect(socket_path) as client:
-        with pytest.raises(TimeoutError):
-            request_row(client, b"set a 1 t1", timeout=0.5)
-        if is_resumed:
-            replicas[1].process.send_signal(signal.SIGCONT)
+        expect_no_reply(client, b"set a 1 t1")
+        replicas[-1].process.send_signal(signal.SIGCONT)
         assert request_row(client, b"set a 1 t1") == "a 1 t1"
 
 
-def test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alone(start_cluster, start_replica):
+@pytest.mark.parametrize("fault", ["suspension", "exit"])
+def test_leader_does_not_reply_alone(start_cluster, start_replica, fault):
     cluster = start_cluster(3, "removal_timeout_ms = 600000")
     paths = cluster.socket_paths
-    replicas = [start_replica(path, 2) for path in paths[:2]]
-    wait_until(lambda: all(replica.is_synchronized() for replica in replicas))
+    replicas = start_replicas(start_replica, paths[:2])
+    replicas[1].process.send_signal(signal.SIGCONT if fault == "suspension" else signal.SIGKILL)
     with cluster.pause_daemons(1), ordercast.connect(paths[2]) as client:
-        assert request_row(client, b"set a 1 t1") == "a 1 t1"
-        replicas[0].kill_process()
-        cluster.kill_daemon(0)
-    assert read_rows(paths[2], replicas[1]) == {"a 1 t1"}
+        expect_no_reply(client, b"set a 1 t1")
 
 
-def test_recovery_counts_a_replica_that_only_sends_requests(start_cluster, start_replica):
-    """One request can be that of a process that has crashed before this replica's start."""
+def test_replica_and_its_restart_are_one_copy_of_an_update(start_cluster, start_replica):
     (socket_path,) = start_cluster().socket_paths
-    with ordercast.connect(socket_path) as earlier_replica, ordercast.connect(socket_path) as client:
-        earlier_replica.join(GROUP)
-        earlier_replica.flush(TIMEOUT)
-        start_replica(socket_path, 2)
-        next(event for event in iter(lambda: earlier_replica.receive(TIMEOUT), None) if hasattr(event, "payload"))
-        earlier_replica.send(GROUP, b"request 0")
+    replicas = start_replicas(start_replica, [socket_path] * 5)
+    replicas[1].process.send_signal(signal.SIGCONT)
+    with ordercast.connect(socket_path) as client:
+        client.send(GROUP, b"set a 1 t1")
+        client.flush(TIMEOUT)
+        assert read_rows(socket_path, replicas[1]) == {"a 1 t1"}
+        replicas[1].kill_process()
+        wait_until(start_replica(socket_path, 5).is_synchronized)
         with pytest.raises(TimeoutError):
-            request_row(client, b"set a 1 t1", timeout=2)
-        earlier_replica.send(GROUP, b"request 0")
+            client.receive(0.5)
+        expect_no_reply(client, b"set a 1 t1")
+
+
+def test_recovery_waits_for_the_majority_that_has_a_confirmed_update(start_cluster, start_replica):
+    """Three of five replicas have the update. During the recovery, another restarts while its daemon is suspended."""
+    cluster = start_cluster(3, "removal_timeout_ms = 600000")
+    paths = cluster.socket_paths
+    replicas = start_replicas(start_replica, [paths[0]] * 3 + [paths[1], paths[2]])
+    for replica in replicas[1:3]:
+        replica.process.send_signal(signal.SIGCONT)
+    for replica in replicas[3:]:
+        replica.kill_process()
+    with ordercast.connect(paths[2]) as client:
         assert request_row(client, b"set a 1 t1") == "a 1 t1"
+        # Two of the three copies are lost, and the last is not connected.
+        replicas[0].process.send_signal(signal.SIGSTOP)
+        for replica in replicas[1:3]:
+            replica.kill_process()
+        cluster.restart_daemon(0)
+        cluster.wait_until_formed()
+        replicas[1:] = [start_replica(path, 5) for path in (paths[1], paths[2], paths[2], paths[2])]
+        wait_until(lambda: len(list_member_names(paths[2])) == 5)
+        cluster.kill_daemon(1)
+        replicas[1].kill_process()
+        replicas[1] = start_replica(paths[2], 5)
+        wait_until(lambda: len(list_member_names(paths[2])) == 6)
+        time.sleep(1.5)
+        assert not any(replica.is_synchronized() for replica in replicas[1:])
+        cluster.restart_daemon(1)
+        replicas[0].process.send_signal(signal.SIGCONT)
+        assert request_row(client, b"set a 0 -") == "a 1 t1"

@@ -6,9 +6,8 @@ Usage: python dispatch_table.py REPLICA_COUNT [SOCKET_PATH]
 
 import itertools
 import json
-import math
 import sys
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from time import monotonic
@@ -24,8 +23,6 @@ MAX_REPLY_COUNT = 100_000
 ROWS_PER_MESSAGE = 1000
 # A replica requests the table again after this many seconds without rows, as when its donor has crashed.
 TRANSFER_TIMEOUT = 0.5
-# The leader replies alone if no other replica has sent anything for this many seconds since an update.
-REPLICA_TIMEOUT = 2
 
 
 def parse_number(text: str) -> int:
@@ -65,6 +62,15 @@ class Transfer:
     updates: list[tuple[str, str, str]] = field(default_factory=list)
 
 
+@dataclass
+class Reply:
+    """The leader's reply to one `set`, until a majority of the replicas has applied that."""
+
+    address: str
+    row: str
+    replica_ids: set[int] = field(default_factory=set)
+
+
 class Replica:
     def __init__(self, connection: ordercast.ReconnectingConnection, replica_count: int) -> None:
         self.connection, self.replica_count = connection, replica_count
@@ -73,13 +79,8 @@ class Replica:
         self.transfer: Transfer | None = None
         # None while a request is on its way, and while nothing has to be repeated.
         self.next_request_time: float | None = None
-        # The leader's replies that wait for a second replica: the update count, the address and the row.
-        self.replies: deque[tuple[int, str, str]] = deque(maxlen=MAX_REPLY_COUNT)
-        # When the leader applied its first update since the last message or view of another replica.
-        self.unanswered_since = math.inf
-        # By connection id, the update count of each replica that repeats its request instead of answering others.
-        # None after its first request since the last view.
-        self.earlier_replicas: dict[int, int | None] = {}
+        # By the position of the `set`.
+        self.replies: OrderedDict[int, Reply] = OrderedDict()
 
     def run_step(self) -> None:
         timeout = None if self.next_request_time is None else self.next_request_time - monotonic()
@@ -89,11 +90,8 @@ class Replica:
         match event := self.connection.receive(timeout):
             case ordercast.Message():
                 self.handle_message(event)
-            case ordercast.View(group=group):
-                self.earlier_replicas.clear()
-                if group == REPLICA_GROUP:
-                    self.unanswered_since = math.inf
-                self.send_replies(0)
+            case ordercast.View():
+                pass
             case ordercast.JoinRefused():
                 self.schedule_retry(event)
             case ordercast.Connected():
@@ -121,7 +119,6 @@ class Replica:
         self.connection.join(REPLICA_GROUP)
         if self.is_synchronized:
             self.connection.join_election(GROUP)
-            self.send_text(REPLICA_GROUP, f"applied {self.table.update_count}")
         else:
             self.send_text(GROUP, f"request {self.table.update_count}")
 
@@ -133,27 +130,20 @@ class Replica:
         # The replicas apply only what all of them receive.
         is_shared = message.groups == (GROUP,) and len(command.encode()) <= MAX_COMMAND_BYTES
         is_own = message.sender == self.connection.member
-        if not is_own and self.is_from_replica(message):
-            self.unanswered_since = math.inf
         match command.split(" "):
             case ["set", load, version, truck] if is_shared and self.is_synchronized:
                 self.table.apply_update(load, version, truck)
                 if self.connection.get_fencing_token(GROUP) is None:
-                    self.send_text(REPLICA_GROUP, f"applied {self.table.update_count}")
+                    self.send_text(REPLICA_GROUP, f"acknowledge {message.position}")
                 else:
-                    row = "{} {} {}".format(load, *self.table.get_row(load))
-                    self.replies.append((self.table.update_count, message.sender.direct_address, row))
-                    self.unanswered_since = min(self.unanswered_since, monotonic())
-                    self.send_replies(0)
+                    self.add_reply(message, "{} {} {}".format(load, *self.table.get_row(load)))
             case ["set", load, version, truck] if is_shared and self.transfer:
                 self.transfer.updates.append((load, version, truck))
             case ["print"] if self.is_synchronized:
                 print("table", json.dumps(",".join(sorted(self.table.format_rows()))), flush=True)
-            case ["applied", update_count] if self.replies and not is_own and self.is_from_replica(message):
-                self.send_replies(parse_number(update_count) + 1)
-            case ["request", update_count] if is_shared:
-                if not self.is_from_replica(message):
-                    self.record_earlier_replica(message.sender.connection_id, parse_number(update_count))
+            case ["acknowledge", position] if self.replies and self.is_from_replica(message):
+                self.record_copy(parse_number(position), message.sender.connection_id)
+            case ["request", _] if is_shared:
                 self.handle_request(message, is_own)
             case ["waiting", request_position, update_count] if self.transfer and self.is_from_replica(message):
                 if request_position == self.transfer.request_position:
@@ -180,22 +170,22 @@ class Replica:
     def is_from_replica(self, message: ordercast.Message) -> bool:
         return any(member.connection_id == message.sender.connection_id for member in self.list_replicas())
 
-    def send_replies(self, end_count: int) -> None:
-        """Sends those below the update count `end_count`, or all if no other replica is connected and responsive."""
-        replicas = self.list_replicas()
-        is_alone = bool(replicas) and (
-            monotonic() - self.unanswered_since >= REPLICA_TIMEOUT
-            or all(member.is_suspended or member == self.connection.member for member in replicas)
-        )
-        while self.replies and (is_alone or self.replies[0][0] < end_count):
-            _, address, row = self.replies.popleft()
-            if (token := self.connection.get_fencing_token(GROUP)) is not None:
-                self.send_text(address, f"{row} {token}")
+    def add_reply(self, command: ordercast.Message, row: str) -> None:
+        self.replies[command.position] = Reply(command.sender.direct_address, row)
+        if len(self.replies) > MAX_REPLY_COUNT:
+            self.replies.popitem(last=False)
+        if (member := self.connection.member) is not None:
+            self.record_copy(command.position, member.connection_id)
 
-    def record_earlier_replica(self, sender_id: int, update_count: int) -> None:
-        """A replica of 1f108d6 repeats its request only after receiving it, so it has then run since the last view."""
-        if any(member.connection_id == sender_id for member in self.connection.get_members(GROUP) or ()):
-            self.earlier_replicas[sender_id] = update_count if sender_id in self.earlier_replicas else None
+    def record_copy(self, position: int, replica_id: int) -> None:
+        """Processes that acknowledge one message ran at the same time, so none of them is the restart of another."""
+        if (reply := self.replies.get(position)) is None:
+            return
+        reply.replica_ids.add(replica_id)
+        if len(reply.replica_ids) > self.replica_count // 2:
+            del self.replies[position]
+            if (token := self.connection.get_fencing_token(GROUP)) is not None:
+                self.send_text(reply.address, f"{reply.row} {token}")
 
     def handle_request(self, request: ordercast.Message, is_own: bool) -> None:
         if self.connection.get_fencing_token(GROUP) is not None:
@@ -203,8 +193,7 @@ class Replica:
         elif not self.is_synchronized:
             if is_own:
                 replica_ids = {member.connection_id for member in self.list_replicas()}
-                counts = {key: count for key, count in self.earlier_replicas.items() if count is not None}
-                self.transfer = Transfer(str(request.position), replica_ids, counts)
+                self.transfer = Transfer(str(request.position), replica_ids)
                 self.next_request_time = monotonic() + TRANSFER_TIMEOUT
             self.send_text(REPLICA_GROUP, f"waiting {request.position} {self.table.update_count}")
 
@@ -245,7 +234,7 @@ def run_replica(replica_count: str, socket_path: str | None = None) -> None:
             except (TimeoutError, ordercast.NotConnectedError):
                 # A ConnectionLost event follows NotConnectedError.
                 pass
-            except (ordercast.SendDeniedError, ordercast.ReceiveBufferFullError) as error:
+            except (ordercast.SendDeniedError, ordercast.ReceiveBufferFullError, ValueError) as error:
                 replica.schedule_retry(error)
 
 

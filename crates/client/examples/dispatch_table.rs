@@ -3,7 +3,7 @@
 //!
 //! Usage: `cargo run --example dispatch_table REPLICA_COUNT [SOCKET_PATH]`
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::env;
 use std::fmt::Debug;
 use std::time::{Duration, Instant};
@@ -17,13 +17,11 @@ const GROUP: &str = "dispatch/table";
 /// Anyone can listen to `GROUP`. Only replicas join this group.
 const REPLICA_GROUP: &str = "dispatch/table/replicas";
 const MAX_COMMAND_BYTES: usize = 200;
-/// Beyond this, the leader does not reply, and the client resends.
+/// Beyond this, the leader drops its oldest reply, and the client resends.
 const MAX_REPLY_COUNT: usize = 100_000;
 const ROWS_PER_MESSAGE: usize = 1000;
 /// A replica requests the table again after this long without rows, as when its donor has crashed.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-/// The leader replies alone if no other replica has sent anything for this long since an update.
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The version and the truck of each load.
 #[derive(Default)]
@@ -59,6 +57,13 @@ struct Transfer {
     updates: Vec<[String; 3]>,
 }
 
+/// The leader's reply to one `set`, until a majority of the replicas has applied that.
+struct Reply {
+    address: String,
+    row: String,
+    replica_ids: HashSet<u64>,
+}
+
 struct Replica {
     connection: ReconnectingConnection,
     replica_count: usize,
@@ -67,13 +72,8 @@ struct Replica {
     transfer: Option<Transfer>,
     /// `None` while a request is on its way, and while nothing has to be repeated.
     next_request_at: Option<Instant>,
-    /// The leader's replies that wait for a second replica: the update count, the address and the row.
-    replies: VecDeque<(u64, String, String)>,
-    /// When the leader applied its first update since the last message or view of another replica.
-    unanswered_since: Option<Instant>,
-    /// By connection id, the update count of each replica that repeats its request instead of answering others.
-    /// `None` after its first request since the last view.
-    earlier_replicas: HashMap<u64, Option<u64>>,
+    /// By the position of the `set`.
+    replies: BTreeMap<u64, Reply>,
 }
 
 impl Replica {
@@ -91,11 +91,7 @@ impl Replica {
                 self.connection.leave_election(GROUP)?;
             }
             ReconnectingEvent::Received(Event::Message(message)) => self.handle_message(&message)?,
-            ReconnectingEvent::Received(Event::View(view)) => {
-                self.earlier_replicas.clear();
-                self.unanswered_since.take_if(|_| view.group == REPLICA_GROUP);
-                self.send_replies(None)?
-            }
+            ReconnectingEvent::Received(Event::View(_)) => {}
             ReconnectingEvent::Received(refusal @ Event::JoinRefused { .. }) => self.schedule_retry(refusal),
             ReconnectingEvent::Elected { token, .. } => println!("elected {token}"),
             ReconnectingEvent::Deposed { token, .. } => println!("deposed {token}"),
@@ -117,8 +113,7 @@ impl Replica {
         if !self.is_synchronized {
             return self.send_text(GROUP, &format!("request {}", self.table.update_count));
         }
-        self.connection.join_election(GROUP, DEFAULT_LEASE)?;
-        self.acknowledge_updates()
+        self.connection.join_election(GROUP, DEFAULT_LEASE)
     }
 
     fn handle_message(&mut self, message: &Message) -> Result<()> {
@@ -127,22 +122,15 @@ impl Replica {
         // The replicas apply only what all of them receive.
         let is_shared = message.groups == [GROUP] && command.len() <= MAX_COMMAND_BYTES;
         let sender_id = message.sender.connection_id;
-        let is_from_replica = self.has_member(REPLICA_GROUP, sender_id);
-        if is_from_replica && !self.is_own_id(sender_id) {
-            self.unanswered_since = None;
-        }
+        let is_from_replica = self.iterate_replicas().any(|member| member.connection_id == sender_id);
         match command.split(' ').collect::<Vec<_>>()[..] {
             ["set", load, version, truck] if is_shared && self.is_synchronized => {
                 self.table.apply_update(load, version, truck);
                 if self.connection.get_fencing_token(GROUP).is_none() {
-                    self.acknowledge_updates()?;
-                } else if self.replies.len() < MAX_REPLY_COUNT {
-                    let (version, truck) = self.table.rows.get(load).map_or((0, "-"), |row| (row.0, &row.1));
-                    let row = format!("{load} {version} {truck}");
-                    self.replies.push_back((self.table.update_count, message.sender.format_direct_address(), row));
-                    self.unanswered_since.get_or_insert_with(Instant::now);
+                    return self.send_text(REPLICA_GROUP, &format!("acknowledge {}", message.position));
                 }
-                self.send_replies(None)?;
+                let (version, truck) = self.table.rows.get(load).map_or((0, "-"), |row| (row.0, &row.1));
+                self.add_reply(message, format!("{load} {version} {truck}"))?;
             }
             ["set", load, version, truck] if is_shared => {
                 self.transfer
@@ -152,18 +140,10 @@ impl Replica {
             ["print"] if self.is_synchronized => {
                 println!("table {:?}", self.table.format_rows().collect::<Vec<_>>().join(","));
             }
-            ["applied", update_count] if is_from_replica && !self.is_own_id(sender_id) => {
-                self.send_replies(update_count.parse().ok())?
+            ["acknowledge", position] if is_from_replica => {
+                self.record_copy(position.parse().unwrap_or(0), sender_id)?
             }
-            ["request", update_count] if is_shared => {
-                if !is_from_replica && self.has_member(GROUP, sender_id) {
-                    // A replica of 1f108d6 repeats its request only after receiving it, so it has then run since the
-                    // last view.
-                    let update_count = update_count.parse().ok();
-                    self.earlier_replicas.entry(sender_id).and_modify(|count| *count = update_count).or_default();
-                }
-                self.handle_request(message)?
-            }
+            ["request", _] if is_shared => self.handle_request(message)?,
             ["waiting", request_position, update_count] if is_from_replica => {
                 self.handle_waiting_replica(request_position, sender_id, update_count.parse().unwrap_or(0))?
             }
@@ -189,37 +169,36 @@ impl Replica {
     }
 
     fn iterate_replicas(&self) -> impl Iterator<Item = &Member> {
-        self.iterate_members(REPLICA_GROUP)
-    }
-
-    fn iterate_members(&self, group: &str) -> impl Iterator<Item = &Member> {
-        self.connection.get_connection().and_then(|connection| connection.get_members(group)).into_iter().flatten()
-    }
-
-    fn has_member(&self, group: &str, connection_id: u64) -> bool {
-        self.iterate_members(group).any(|member| member.connection_id == connection_id)
+        self.connection
+            .get_connection()
+            .and_then(|connection| connection.get_members(REPLICA_GROUP))
+            .into_iter()
+            .flatten()
     }
 
     fn is_own_id(&self, connection_id: u64) -> bool {
         self.connection.get_connection().is_some_and(|connection| connection.get_connection_id() == connection_id)
     }
 
-    fn acknowledge_updates(&mut self) -> Result<()> {
-        self.send_text(REPLICA_GROUP, &format!("applied {}", self.table.update_count))
+    fn add_reply(&mut self, command: &Message, row: String) -> Result<()> {
+        let reply = Reply { address: command.sender.format_direct_address(), row, replica_ids: HashSet::new() };
+        self.replies.insert(command.position, reply);
+        if self.replies.len() > MAX_REPLY_COUNT {
+            self.replies.pop_first();
+        }
+        let own_id = self.connection.get_connection().ok_or(Error::NotConnected)?.get_connection_id();
+        self.record_copy(command.position, own_id)
     }
 
-    /// Sends those up to another replica's `applied_count`, or all if no other replica is connected and responsive.
-    fn send_replies(&mut self, applied_count: Option<u64>) -> Result<()> {
-        let is_timed_out = self.unanswered_since.is_some_and(|time| time.elapsed() >= REPLICA_TIMEOUT);
-        let is_alone = self.iterate_replicas().next().is_some()
-            && (is_timed_out
-                || self.iterate_replicas().all(|member| member.is_suspended || self.is_own_id(member.connection_id)));
-        while self.replies.front().is_some_and(|reply| is_alone || Some(reply.0) <= applied_count) {
-            if let (Some((_, address, row)), Some(token)) =
-                (self.replies.pop_front(), self.connection.get_fencing_token(GROUP))
-            {
-                self.send_text(&address, &format!("{row} {token}"))?;
-            }
+    /// Processes that acknowledge one message ran at the same time, so none of them is the restart of another.
+    fn record_copy(&mut self, position: u64, replica_id: u64) -> Result<()> {
+        let Some(reply) = self.replies.get_mut(&position) else { return Ok(()) };
+        reply.replica_ids.insert(replica_id);
+        if reply.replica_ids.len() > self.replica_count / 2
+            && let Some(Reply { address, row, .. }) = self.replies.remove(&position)
+            && let Some(token) = self.connection.get_fencing_token(GROUP)
+        {
+            self.send_text(&address, &format!("{row} {token}"))?;
         }
         Ok(())
     }
@@ -232,10 +211,8 @@ impl Replica {
         }
         if self.is_own_id(request.sender.connection_id) {
             let replica_ids = self.iterate_replicas().map(|member| member.connection_id).collect();
-            let waiting_replicas =
-                self.earlier_replicas.iter().filter_map(|(&id, &count)| Some((id, count?))).collect();
             let request_position = request.position.to_string();
-            self.transfer = Some(Transfer { request_position, replica_ids, waiting_replicas, ..Transfer::default() });
+            self.transfer = Some(Transfer { request_position, replica_ids, ..Transfer::default() });
             self.next_request_at = Some(Instant::now() + TRANSFER_TIMEOUT);
         }
         self.send_text(REPLICA_GROUP, &format!("waiting {} {}", request.position, self.table.update_count))
@@ -305,9 +282,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         is_synchronized: false,
         transfer: None,
         next_request_at: None,
-        replies: VecDeque::new(),
-        unanswered_since: None,
-        earlier_replicas: HashMap::new(),
+        replies: BTreeMap::new(),
     };
     loop {
         match replica.run_step() {
@@ -317,6 +292,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 error @ (Error::SendDenied { .. }
                 | Error::SendsDenied { .. }
                 | Error::Refused(_)
+                | Error::InvalidArgument(_)
                 | Error::ReceiveBufferFull),
             ) => replica.schedule_retry(error),
             Err(error) => return Err(error.into()),
