@@ -17,7 +17,7 @@ def executables():
     # Another selection of packages or features would compile everything again after `cargo test --all-features`.
     targets = ["--all-features", "--bin", "ordercast", "--example", "conformance_driver", "--example", "dispatch_table"]
     command = ["cargo", "build", "--message-format", "json-render-diagnostics", *targets]
-    lines = subprocess.run(command, cwd=DIRECTORY, stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    lines = subprocess.run(command, cwd=DIRECTORY.parents[1], stdout=subprocess.PIPE, check=True).stdout.splitlines()
     return {entry["target"]["name"]: entry["executable"] for entry in map(json.loads, lines) if entry.get("executable")}
 
 
