@@ -554,12 +554,17 @@ mod tests {
     }
 
     #[test]
-    fn retiring_host_starts_if_the_added_entries_are_other_machines() {
-        let name = select_name_in_replacement(("HOST.added", "192.0.2.1:1"), ("HOST.retired", LOCAL_RECORD));
-        // Only this test's own address is a loopback address.
-        assert!(name.unwrap_err().contains("only one of them is a loopback address"));
-        let previous_hosts = [OTHER_HOSTS[0], OTHER_HOSTS[1], ("HOST", LOCAL_RECORD)];
-        assert_eq!(select_own_name(&OTHER_HOSTS, &previous_hosts).unwrap(), "HOST");
+    fn retiring_host_starts_if_the_added_entry_is_another_machine() {
+        let [added, retired] = [("added-1", "203.0.113.1:1"), ("retired-1", LOCAL_RECORD)]
+            .map(|(name, record)| Host { name: name.to_owned(), address: record.parse().ok() });
+        let entries = ["added-1", "retired-1"].map(|name| Entry {
+            description: name.to_owned(),
+            name,
+            endpoint: Endpoint::parse(name, 1).unwrap(),
+            candidates: Ok(Vec::new()),
+        });
+        let addresses = [&added, &retired].map(|host| host.address.context("no record"));
+        assert_eq!(find_own_index(&entries.each_ref(), &[added], &[retired], &addresses, None).unwrap(), 1);
     }
 
     /// Bugs 1323 and 1610. Under the new names, the hosts would be no majority of `previous_hosts`.
