@@ -11,15 +11,18 @@
 //! It assumes that an epoch has one token, which the implementation ensures with a hop counter.
 //!
 //! [`PayloadModel`] is a second model, of a payload outside the log.
+//! [`StopModel`] is the model of a graceful stop.
 
 mod payloads;
 mod state;
+mod stops;
 mod transition;
 
 use stateright::{Model, Property};
 
 pub use payloads::{PayloadModel, PayloadRule};
 pub use state::State;
+pub use stops::{StopModel, StopRule};
 pub use transition::Action;
 
 /// A rule of the protocol that [`RingLogModel::removed_rule`] can remove, to show that it is necessary.
