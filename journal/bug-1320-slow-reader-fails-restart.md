@@ -23,3 +23,6 @@ If no host of a majority starts before all have exited, a stalled reader still d
 **Script runs.** It held in 3 of 3, and once each with a slow reader and with 11 of 21 hosts.
 
 **Resolution.** Both limits are gone with [the rule for a backlog at its notice](backlog-at-the-notice.md): the daemon passes the file at once, and waits for a client without one only while it still counts for quorum. The first limit was bug 2003.
+
+The [one stop procedure](graceful-stop.md) ends the connections at its barrier, so no backlog begins later (bug 2003), and a majority keeps the quorum until all of its daemons are closed.
+Its tests are `graceful_stop::connections_end_before_the_ring_is_handed_over` and `majority_keeps_the_quorum_until_its_last_client_has_the_backlog`.

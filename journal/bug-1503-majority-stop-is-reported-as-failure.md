@@ -17,3 +17,5 @@
 **Test.** `ring_handover::stop_of_a_majority_is_reported_as_graceful` fails without the fix.
 
 **Script runs.** It held in 4 of 4, with 12 and 19 hosts.
+
+**Resolution.** The [one stop procedure](graceful-stop.md) has no request for a removal, so none can be lost or late.

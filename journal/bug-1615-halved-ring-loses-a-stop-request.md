@@ -1,4 +1,4 @@
-# 1615: beside `leaf_only` hosts, a graceful stop is still reported as `daemon_failed` (open)
+# 1615: beside `leaf_only` hosts, a graceful stop was reported as `daemon_failed`
 
 **Found by** an independent test of the fix of [1503](bug-1503-majority-stop-is-reported-as-failure.md) (a model), with the script `late_stop_request`.
 
@@ -8,4 +8,6 @@
 
 **Failed attempt.** In 820532a, the leader waited for every member's request while the quorum lasted. With followers, 6 of 12 runs still had the bug, and the wait caused [1630](bug-1630-wait-for-requests-loses-the-ring.md), so it was undone.
 
-**Test.** `ring_handover::late_member_of_a_stopping_majority_is_reported_as_stopped` is an expected failure.
+**Fix.** In the [one stop procedure](graceful-stop.md), the barrier ends all of their connections at once, and one record removes the majority after the handover.
+
+**Test.** `ring_handover::late_member_of_a_stopping_majority_is_reported_as_stopped`.

@@ -53,5 +53,6 @@ pub use node::discovery::QuorumMark;
 pub use node::host_change::HostChangeError;
 pub use node::lifecycle::{MAX_BIND_WAIT, Presence};
 pub use node::settings_change::SettingsChangeError;
+pub use node::stop::ClusterStopError;
 pub use replication::stream::AwaitedPayload;
 pub use sequencer::{Corruption, MAX_CLOCK_TOKEN, MAX_MEMBERSHIP_COST_BYTES};

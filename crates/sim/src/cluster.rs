@@ -50,6 +50,8 @@ pub struct Cluster {
     pub events: Vec<ReportedEvent>,
     /// What each host's output reports to its node.
     pub copy_backlogs: Vec<CopyBacklog>,
+    /// The hosts whose daemons report a client that has yet to take its backlog.
+    pub client_backlog_hosts: Vec<HostIndex>,
     pub(crate) now: Time,
     pub(crate) hosts: Vec<HostState>,
     pub(crate) transport: Transport,
@@ -78,6 +80,7 @@ impl Cluster {
         };
         Self {
             events: Vec::new(),
+            client_backlog_hosts: Vec::new(),
             copy_backlogs: vec![CopyBacklog::Low; parameters.host_count],
             now: Time(0),
             hosts: (0..parameters.host_count).map(build_host).collect(),

@@ -94,6 +94,7 @@ impl Cluster {
             events: &mut self.events,
             destinations: Vec::new(),
             copy_backlog: self.copy_backlogs[host],
+            has_client_backlog: self.client_backlog_hosts.contains(&host),
             output_count: 0,
         };
         let local_time = process.get_local_time(now);
@@ -135,7 +136,11 @@ impl Cluster {
         if self.iteration_count.is_multiple_of(ITERATIONS_PER_COUNTER_CHECK) {
             check_counters(&process.node, &state.config, self.parameters.allows_malformed_input);
         }
-        if process.is_stopping && process.node.get_state() == State::Stopped {
+        if !process.is_stopping && process.node.is_stop_requested() {
+            process.is_stopping = true;
+            process.node.begin_stop();
+            self.schedule_wakeup(host, now);
+        } else if process.is_stopping && process.node.get_state() == State::Stopped {
             self.handle_exit(host);
         } else {
             self.schedule_wakeup(host, deadline);

@@ -111,6 +111,18 @@ impl Cluster {
         FaultId(index)
     }
 
+    /// Asks the daemon of `host` to stop the cluster. The result is a [`Fault::Stop`] of every host, without its signals.
+    pub fn request_cluster_stop(&mut self, host: HostIndex) -> Result<FaultId, ordercast_core::ClusterStopError> {
+        self.hosts[host].process.as_mut().expect("the daemon runs").node.request_cluster_stop()?;
+        self.schedule_wakeup(host, self.now);
+        self.hosts.iter_mut().for_each(|state| state.outage_count += 1);
+        let id = self.inject_fault(Fault::Stop(Vec::new()));
+        let record = &mut self.faults[id.0];
+        record.hosts = (0..self.hosts.len()).collect();
+        record.fault = Fault::Stop(record.hosts.clone());
+        Ok(id)
+    }
+
     fn begin_stop(&mut self, host: HostIndex) {
         self.hosts[host].outage_count += 1;
         if let Some(process) = self.hosts[host].process.as_mut().filter(|process| !process.is_stopping) {

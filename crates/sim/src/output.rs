@@ -26,6 +26,7 @@ pub(crate) struct HostOutput<'a> {
     /// `None` is the multicast address.
     pub destinations: Vec<Option<HostIndex>>,
     pub copy_backlog: CopyBacklog,
+    pub has_client_backlog: bool,
     /// Datagrams and frames so far.
     pub output_count: u32,
 }
@@ -61,6 +62,10 @@ impl Output for HostOutput<'_> {
     fn deliver_frame(&mut self, client: ClientKey, frame: &[u8]) {
         self.output_count += 1;
         self.clients.receive_frame(self.now, self.host, client, frame);
+    }
+
+    fn has_client_backlog(&self) -> bool {
+        self.has_client_backlog
     }
 
     fn get_copy_backlog(&self) -> CopyBacklog {

@@ -68,46 +68,6 @@ pub(crate) struct RingState {
     pub members: Vec<(String, SocketAddr)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum StopStage {
-    /// A stopping daemon has unordered requests.
-    Draining,
-    /// The last of those requests precedes this item, but some daemon has not acknowledged that.
-    Delivering,
-    /// The stopping daemons may leave.
-    Complete,
-    /// The quorum needs them, and the sequencer has granted the removal of one. No loss of the quorum is transient then.
-    Departing,
-}
-
-/// What the sequencer tells the stopping daemons at each change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StopState {
-    pub stage: StopStage,
-    /// The daemons that are not stopping.
-    pub running_count: usize,
-    /// Whether those are no quorum.
-    pub ends_quorum: bool,
-    /// Whether they include a majority of the hosts, if suspended ones count too.
-    pub is_minority: bool,
-    /// Whether they are no quorum, but include one that can keep the ring until the others return.
-    pub has_waiting_ring: bool,
-    /// Whether such a daemon is suspended in [`StopStage::Departing`], which no suspension interrupts, or all such
-    /// daemons are `leaf_only`. The members then wait longer for a successor.
-    pub has_suspended_successor: bool,
-    /// The suspensions of running daemons for which this stop has waited.
-    pub suspension_count: u64,
-    /// The running daemons that are suspended, and can thus be stopping without a report. It is 0 if `ends_quorum`,
-    /// because the stop then waits for each of them.
-    pub unreachable_count: u32,
-}
-
-impl StopState {
-    pub fn is_complete(self) -> bool {
-        matches!(self.stage, StopStage::Complete | StopStage::Departing)
-    }
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AdmissionState {
     /// See [`Identity::presence_position`](crate::format::datagram::Identity::presence_position).
@@ -131,8 +91,10 @@ pub(crate) enum ClusterItem {
         name: GroupName,
         size: GroupSize,
     },
-    /// Only to the daemons that have reported their stop.
-    Stop(StopState),
+    /// The daemon must begin its stop.
+    StopCluster,
+    /// The end of the streams of a drained daemon's connections.
+    StopBarrier,
     /// After each change, and after the admission of a daemon that proposes other values.
     Settings(SettingsState),
     /// Confirms the daemon's [`RecordType::SettingsProposal`](crate::format::record::RecordType::SettingsProposal).
@@ -169,10 +131,6 @@ pub(crate) enum ClusterItem {
         daemon: String,
         is_delayed: bool,
     },
-    /// To the running daemons, before the removal of a stopping one. A daemon that is stopping repeats its report.
-    StopQuery,
-    /// Grants a [`RemovalRequest`](crate::sequencer::RemovalRequest) with `has_client_backlog`.
-    EndClients,
     /// A quorum of hosts, by their indexes in the host list. Each has consumed an item that follows the first quorum and
     /// the admissions of all of them.
     WitnessedHosts(DaemonSet),

@@ -90,7 +90,8 @@ pub trait Output {
     /// delayed items when the datagram was sent. The last items of a catch-up can follow that by 0.5 s.
     fn report_stream_lag(&mut self, _now: Time, _is_low: bool) {}
 
-    /// Whether the caller holds events that a client has no space for, and that would delay its exit after a stop.
+    /// Whether the caller holds events that a client has no space for, and that would delay its exit. A stopping
+    /// daemon keeps its vote until this is false, so the caller bounds that time.
     fn has_client_backlog(&self) -> bool {
         false
     }

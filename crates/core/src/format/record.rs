@@ -45,8 +45,8 @@ pub(crate) enum RecordType {
     Leave,
     /// A `ViewCause`, then the ids of connections whose requests all have a position.
     Disconnect,
-    /// The origin asks for its own removal. The body is a [`RemovalRequest`](crate::sequencer::RemovalRequest).
-    Stop,
+    /// Stops every daemon. It has no body.
+    StopCluster,
     /// The origin's `HostList`.
     HostList,
     /// An upstream's replacement for messages of several origins. See [`descriptor`](crate::format::descriptor).
@@ -175,12 +175,35 @@ pub(crate) struct RingChange {
     pub retired: Vec<u64>,
 }
 
+/// A daemon's life cycle in a graceful stop. It counts for quorum in every phase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum StopPhase {
+    #[default]
+    Running,
+    /// It accepts no request, and gets no new role.
+    Draining,
+    /// Each request that it has accepted is confirmed.
+    Drained,
+    /// The barrier has ended its connections. It passes their backlogs, and hands over its payloads.
+    Closing,
+    /// It leaves the ring, and is then removed.
+    Closed,
+}
+
 /// What a stopping daemon repeats to its upstream. It is no origin record, so it passes the daemon's backlog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StopReport {
     pub incarnation: u64,
-    /// Whether each request that the daemon has accepted has a position.
-    pub is_drained: bool,
+    pub phase: StopPhase,
+}
+
+/// What the leader writes when a wait of the stopping daemons has ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum StopStep {
+    /// Makes every daemon acknowledge an item.
+    Probe,
+    /// Ends the connections of the drained daemons.
+    Barrier,
 }
 
 /// What a replica repeats while it copies the payloads of former holders.
@@ -215,6 +238,7 @@ pub(crate) enum ControlRecord {
     /// Makes leaves that have loaded a snapshot replicas.
     AddFollowers(Vec<Attachment>),
     ReportStop(StopReport),
+    AdvanceStops(StopStep),
     /// Makes every replica store its digest under this number, and report it.
     Checkpoint(u64),
     ReportDigest(DigestReport),

@@ -300,18 +300,13 @@ impl Timeouts {
     pub const DUPLICATE_REPORT_INTERVAL: Timeout = Timeout::from_millis(300);
     pub const DUPLICATE_REPORT_LIFETIME: Timeout = Timeout::from_millis(1000);
     pub const ISOLATION_PROBE_INTERVAL: Timeout = Timeout::from_millis(100);
-    /// The limit of each wait on which no accepted request of a stopping daemon depends.
-    pub const MAX_STOP_WAIT: Timeout = Timeout::from_millis(2000);
     pub const STOP_REPORT_INTERVAL: Timeout = Timeout::from_millis(20);
     /// The gap between two signals up to which their daemons stop together.
     pub const MAX_SIGNAL_GAP: Timeout = Timeout::from_millis(100);
-    /// How long a stopping daemon waits for further stops.
-    pub const MIN_STOP_WAIT: Timeout = Timeout::from_millis(300);
-    /// What a daemon that the quorum needs adds to the longest gap between two signals, for the next daemon's report.
+    /// Likewise, once the running daemons are no quorum.
+    pub const MAX_MAJORITY_SIGNAL_GAP: Timeout = Timeout::from_millis(2000);
+    /// How long the barrier waits for the report of a signal.
     pub const STOP_REPORT_MARGIN: Timeout = Timeout::from_millis(200);
-    pub const REMOVAL_REQUEST_INTERVAL: Timeout = Timeout::from_millis(1000);
-    /// How long the replicas of a cluster that stops keep sending the last items.
-    pub const LAST_ITEM_WAIT: Timeout = Timeout::from_millis(100);
 }
 
 /// Asserts at compile time that the sum of the timeouts on the left is below the one on the right.
@@ -355,7 +350,6 @@ assert_shorter!(JOIN_INTERVAL => CONTACT_SILENCE);
 assert_shorter!(FOUNDING_HOLD => REDUCED_LEASE);
 assert_shorter!(MAX_GROWTH_WAIT => FIRST_QUORUM_WAIT);
 // No daemon leaves without knowing of the next stop, even after a reformation and the loss of several reports.
-assert_shorter!(MAX_SIGNAL_GAP, MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => MIN_STOP_WAIT);
 assert_shorter!(MIN_SILENCE_LIMIT, 4 * STOP_REPORT_INTERVAL => STOP_REPORT_MARGIN);
 assert_shorter!(2 * PLAN_INTERVAL => MAX_PROMOTION_ANSWER_AGE);
 // A shared address is never promoted between two reports.

@@ -36,7 +36,7 @@ pub(crate) enum Phase {
 pub struct Presence {
     pub generation: u64,
     pub position: u64,
-    /// After a stop that has ended the quorum, for how long other daemons still keep that generation. They may only be
+    /// After a stop, for how long other daemons still keep that generation without a quorum. They may only be
     /// paused, so the next process supports no founding beside a silent host for this time.
     pub founding_delay: Duration,
 }
@@ -214,9 +214,7 @@ impl Lifecycle {
                 && context.check_deadline(participant.get_quorum_deadline(context));
             // A stopping daemon can submit its requests to another generation only if this one has seen none.
             let can_search = self.stop.is_none() || !participant.delivery.has_seen_quorum;
-            // The replicas first pass the item on.
-            let has_ended = (participant.delivery.ended_at)
-                .is_some_and(|time| context.check_deadline(time + context.get_duration(Timeouts::UPSTREAM_SILENCE)));
+            let has_ended = participant.check_generation_end(context);
             if (participant.is_removed || has_failed) && can_search {
                 self.abandon_generation(context, NoticeReason::DaemonRemoved);
             } else if has_ended && can_search {

@@ -22,14 +22,14 @@ use crate::format::datagram::Reassembly;
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::group_table::GroupCursor;
 use crate::format::host_list::HostList;
-use crate::format::record::RecordType;
+use crate::format::record::{RecordType, StopPhase};
 use crate::format::status::{Counters, DaemonStatus, GroupStatus, GroupTraffic, Refusal, Role, State, Status};
 use crate::format::timeouts::Timeouts;
 use crate::node::admission::Admission;
 use crate::node::discovery::{QuorumMark, compute_quorum_mark};
 use crate::node::host_change::{HostChangeError, find_mismatch};
 use crate::node::lifecycle::{Lifecycle, Phase, Presence};
-use crate::node::stop::Stop;
+use crate::node::stop::{ClusterStopError, Stop};
 use crate::replica::{Replica, Upstream, compute_lease_limit, estimate_voter_wait};
 use crate::transport::context::Context;
 use crate::transport::path_monitor::PathMonitor;
@@ -365,10 +365,23 @@ impl Node {
     }
 
     /// Starts a graceful stop. The caller has submitted every accepted request, or calls [`Node::set_queued_requests`]
-    /// before the next poll. It continues while it makes progress, and ends in `end_client` for every connection and
-    /// `State::Stopped`.
+    /// before the next poll. Every connection gets `end_client`: with `DaemonStopped` at the barrier, and otherwise when
+    /// the state becomes `State::Stopped`.
     pub fn begin_stop(&mut self) {
         self.lifecycle.stop.get_or_insert_with(|| Stop::new(&self.lifecycle.clients));
+    }
+
+    /// Submits the record that stops every daemon. See [`Node::is_stop_requested`].
+    pub fn request_cluster_stop(&mut self) -> Result<(), ClusterStopError> {
+        self.lifecycle.request_cluster_stop()
+    }
+
+    /// Whether the log demands this daemon's stop. The caller then proceeds as after a signal.
+    #[inline]
+    pub fn is_stop_requested(&self) -> bool {
+        self.lifecycle
+            .get_participant()
+            .is_some_and(|participant| participant.delivery.stop_phase != StopPhase::Running)
     }
 
     /// States whether the caller has accepted requests left to submit during the stop, which does not succeed meanwhile.

@@ -7,6 +7,7 @@ use super::lease_expiry::LeaseExpiry;
 use super::upstream::Upstream;
 use crate::controller::failure_detector::{LatenessReport, StateChangeBatcher};
 use crate::controller::placement::{Planner, select_spare_host};
+use crate::controller::stop_coordinator::StopCoordinator;
 use crate::format::datagram::{Control, RingMessage};
 use crate::format::record::{ControlRecord, build_entry};
 use crate::format::timeouts::Timeouts;
@@ -33,6 +34,7 @@ pub(crate) struct Member {
     batcher: StateChangeBatcher,
     lease: QuorumLease,
     lease_expiry: LeaseExpiry,
+    stop_coordinator: StopCoordinator,
 
     /// The token's `pinned_seq` at the last visit.
     pinned_seq: Option<u64>,
@@ -41,8 +43,6 @@ pub(crate) struct Member {
     min_working_visit_count: u64,
     /// The real time of the last poll.
     polled_at: Option<Time>,
-    /// When the token last stated that a learner's snapshot is advancing.
-    pub(super) transfer_progress_at: Time,
     /// The highest position of this epoch that a daemon has reported as delivered, while the ring did not work.
     delivered_position: u64,
 }
@@ -57,12 +57,12 @@ impl Member {
             batcher: StateChangeBatcher::default(),
             lease: QuorumLease::new(upstream.streams.is_lease_lapsed),
             lease_expiry: LeaseExpiry::default(),
+            stop_coordinator: StopCoordinator::default(),
             planner: Planner::default(),
             pinned_seq: None,
             visit_count: 0,
             min_working_visit_count: 0,
             polled_at: None,
-            transfer_progress_at: Time(0),
             delivered_position: 0,
             ring,
             upstream,
@@ -201,6 +201,7 @@ impl Member {
                 self.reformation.begin_planned(context, &self.ring, plan);
             }
         }
+        self.poll_stops(context);
         let pinned_seq = self.planner.get_pinned_seq().or(self.pinned_seq);
         let has_followers = !self.upstream.replicated.sequencer.replicas.followers.is_empty();
         self.ring.trim_log(self.get_stable_seq().min(pinned_seq.unwrap_or(u64::MAX)), has_followers);
@@ -216,6 +217,15 @@ impl Member {
             context.deferral = InputDeferral { requests_until: until, datagrams_until: until, is_token_distant: true };
         }
         None
+    }
+
+    fn poll_stops(&mut self, context: &mut Context) {
+        let sequencer = &self.upstream.replicated.sequencer;
+        let record = self.stop_coordinator.poll_record(context, sequencer, self.planner.get_transfer_progress_time());
+        if let Some(record) = record.filter(|_| self.ring.index == Some(0)) {
+            self.upstream.leaf_detector.queue_request(record);
+            context.wake_now();
+        }
     }
 
     /// Addresses `decision` to the next ring in token order, and then to the members that it excludes.
@@ -308,7 +318,7 @@ impl Member {
         } else {
             self.ring.log.aru
         };
-        let learners = self.update_learners(context);
+        let learners = self.update_learners();
         let entry_seqs = self.circulation.pass_token(context, &mut self.ring, entries, progress_seq, load, is_busy);
         self.upstream.meter.observe_visit(context, entry_seqs.clone(), self.upstream.has_records(), is_behind);
         self.ring.send_entries(context, &learners, entry_seqs);
@@ -332,14 +342,10 @@ impl Member {
     }
 
     /// Returns the addresses of the learners in the token, which the leader first replaces with its own.
-    fn update_learners(&mut self, context: &Context) -> Vec<SocketAddr> {
-        let Token { learners, pinned_seq, is_transfer_advancing, .. } = self.circulation.get_token_mut();
+    fn update_learners(&mut self) -> Vec<SocketAddr> {
+        let Token { learners, pinned_seq, .. } = self.circulation.get_token_mut();
         if self.ring.index == Some(0) {
             (*learners, *pinned_seq) = (self.planner.list_learner_slots(), self.planner.get_pinned_seq());
-            *is_transfer_advancing = self.planner.is_transfer_advancing(context);
-        }
-        if *is_transfer_advancing {
-            self.transfer_progress_at = context.now;
         }
         self.pinned_seq = *pinned_seq;
         learners

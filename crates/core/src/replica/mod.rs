@@ -252,15 +252,6 @@ impl Replica {
         matches!(self.stage, Stage::Retired { succession: Some(_), .. })
     }
 
-    /// Returns when this daemon's replacement last made progress, if the ring still needs this daemon.
-    pub fn get_replacement_progress_time(&self) -> Option<Time> {
-        match &self.stage {
-            Stage::Member(member) => Some(member.transfer_progress_at),
-            Stage::Retired { since, succession: Some(_), .. } => Some(*since),
-            _ => None,
-        }
-    }
-
     pub fn get_member(&self) -> Option<&Member> {
         match &self.stage {
             Stage::Member(member) => Some(member),

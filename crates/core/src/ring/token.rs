@@ -32,8 +32,6 @@ pub(crate) struct Token {
     pub learners: Vec<Slot>,
     /// The members keep the entries after this one, to repair the gaps of `learners`. The leader sets this.
     pub pinned_seq: Option<u64>,
-    /// Whether a learner's snapshot is advancing. The leader sets this.
-    pub is_transfer_advancing: bool,
     /// From this rotation's holders so far.
     pub change_requests: ChangeRequests,
     /// Consecutive holders that found every entry committed and had nothing to do.

@@ -57,7 +57,6 @@ pub(crate) use membership::daemons::{Daemon, MAX_BACKOFF_FAILURE_COUNT};
 pub(crate) use membership::quorum::NonVotingMembers;
 pub(crate) use membership::readiness::Readiness;
 pub(crate) use membership::settings::GenerationSettings;
-pub(crate) use membership::stops::RemovalRequest;
 use membership::stops::Stops;
 pub(crate) use roles::replicas::Feed;
 use roles::replicas::Replicas;
@@ -233,9 +232,7 @@ impl Sequencer {
             return self.apply_descriptors(record);
         }
         let (incarnation, origin_seq, body) = split_origin_record(record)?;
-        // The first removals of a stopping majority can end the quorum before the other requests are ordered.
-        let is_accepted = self.has_quorum || (record_type == RecordType::Stop && self.stops.is_handing_over_ring());
-        let Some(origin) = self.find_slot(incarnation).filter(|_| is_accepted) else { return Ok(()) };
+        let Some(origin) = self.find_slot(incarnation).filter(|_| self.has_quorum) else { return Ok(()) };
         let daemon = self.get_daemon_mut(origin);
         // This drops duplicates, and records behind one that was lost with an epoch. The upstream submits those again.
         let checksums = read_checksums(frame)?;
@@ -256,7 +253,7 @@ impl Sequencer {
             std::mem::take(&mut daemon.partial_body).into()
         };
         match record_type {
-            RecordType::Stop => self.request_removal(origin, postcard::from_bytes(&body)?),
+            RecordType::StopCluster => self.stop_cluster(),
             RecordType::Disconnect => self.remove_connections(origin, &body)?,
             RecordType::SettingsProposal => self.propose_settings(origin, postcard::from_bytes(&body)?),
             RecordType::SendDelay => self.set_send_delay(origin, postcard::from_bytes(&body)?),
@@ -297,6 +294,7 @@ impl Sequencer {
             ControlRecord::ContinueDepartures => self.continue_departures(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
+            ControlRecord::AdvanceStops(step) => self.advance_stops(step),
             ControlRecord::ReportRoundReplies(position, slots) => {
                 self.confirmation_rounds.record_replies(position, &slots)
             }
@@ -304,9 +302,11 @@ impl Sequencer {
             ControlRecord::EndGeneration => self.end_generation(),
             _ => {}
         }
+        if !self.stops.is_empty() {
+            self.remove_closed_daemons();
+        }
         self.release_safe_messages();
         self.complete_settings_change();
-        self.update_stop_state();
     }
 
     /// Orders a connection's record now, unless it is safe or must wait behind a safe message of that connection.

@@ -75,7 +75,6 @@ struct DaemonFormat {
     is_confirmed: bool,
     is_configured: bool,
     is_host_list_checked: bool,
-    is_stopping: bool,
     pending_removal: Option<RemovalReason>,
     upstream: u64,
     upstream_slot: Slot,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ordercast_checker::End;
-use ordercast_core::status::{Role, State};
+use ordercast_core::status::{Event, RemovalReason, Role, State};
 use ordercast_sim::{
     ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, parse_host_name,
 };
@@ -55,6 +55,12 @@ impl Members {
         self.simulation.wait_until("the daemons exit", timeout, |cluster| {
             hosts.iter().all(|&host| cluster.get_node(host).is_none())
         })
+    }
+
+    fn wait_for_notices(&mut self, hosts: &[HostIndex], timeout: Duration) {
+        self.simulation.wait_until("the clients have their notices", timeout, |cluster| {
+            hosts.iter().all(|&host| !cluster.is_open(self.clients[host]))
+        });
     }
 
     /// Returns how the clients of `hosts` ended, and the deliveries of the test's messages to them.
@@ -174,7 +180,7 @@ fn stop_during_a_partition_reports_whether_its_sends_were_ordered() {
     for (duration, send_count, expected_reason) in [
         (5 * SECOND, 10, NoticeReason::DaemonStopped),
         (15 * SECOND, 10, NoticeReason::NoQuorum),
-        (15 * SECOND, 0, NoticeReason::DaemonStopped),
+        (15 * SECOND, 0, NoticeReason::NoQuorum),
     ] {
         let mut members = Members::connect_clients(build_ring_parameters(5, 3));
         let (host, recipient) = (members.leaves[0], members.leaves[1]);
@@ -416,7 +422,6 @@ fn slow_cluster_stop_tolerates_a_stall_of_any_daemon_of_the_last_quorum() {
     }
 }
 
-/// The first removal ends the quorum, so the other daemons' requests for theirs are never ordered.
 #[test]
 fn stop_of_a_majority_does_not_last_until_removal_timeout() {
     for (member_count, leaf_count) in [(0, 4), (1, 4), (2, 4), (3, 1), (3, 3)] {
@@ -700,7 +705,7 @@ fn crashed_daemons_extend_the_wait_for_further_signals_only_once() {
     members.assert_lossless_stop(&leaves[..1]);
 }
 
-/// Bugs 1420 and 1421. The other members' removal ends the quorum, so the late member's request is never ordered.
+/// Bugs 1420 and 1421.
 #[test]
 fn member_with_a_late_request_leaves_the_ring_with_the_stopping_majority() {
     let mut members = Members::connect_clients(build_parameters(5));
@@ -719,15 +724,15 @@ fn member_with_a_late_request_leaves_the_ring_with_the_stopping_majority() {
     members.finish_run(&[]);
 }
 
-/// Bug 1205. The loss of the transfer widens the window between the first removal and the successor's promotion.
+/// Bug 1205. The loss of the transfer widens the window between the barrier and the successor's promotion.
 #[test]
-fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
+fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_barrier() {
     let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
     let (leaves, hosts) = (members.leaves.clone(), [&members.ring[..], &members.leaves[1..]].concat());
     let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
     let loss = members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
     let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
-    members.wait_for_exits(&leaves[1..], 5 * SECOND);
+    members.wait_for_notices(&hosts, 5 * SECOND);
     let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![leaves[0]]));
     members.simulation.cluster.heal_fault(loss);
     members.simulation.run_for(6 * SECOND);
@@ -739,7 +744,7 @@ fn majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal() {
     assert!(is_open, "the paused daemon's client was disconnected");
 }
 
-/// Bug 1341. The removal of the leaves ends the quorum, without which the leader promotes nobody.
+/// Bug 1341. A removal of the leaves would end the quorum, without which the leader promotes nobody.
 #[test]
 fn majority_hands_the_ring_to_a_leaf_after_the_loss_of_the_quorum() {
     let mut members = Members::connect_clients(disable_followers(build_ring_parameters(9, 3)));
@@ -781,4 +786,138 @@ fn ring_of_two_tolerates_a_crash_during_the_restart_of_a_majority() {
     members.simulation.run_for(11 * SECOND);
     let is_open = members.simulation.cluster.is_open(members.clients[running_host]);
     assert!(is_open, "the running daemon's client was disconnected");
+}
+
+/// Stops a leaf. After `fault_delay`, injects each of `build_faults(leaf)` and runs for its duration, before it heals all.
+fn assert_failed_stop_is_reported(fault_delay: Duration, build_faults: fn(HostIndex) -> Vec<(Fault, Duration)>) {
+    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
+    let cluster = &mut simulation.cluster;
+    let [member, leaf] = [cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]];
+    let [reader, sender] = [leaf, member].map(|host| cluster.connect_client(host, "client").unwrap());
+    cluster.join_group(reader, "g0");
+    simulation.run_for(2 * SECOND);
+    simulation.cluster.inject_fault(Fault::Stop(vec![leaf]));
+    simulation.run_for(fault_delay);
+    for (fault, duration) in build_faults(leaf) {
+        simulation.cluster.inject_fault(fault);
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
+        simulation.run_for(duration);
+    }
+    let report = simulation.finish_run();
+    let is_failure =
+        |event: &Event| matches!(event, Event::Removal { reason, .. } if *reason != RemovalReason::GracefulStop);
+    assert!(report.events.iter().any(|reported| is_failure(&reported.event)), "the leaf was not removed as failed");
+    let end = report.analysis.get_connections()[0].end;
+    assert_ne!(end, End::Notice(NoticeReason::DaemonStopped), "a failed daemon has reported a graceful stop");
+}
+
+/// Bug 1324.
+#[test]
+fn daemon_that_never_learns_of_its_removal_does_not_give_daemon_stopped() {
+    assert_failed_stop_is_reported(Duration::ZERO, |leaf| vec![(Fault::Partition(vec![leaf]), 12 * SECOND)]);
+}
+
+/// Bug 1324. The daemon has reported that it is drained, but gets no barrier.
+#[test]
+fn daemon_that_fails_before_its_barrier_does_not_give_daemon_stopped() {
+    assert_failed_stop_is_reported(100 * MILLISECOND, |leaf| {
+        vec![(Fault::Partition(vec![leaf]), SECOND), (Fault::Pause(vec![leaf]), 12 * SECOND)]
+    });
+}
+
+/// Bugs 1320 and 1630. The backlog outlasts `removal_timeout`, and no host starts before the last exit.
+#[test]
+fn majority_keeps_the_quorum_until_its_last_client_has_the_backlog() {
+    for is_member in [false, true] {
+        let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+        let (running_host, hosts) = (members.leaves[0], [&members.ring[..], &members.leaves[1..]].concat());
+        members.simulation.cluster.client_backlog_hosts.push(hosts[if is_member { 0 } else { 3 }]);
+        let stop = members.simulation.cluster.inject_fault(Fault::Stop(hosts.clone()));
+        members.wait_for_notices(&hosts, 3 * SECOND);
+        members.simulation.run_for(25 * SECOND);
+        members.send_messages(running_host, 2, 100);
+        let client = members.clients[running_host];
+        members.simulation.wait_until("the sends are confirmed", SECOND, |cluster| cluster.is_flushed(client));
+        assert_eq!(members.simulation.cluster.list_running_hosts().len(), 5, "a daemon has exited");
+        members.simulation.cluster.client_backlog_hosts.clear();
+        members.wait_for_exits(&hosts, SECOND);
+        members.simulation.cluster.heal_fault(stop);
+        members.simulation.run_for(11 * SECOND);
+        assert_eq!(members.finish_run(&[running_host]), (vec![End::Drained], 2));
+    }
+}
+
+/// Bug 2003. A backlog that a later message causes would delay the exit after the quorum has ended.
+#[test]
+fn connections_end_before_the_ring_is_handed_over() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(2, 1)));
+    let (member, leaf) = (members.ring[0], members.leaves[0]);
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    let loss = members.simulation.cluster.inject_fault(Fault::Noise(vec![rule]));
+    members.stop_daemons(&[member]);
+    members.simulation.run_for(3 * SECOND);
+    members.send_messages(leaf, 2, 100);
+    members.simulation.run_for(SECOND);
+    members.simulation.cluster.heal_fault(loss);
+    members.wait_for_exits(&[member], 5 * SECOND);
+    assert_eq!(members.finish_run(&[member]), (vec![End::Notice(NoticeReason::DaemonStopped)], 0));
+}
+
+#[test]
+fn generation_ends_if_no_running_daemon_takes_the_ring() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
+    let (ring, leaves) = (members.ring.clone(), members.leaves.clone());
+    let rule = LinkRule::impair_all(Filter::Kind("TransferDown"), BLOCKED);
+    let loss = members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    members.send_messages(leaves[0], 2, 100);
+    members.stop_daemons(&ring);
+    let duration = members.wait_for_exits(&ring, 13 * SECOND);
+    assert!(duration > 12 * SECOND, "the members have waited only {duration:?} for a successor");
+    members.wait_for_notices(&leaves, 100 * MILLISECOND);
+    members.simulation.cluster.heal_fault(loss);
+    assert_eq!(members.finish_run(&leaves), (vec![End::Notice(NoticeReason::NoQuorum); 2], 4));
+}
+
+#[test]
+fn client_backlog_does_not_delay_the_other_daemons_of_a_cluster_stop() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let hosts = Vec::from_iter(0..5);
+    members.simulation.cluster.client_backlog_hosts.push(members.ring[0]);
+    members.stop_daemons(&hosts);
+    members.wait_for_exits(&hosts, SECOND);
+    members.assert_lossless_stop(&hosts);
+}
+
+/// A daemon that is cut off accepts its sends after the record is ordered.
+#[test]
+fn cluster_stop_request_delivers_every_send_before_the_notices() {
+    for build_fault in [Fault::Partition, Fault::Pause] {
+        for is_member_absent in [false, true] {
+            let mut members = Members::connect_clients(build_ring_parameters(7, 3));
+            let (hosts, requester) = (Vec::from_iter(0..7), members.leaves[0]);
+            let absent_host = if is_member_absent { members.ring[0] } else { members.leaves[1] };
+            let fault = members.simulation.cluster.inject_fault(build_fault(vec![absent_host]));
+            members.send_messages(requester, 20, 1000);
+            members.simulation.cluster.request_cluster_stop(requester).unwrap();
+            members.simulation.run_for(5 * SECOND);
+            if members.simulation.cluster.get_status(absent_host).state == State::NoQuorum {
+                members.send_messages(absent_host, 20, 1000);
+            }
+            members.simulation.cluster.heal_fault(fault);
+            members.wait_for_exits(&hosts, 3 * SECOND);
+            members.assert_lossless_stop(&hosts);
+        }
+    }
+}
+
+#[test]
+fn daemon_without_a_quorum_refuses_to_stop_the_cluster() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let leaf = members.leaves[0];
+    let partition = members.simulation.cluster.inject_fault(Fault::Partition(vec![leaf]));
+    members.simulation.run_for(SECOND);
+    assert!(members.simulation.cluster.request_cluster_stop(leaf).is_err());
+    members.simulation.cluster.heal_fault(partition);
+    members.simulation.run_for(SECOND);
+    assert_eq!(members.finish_run(&[leaf]).0, [End::Drained]);
 }

@@ -155,7 +155,7 @@ fn promoted_member_fetches_its_old_gaps_from_the_leader() {
         loaded.simulation.cluster.inject_fault(Fault::Noise(vec![transfer_rule]));
         loaded.simulation.cluster.inject_fault(Fault::Crash(members[1..].to_vec()));
         loaded.simulation.run_until_trigger(Trigger::Datagram("Decided"), SECOND).expect("the ring reforms");
-        // The transfer starts 310 ms after that. Beside two suspended daemons, the member asks for its removal after
+        // The transfer starts 310 ms after that. Beside two suspended daemons, the member gets its barrier after
         // 500 ms, which is 40 ms after the gaps begin.
         loaded.simulation.cluster.inject_fault(Fault::Stop(vec![members[0]]));
         loaded.simulation.run_for(460 * MILLISECOND);

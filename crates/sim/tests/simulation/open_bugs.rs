@@ -2,13 +2,8 @@
 
 use std::time::Duration;
 
-use ordercast_checker::End;
-use ordercast_core::status::{Event, RemovalReason, Role};
-use ordercast_sim::{
-    Fault, Filter, HostIndex, Impairment, LinkRule, Parameters, Simulation, StallPattern, WorkloadParameters,
-};
-use ordercast_wire::event::NoticeReason;
-use ordercast_wire::request::Service;
+use ordercast_core::status::Role;
+use ordercast_sim::{Fault, Filter, Impairment, LinkRule, Parameters, StallPattern, WorkloadParameters};
 
 use crate::support::{BLOCKED, LoadedCluster, MILLISECOND, SECOND, build_parameters, build_ring_parameters};
 
@@ -105,43 +100,4 @@ fn lossy_leaf_is_suspended_within_1_s_with_any_seed() {
             cluster.get_status(loaded.ring[0]).active_daemon_count < 18
         });
     }
-}
-
-/// Stops a leaf. After `fault_delay`, injects each of `build_faults(leaf)` and runs for its duration, before it heals all.
-fn assert_failed_stop_is_reported(fault_delay: Duration, build_faults: fn(HostIndex) -> Vec<(Fault, Duration)>) {
-    let mut simulation = Simulation::form_cluster(build_ring_parameters(5, 3));
-    let cluster = &mut simulation.cluster;
-    let [member, leaf] = [cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]];
-    let [reader, sender] = [leaf, member].map(|host| cluster.connect_client(host, "client").unwrap());
-    cluster.join_group(reader, "g0");
-    simulation.run_for(2 * SECOND);
-    simulation.cluster.inject_fault(Fault::Stop(vec![leaf]));
-    simulation.run_for(fault_delay);
-    for (fault, duration) in build_faults(leaf) {
-        simulation.cluster.inject_fault(fault);
-        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 100));
-        simulation.run_for(duration);
-    }
-    let report = simulation.finish_run();
-    let is_failure =
-        |event: &Event| matches!(event, Event::Removal { reason, .. } if *reason != RemovalReason::GracefulStop);
-    assert!(report.events.iter().any(|reported| is_failure(&reported.event)), "the leaf was not removed as failed");
-    let end = report.analysis.get_connections()[0].end;
-    assert_ne!(end, End::Notice(NoticeReason::DaemonStopped), "a failed daemon has reported a graceful stop");
-}
-
-/// Bug 1324. Without contact, a daemon cannot distinguish its removal from the end of its cluster.
-#[test]
-#[should_panic(expected = "a failed daemon has reported a graceful stop")]
-fn daemon_that_never_learns_of_its_removal_does_not_give_daemon_stopped() {
-    assert_failed_stop_is_reported(Duration::ZERO, |leaf| vec![(Fault::Partition(vec![leaf]), 12 * SECOND)]);
-}
-
-/// Bug 1324. The partition drops the request, and the statement of the removal has no cause.
-#[test]
-#[should_panic(expected = "a failed daemon has reported a graceful stop")]
-fn daemon_that_fails_after_its_removal_request_does_not_give_daemon_stopped() {
-    assert_failed_stop_is_reported(100 * MILLISECOND, |leaf| {
-        vec![(Fault::Partition(vec![leaf]), SECOND), (Fault::Pause(vec![leaf]), 12 * SECOND)]
-    });
 }

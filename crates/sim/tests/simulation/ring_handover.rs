@@ -54,7 +54,7 @@ fn assert_generation_survives(mut loaded: LoadedCluster, hosts: &[HostIndex]) ->
 #[test]
 fn stop_of_a_zone_promotes_none_of_its_followers() {
     let (mut loaded, zone) = start_zones(0);
-    // A follower whose requests are still unordered has reported its stop, but has not asked for its removal.
+    // A follower whose requests are still unordered has reported its stop, but is not closed.
     let followers = Vec::from_iter(zone.iter().copied().filter(|host| !loaded.ring.contains(host)));
     let members = Vec::from_iter(zone.iter().copied().filter(|host| loaded.ring.contains(host)));
     loaded.simulation.cluster.inject_fault(Fault::Stop(zone.clone()));
@@ -463,7 +463,7 @@ fn restart_of_a_majority_leaves_the_ring_to_a_distant_leaf() {
     }
 }
 
-/// Bug 1502. One of them is promoted only if no restarted daemon replaces the last member.
+/// Bug 1502. Exactly one of them keeps the ring until the restarted daemons replace it.
 #[test]
 fn restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts() {
     let cases = [(3, 1), (7, 3), (11, 1)].into_iter();
@@ -491,16 +491,12 @@ fn restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts() {
                 _ => &[],
             });
         let promoted = BTreeSet::from_iter(promoted.map(|name| parse_host_name(name)));
-        assert_eq!(
-            promoted.range(..survivor_count).count(),
-            usize::from(is_start_late),
-            "promoted hosts: {promoted:?}"
-        );
+        assert_eq!(promoted.range(..survivor_count).count(), 1, "promoted hosts: {promoted:?}");
         assert_generation_survives(loaded, &Vec::from_iter(0..host_count));
     }
 }
 
-/// Bug 1503. The first removals end the quorum, before the other daemons' requests for theirs are ordered.
+/// Bug 1503. The other daemons' removal would end the quorum before the late reports.
 #[test]
 fn stop_of_a_majority_is_reported_as_graceful() {
     for late_count in [1, 2] {
@@ -688,7 +684,7 @@ fn member_stops_although_every_leaf_is_too_distant_for_the_ring() {
     wait_for_exits(&mut simulation, &[member], 15 * SECOND);
 }
 
-/// Stops 6 of 7 hosts beside a `leaf_only` one. Pauses delay one member's request for its removal by about 0.5 s.
+/// Stops 6 of 7 hosts beside a `leaf_only` one. Pauses delay one member's timers by about 0.5 s.
 fn stop_majority_with_late_member(ring_size: usize, late_index: usize) -> (Simulation, FaultId) {
     let mut parameters = disable_followers(build_ring_parameters(7, ring_size));
     parameters.settings.commit_copies = 2;
@@ -731,15 +727,6 @@ fn late_member_of_a_stopping_majority_is_replaced_by_a_leaf_only_host() {
 
 /// Bug 1615.
 #[test]
-#[should_panic(expected = "a stop was reported as a failure")]
 fn late_member_of_a_stopping_majority_is_reported_as_stopped() {
     assert_eq!(LATE_MEMBER_CASES.map(restart_majority_with_late_member), [0; 5], "a stop was reported as a failure");
-}
-
-/// Bug 1630. A member with a client backlog asks only after the others have used up their wait for a successor.
-#[test]
-fn members_of_a_stopping_majority_do_not_wait_for_a_late_request() {
-    let (mut simulation, _) = stop_majority_with_late_member(5, 0);
-    simulation.run_for(600 * MILLISECOND);
-    assert_eq!(simulation.cluster.get_status(0).ring.len(), 1, "members still wait for the late request");
 }

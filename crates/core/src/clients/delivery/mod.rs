@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 
 use ordercast_wire::Reader;
 use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
+use ordercast_wire::event::{MESSAGE_FRAME, NoticeReason, VIEW_FRAME};
 use ordercast_wire::frame::{peek_frame, split_frame};
 use smallvec::SmallVec;
 
@@ -19,13 +19,12 @@ use crate::clients::submission::Clients;
 use crate::format::datagram::{DeliveryState, Malformed};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
-use crate::format::item::StopState;
 use crate::format::item::{
     CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, ItemFrame, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM,
     QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
-use crate::format::record::RecordType;
+use crate::format::record::{RecordType, StopPhase};
 use crate::format::rollback::Watermark;
 use crate::format::routing::{Route, iterate_frames};
 use crate::format::status::{Event, ReformationReason};
@@ -111,11 +110,8 @@ pub(crate) struct Delivery {
     pub settings: SettingsExchange,
     pub ring: Option<RingState>,
     pub followers: Vec<(String, SocketAddr)>,
-    pub stop_state: Option<StopState>,
-    /// Whether a [`ClusterItem::StopQuery`] has arrived since the last report of a stop.
-    pub has_stop_query: bool,
-    /// Whether the stop has yet to handle a [`ClusterItem::EndClients`].
-    pub must_end_clients: bool,
+    /// The last phase that the stream has imposed on this daemon.
+    pub stop_phase: StopPhase,
     /// See [`ClusterItem::Handover`].
     pub handover_progress: Option<u64>,
     pub readiness: Readiness,
@@ -360,7 +356,7 @@ impl Delivery {
             }
             ClusterItem::Quorum(quorum) => {
                 self.ended_at = self.ended_at.or(quorum.has_ended.then_some(context.now));
-                if quorum.has_quorum != self.has_quorum() {
+                if quorum.has_quorum != self.has_quorum() && self.stop_phase != StopPhase::Closing {
                     context.output.report_event(Event::QuorumChange { has_quorum: quorum.has_quorum });
                     clients.origin.restart_submission();
                 }
@@ -432,9 +428,15 @@ impl Delivery {
             }
             ClusterItem::Handover(progress) => self.handover_progress = progress,
             ClusterItem::Acknowledged(position) => clients.release_confirmations(context.output, position),
-            ClusterItem::Stop(state) => self.stop_state = Some(state),
-            ClusterItem::StopQuery => self.has_stop_query = true,
-            ClusterItem::EndClients => self.must_end_clients = true,
+            ClusterItem::StopCluster => self.stop_phase = StopPhase::Draining,
+            ClusterItem::StopBarrier => {
+                self.stop_phase = StopPhase::Closing;
+                for (client, connection_id) in Vec::from_iter(clients.iterate_clients()) {
+                    clients.detach_client(client);
+                    self.groups.close_connection(connection_id);
+                    context.output.end_client(client, NoticeReason::DaemonStopped);
+                }
+            }
             ClusterItem::Event(event) => {
                 if let Event::Suspension { daemon, .. } | Event::Resumption { daemon } = &event
                     && *daemon == context.config.name

@@ -20,7 +20,7 @@ use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
 use crate::format::message_checksum::compute_message_checksum;
 use crate::format::record::{RecordType, encode_disconnects};
-use crate::sequencer::{DEFAULT_GROUP_TABLE_BYTES, RemovalRequest};
+use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
 use crate::transport::context::Context;
 use crate::{ClientKey, Config, Output, Time};
 
@@ -458,14 +458,15 @@ impl Clients {
         self.submitted_disconnect_count += ids.len();
     }
 
-    /// Asks for this daemon's removal, after the waiting disconnects. See [`RecordType::Stop`].
-    pub fn submit_stop(&mut self, request: RemovalRequest) {
-        while !self.waiting_disconnects.is_empty() {
-            self.submit_disconnects();
+    pub fn submit_cluster_stop(&mut self) {
+        self.origin.push_record(RecordType::StopCluster, &[]);
+    }
+
+    /// Forgets the client of a connection that the sequencer has ended, so it needs no disconnect record.
+    pub fn detach_client(&mut self, client: ClientKey) {
+        if let Some(connection) = self.ids_by_client[client].take().and_then(|id| self.connections.get_mut(&id)) {
+            connection.client = None;
         }
-        let mut body = Vec::new();
-        crate::format::datagram::append_encoded(&mut body, &request);
-        self.origin.push_record(RecordType::Stop, &[&body]);
     }
 
     /// Keeps the names of the ended connections `ids` beyond the confirmations of their disconnects.

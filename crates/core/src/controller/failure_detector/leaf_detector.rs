@@ -52,7 +52,7 @@ pub(crate) struct LeafFailureDetector {
     urgent_round_at: Time,
     round_query_at: Time,
     visited_at: Time,
-    /// The last visit with a quorum that did not depend on a minority that is stopping.
+    /// The last visit with a quorum that did not depend on stopping daemons.
     quorum_at: Option<Time>,
     /// Until when bursts can fill the queues on the paths to this member's leaves.
     link_busy_until: Time,
@@ -370,9 +370,8 @@ impl LeafFailureDetector {
         if has_stalled {
             self.progress_tracker.record_ring_stall(context, visited_at);
         }
-        // Such a stop would otherwise wait for a whole catch-up, and could still interrupt the quorum after that.
-        let is_stop_blocked = sequencer.stops.is_minority() && sequencer.stops.ends_quorum();
-        if sequencer.has_quorum && (!is_stop_blocked || self.quorum_at.is_none()) {
+        // A stop would otherwise wait for a whole catch-up, and could still interrupt the quorum after that.
+        if sequencer.has_running_quorum() || (sequencer.has_quorum && self.quorum_at.is_none()) {
             self.quorum_at = Some(now);
         }
         let outage_time = now - self.quorum_at.unwrap_or(now);

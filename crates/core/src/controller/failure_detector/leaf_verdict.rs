@@ -102,7 +102,7 @@ pub(super) fn assess_active_leaf(
             || stream.are_records_lost
             || (is_recurring && has_gap)
             || stream.get_lag(now) > late_threshold + MAX_LAG_LIMIT_COUNT * silence_limit)
-        && !sequencer.is_needed_as_successor(stream.attachment.slot);
+        && !sequencer.is_only_successor(stream.attachment.slot);
     let reason = match () {
         _ if silence > silence_limit => SuspensionReason::Silent,
         _ if is_late && has_gap => SuspensionReason::LargeDatagramsLost,
@@ -172,7 +172,7 @@ pub(super) fn assess_suspended_daemon(
         && stream.channel.heard_at >= stream.silent_at
         && stream.channel.receiver.estimate_gap_age(context) < context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
     // Without a quorum or a successor of the ring, a late daemon is better than none.
-    let is_needed = !sequencer.has_quorum || sequencer.is_needed_as_successor(stream.attachment.slot);
+    let is_needed = !sequencer.has_running_quorum() || sequencer.is_only_successor(stream.attachment.slot);
     // An upstream's brief wait for a push gives a current stream a backlog, which is no fault of the daemon.
     let is_current = stream.is_current(now, Duration::MAX)
         || (stream.healthy_since.is_some() && stream.get_lag(now) < context.get_duration(Timeouts::MAX_BACKLOG_LAG));

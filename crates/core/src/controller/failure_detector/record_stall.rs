@@ -19,8 +19,6 @@ pub(crate) struct RecordStallDetector {
     upload: Option<(UploadProgress, Time)>,
     /// The most with any upstream. Each starts at the first byte, so less could repeat indefinitely.
     max_upload: Option<UploadProgress>,
-    /// How often that has grown.
-    pub upload_advance_count: u64,
 }
 
 impl RecordStallDetector {
@@ -37,7 +35,6 @@ impl RecordStallDetector {
         }
         if progress > self.max_upload {
             (self.max_upload, self.stalled_since) = (progress, None);
-            self.upload_advance_count += 1;
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) struct Planner {
     transfers: Vec<Transfer>,
     /// The incarnations whose transfer has given way to another. None gives way to them, or two would alternate for ever.
     distant_learners: Vec<u64>,
-    /// When a learner last acknowledged a part of its snapshot, or a successor of the last members was catching up.
+    /// When a learner last acknowledged a part of its snapshot.
     transfer_progress_at: Option<Time>,
     /// Since when a member has been waiting for its removal, in this epoch.
     stopping_since: Option<Time>,
@@ -141,10 +141,9 @@ impl Planner {
         self.transfers.iter().filter(|transfer| transfer.consumed_seq.is_some()).map(|transfer| transfer.slot).collect()
     }
 
-    /// Whether a snapshot is advancing, for which a stopping member waits.
-    pub fn is_transfer_advancing(&self, context: &Context) -> bool {
-        let max_age = context.get_duration(Timeouts::MAX_LEARNER_SILENCE);
-        self.transfer_progress_at.is_some_and(|progress_at| context.now - progress_at < max_age)
+    /// Returns when a learner last acknowledged a part of its snapshot.
+    pub fn get_transfer_progress_time(&self) -> Option<Time> {
+        self.transfer_progress_at
     }
 
     pub fn handle_transfer_ack(
@@ -195,18 +194,12 @@ impl Planner {
                     .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
             }
         }
-        let is_retired = |peer: &Peer| {
-            sequencer
-                .find_slot(peer.incarnation)
-                .is_some_and(|slot| retired.contains(&slot) || sequencer.stops.must_leave_ring(slot))
-        };
-        let find_daemon = |peer: &Peer| sequencer.find_slot(peer.incarnation).map(|slot| sequencer.get_daemon(slot));
-        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter()).partition(|peer| {
-            find_daemon(peer)
-                .is_some_and(|daemon| !is_retired(peer) && !daemon.is_stopping && !daemon.identity.is_leaf_only)
-        });
-        let is_stopping = |peer: &Peer| find_daemon(peer).is_none_or(|daemon| daemon.is_stopping);
-        let stopping: Vec<_> = leaving.iter().copied().filter(is_stopping).collect();
+        let is_stopping =
+            |peer: &Peer| sequencer.find_slot(peer.incarnation).is_none_or(|slot| sequencer.is_due_for_removal(slot));
+        let can_stay = |slot| !retired.contains(&slot) && !sequencer.get_daemon(slot).identity.is_leaf_only;
+        let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter())
+            .partition(|peer| !is_stopping(peer) && sequencer.find_slot(peer.incarnation).is_some_and(can_stay));
+        let (stopping, running): (Vec<_>, Vec<_>) = leaving.iter().copied().partition(is_stopping);
         let fault = self.poll_faults(context, ring, upstream, circulation);
         let replicated = &mut upstream.replicated;
         let sequencer = &replicated.sequencer;
@@ -230,11 +223,9 @@ impl Planner {
             && (!self.had_slow_member || sequencer.replicas.followers.is_empty())
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
-        // The removal of stopping leaves can end the quorum before any transfer has begun.
-        let needs_successor = members.is_empty() && sequencer.stops.is_handing_over_ring();
-        let can_promote = (sequencer.has_quorum || needs_successor) && !is_recovering && !sequencer.is_exporting();
+        let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
         let candidates =
-            if can_promote { self.select_learners(context, ring, sequencer, &members, faulty) } else { Vec::new() };
+            if can_promote { self.select_learners(context, sequencer, &members, faulty) } else { Vec::new() };
         let is_follower = |peer: &Peer| {
             sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
         };
@@ -265,18 +256,7 @@ impl Planner {
             self.begin_transfers(context, ring, upstream, learners);
         }
         let sequencer = &upstream.replicated.sequencer;
-        // A daemon that counts for quorum during its catch-up can take over after that. It ceases to count if it stalls.
-        if members.is_empty()
-            && sequencer.stops.is_minority()
-            && sequencer.waiting_daemons.iterate_slots().any(|slot| sequencer.is_eligible(slot))
-        {
-            self.transfer_progress_at = Some(context.now);
-        }
-        // Without a quorum, a member's request for its removal may never be ordered.
-        let must_leave = |peer: &Peer| {
-            sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.stops.must_leave_ring(slot))
-        };
-        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty() || leaving.iter().any(must_leave));
+        let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
         // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
         // checkpoint that follows it, by about one rotation.
         let max_wait = context.get_duration(Timeouts::REPLACEMENT_WAIT) + circulation.get_rotation_time();
@@ -299,20 +279,16 @@ impl Planner {
         let add_index = |peer: Peer| Some((ring.config.find_member(peer.incarnation)?, peer));
         restore_members(&mut members, faulty.and_then(add_index), min_member_count);
         let can_replace = is_checking || !self.transfers.is_empty() || is_recovering || sequencer.is_exporting();
-        // Removed and restarted daemons join again, and can then replace the other members.
+        let is_unreplaced = members.is_empty() && (!can_replace || is_stop_overdue);
+        // Daemons that are removed as failed join again, and can then replace the other members.
         let can_return = |peer: &Peer| {
-            sequencer.find_slot(peer.incarnation).is_some_and(|slot| {
-                let daemon = sequencer.get_daemon(slot);
-                daemon.pending_removal.is_some()
-                    || (daemon.is_stopping && sequencer.stops.is_minority())
-                    || (must_leave(peer) && !sequencer.has_eligible_daemon())
-            })
+            sequencer
+                .find_slot(peer.incarnation)
+                .is_some_and(|slot| sequencer.get_daemon(slot).pending_removal.is_some())
         };
-        if members.is_empty()
-            && (!can_replace || is_stop_overdue)
-            && leaving.len() > 1
-            && leaving.iter().all(can_return)
-        {
+        if is_unreplaced && !stopping.is_empty() && !running.is_empty() {
+            members = running;
+        } else if is_unreplaced && leaving.len() > 1 && leaving.iter().all(can_return) {
             members.extend(&leaving[..leaving.len().div_ceil(2)]);
         } else if (can_replace && !is_stop_overdue) || members.is_empty() {
             if ready.is_empty() && members.len() < min_member_count {
@@ -356,8 +332,7 @@ impl Planner {
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
     }
 
-    /// Returns whether a stopping member must leave without a replacement. It would otherwise exit as a member, after
-    /// twice this time.
+    /// Returns whether a stopping member must leave without a replacement.
     fn check_stop_timeout(&mut self, context: &Context, has_stopping_member: bool) -> bool {
         self.stopping_since = has_stopping_member.then(|| self.stopping_since.unwrap_or(context.now));
         self.stopping_since.is_some_and(|since| {
@@ -458,20 +433,8 @@ impl Planner {
         ready.iter().filter(|_| is_due).map(|transfer| transfer.learner).collect()
     }
 
-    /// Returns whether the sole member has waited so long for a successor that a `leaf_only` daemon must take over. The
-    /// generation would otherwise end, and such a daemon would found the next one.
-    fn accepts_leaf_only(&self, context: &Context, ring: &Ring, sequencer: &Sequencer) -> bool {
-        let mut max_wait = context.config.settings.removal_timeout / 2;
-        if !sequencer.stops.is_minority() {
-            max_wait = max_wait.min(context.get_duration(Timeouts::MAX_STOP_WAIT));
-        }
-        ring.get_member_count() == 1
-            && (sequencer.stops.is_minority() || sequencer.stops.is_handing_over_ring())
-            && self.stopping_since.is_some_and(|since| context.now - since > max_wait)
-    }
-
     fn drop_failed_transfers(&mut self, context: &Context, ring: &Ring, sequencer: &Sequencer, max_lag: Duration) {
-        let (now, accepts_leaf_only) = (context.now, self.accepts_leaf_only(context, ring, sequencer));
+        let (now, accepts_leaf_only) = (context.now, sequencer.needs_successor());
         let is_waiting = |(slot, daemon): (Slot, &Daemon)| {
             sequencer.is_promotable_leaf(slot)
                 && self.demotions.can_promote(context, slot, daemon)
@@ -534,7 +497,6 @@ impl Planner {
     fn select_learners(
         &self,
         context: &Context,
-        ring: &Ring,
         sequencer: &Sequencer,
         members: &[Peer],
         faulty: Option<Peer>,
@@ -546,7 +508,8 @@ impl Planner {
         let member_count = chosen.len() - self.transfers.len();
         let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
 
-        let accepts_leaf_only = chosen.is_empty() && self.accepts_leaf_only(context, ring, sequencer);
+        // The generation would otherwise end, and a `leaf_only` daemon would found the next one.
+        let accepts_leaf_only = chosen.is_empty() && sequencer.needs_successor();
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
             .filter(|&(slot, daemon)| {
                 let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();

@@ -177,9 +177,12 @@ impl Participant {
         }
     }
 
-    /// Returns a value that grows with each item, and with each further part of a large request that an upstream receives.
-    pub fn get_progress_count(&self) -> u64 {
-        self.delivery.position + self.record_stall.upload_advance_count
+    /// Returns whether the generation has ended, and the replicas have had time to pass that item on.
+    pub fn check_generation_end(&self, context: &mut Context) -> bool {
+        // A removed host can be a former member, which waits for the reply to its `RotationQuery`.
+        let has_peers = self.delivery.groups.count_daemons() > 1 || self.delivery.hosts.len() > 1;
+        let delay = context.get_duration(Timeouts::UPSTREAM_SILENCE) * u32::from(has_peers);
+        self.delivery.ended_at.is_some_and(|time| context.check_deadline(time + delay))
     }
 
     pub fn get_upstream_address(&self) -> Option<SocketAddr> {
@@ -558,12 +561,8 @@ impl Participant {
     }
 
     fn submit_records(&mut self, context: &mut Context, clients: &mut Clients) {
-        // A request for the removal needs no quorum then.
-        let is_departing = self.delivery.stop_state.is_some_and(|state| state.is_handing_over_ring());
-        if let Some(uplink) = self
-            .uplink
-            .as_mut()
-            .filter(|_| (self.delivery.has_quorum() || is_departing) && self.delivery.has_seen_quorum)
+        if let Some(uplink) =
+            self.uplink.as_mut().filter(|_| self.delivery.has_quorum() && self.delivery.has_seen_quorum)
         {
             clients.origin.submit_records(uplink);
         }

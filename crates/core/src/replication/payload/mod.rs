@@ -112,12 +112,12 @@ impl PayloadExchange {
     }
 
     /// Like [`Sequencer::get_handover_progress`] for this replica. It also knows whether any daemon still needs one of
-    /// its payloads, and whether a descriptor on its way may name it. Without either, it still waits if the quorum needs it.
+    /// its payloads, and whether a descriptor on its way may name it.
     pub fn get_handover_progress(&self, sequencer: &Sequencer) -> Option<u64> {
         let progress = sequencer.get_handover_progress(self.slot?);
         match self.expects_descriptors() {
             true => progress.or(Some(0)),
-            false => progress.filter(|_| self.store.has_duties() || sequencer.stops.ends_quorum()),
+            false => progress.filter(|_| self.store.has_duties()),
         }
     }
 

@@ -80,9 +80,7 @@ impl Sequencer {
 
     /// Removes the daemons in `slots` from their group, and then their connections from all groups.
     pub(in crate::sequencer) fn remove_daemon_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
-        let keys = slots.iterate_slots().flat_map(|slot| self.iterate_connection_ids(slot).map(move |id| (slot, id)));
-        let keys = keys.filter(|key| self.departures.queue.iter().all(|earlier| !earlier.keys.contains(key))).collect();
-        let mut departure = Departure { cause: cause as u8, keys };
+        let mut departure = self.build_departure(slots, cause);
         self.remove_departed_members(&departure, DAEMON_GROUP);
         self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
         self.queue_if_incomplete(departure);
@@ -91,6 +89,21 @@ impl Sequencer {
                 self.departures.removed_names.insert(slot, self.get_daemon(slot).identity.name.clone());
             }
         }
+    }
+
+    /// Removes the connections of the daemons in `slots` from all groups. The daemons stay in theirs.
+    pub(in crate::sequencer) fn remove_client_members(&mut self, slots: &DaemonSet, cause: ViewCause) {
+        let mut departure = self.build_departure(slots, cause);
+        departure.keys.retain(|&(slot, id)| id != self.get_daemon(slot).identity.incarnation);
+        self.run_departure_step(&mut departure, FIRST_STEP_COST, false);
+        self.queue_if_incomplete(departure);
+    }
+
+    /// Returns the departure of each member on `slots` that has none yet.
+    fn build_departure(&self, slots: &DaemonSet, cause: ViewCause) -> Departure {
+        let keys = slots.iterate_slots().flat_map(|slot| self.iterate_connection_ids(slot).map(move |id| (slot, id)));
+        let keys = keys.filter(|key| self.departures.queue.iter().all(|earlier| !earlier.keys.contains(key))).collect();
+        Departure { cause: cause as u8, keys }
     }
 
     pub(in crate::sequencer) fn continue_departures(&mut self) {

@@ -105,7 +105,10 @@ impl Sequencer {
     }
 
     pub(in crate::sequencer) fn end_generation(&mut self) {
-        self.continuity.is_lost = true;
-        self.update_quorum();
+        if !std::mem::replace(&mut self.continuity.is_lost, true) {
+            self.has_quorum = false;
+            self.emit_cluster_item(ClusterItem::Quorum(self.get_quorum_state()), None);
+            self.update_quorum();
+        }
     }
 }

@@ -38,8 +38,7 @@ pub(crate) struct Daemon {
     /// Whether it has had the generation's host list, or the generation has ordered its proposal of another. It also
     /// inherits the value of its previous incarnation, if it has been in no other generation since.
     pub(in crate::sequencer) is_host_list_checked: bool,
-    pub is_stopping: bool,
-    /// The removal for which a ring member `is_stopping`, unless it has asked for that itself.
+    /// The removal that waits until this member has left the ring.
     pub pending_removal: Option<RemovalReason>,
     /// The incarnation and the slot of the replica that serves it. A replica serves itself.
     pub upstream: u64,
@@ -149,6 +148,7 @@ impl Sequencer {
             }
         };
         identity.offer_position >= changed_position
+            && !self.stops.is_cluster_stopping()
             && identity.name.len() <= MAX_DAEMON_NAME_BYTES
             && identity.proposal.find_conflict(self.get_settings()).is_none()
             && self.find_slot(identity.incarnation).is_none()
@@ -197,7 +197,6 @@ impl Sequencer {
             is_confirmed: false,
             is_configured: self.hosts.contains(&identity.name),
             is_host_list_checked: has_current_list || inherits_check,
-            is_stopping: false,
             pending_removal: None,
             upstream: incarnation,
             upstream_slot: slot,
@@ -369,7 +368,7 @@ impl Sequencer {
             && !matches!(reason, RemovalReason::Restart | RemovalReason::Diverged);
         if is_deferred {
             let daemon = self.get_daemon_mut(slot);
-            (daemon.is_stopping, daemon.pending_removal) = (true, daemon.pending_removal.or(Some(reason)));
+            daemon.pending_removal.get_or_insert(reason);
         }
         is_deferred
     }
@@ -383,17 +382,6 @@ impl Sequencer {
     pub(in crate::sequencer) fn decay_failure_counts(&mut self) {
         for slot in Vec::from_iter(self.iterate_active_daemons().map(|(slot, _)| slot)) {
             self.get_daemon_mut(slot).failure_count /= 2;
-        }
-    }
-
-    pub(in crate::sequencer) fn begin_stop(&mut self, slot: Slot) {
-        let daemon = self.get_daemon_mut(slot);
-        daemon.is_stopping = true;
-        // A ring member is removed by the reformation that the leader now plans.
-        let incarnation = daemon.identity.incarnation;
-        if !self.ring_members.contains(&incarnation) {
-            self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &DaemonSet::from_slot(slot));
-            self.release_safe_messages();
         }
     }
 

@@ -18,7 +18,9 @@ impl Sequencer {
     pub fn can_have_role(&self, slot: Slot, accepts_leaf_only: bool) -> bool {
         !self.stops.is_stopping(slot)
             && self.find_daemon(slot).is_some_and(|daemon| {
-                daemon.is_configured && !daemon.is_stopping && (accepts_leaf_only || !daemon.identity.is_leaf_only)
+                daemon.is_configured
+                    && daemon.pending_removal.is_none()
+                    && (accepts_leaf_only || !daemon.identity.is_leaf_only)
             })
     }
 }

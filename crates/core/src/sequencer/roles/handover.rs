@@ -19,7 +19,7 @@ pub(crate) struct Handover {
     /// The position of the last change of the holders.
     changed_position: u64,
     round: u64,
-    /// The former holders that wait for the round, and the stopping daemons that keep the quorum for it.
+    /// The former holders that wait for the round.
     former_holders: DaemonSet,
     /// The replicas that have not confirmed it.
     unconfirmed: DaemonSet,
@@ -125,30 +125,6 @@ impl Sequencer {
         } else if handover.unconfirmed.is_empty() && self.count_missing_holders() == 0 {
             self.release_former_holders();
         }
-    }
-
-    /// Applies while the daemons in `stopping` are needed for the quorum. The copying needs that, so they all wait like
-    /// former holders. If they are a majority and no daemon could take a copy, they wait only for a catch-up.
-    pub(in crate::sequencer) fn share_handover(&mut self, stopping: &DaemonSet, is_minority: bool) {
-        let lacks_candidates = !is_minority && self.count_eligible_daemons() == 0;
-        let awaits_catch_up = lacks_candidates && self.is_catch_up_expected();
-        if self.replicas.handover.former_holders.is_empty() && !awaits_catch_up {
-            return;
-        }
-        if lacks_candidates && !awaits_catch_up {
-            self.replicas.handover.unconfirmed = DaemonSet::default();
-            return self.release_former_holders();
-        }
-        let handover = &mut self.replicas.handover;
-        let added: DaemonSet =
-            stopping.iterate_slots().filter(|&slot| !handover.former_holders.contains(slot)).collect();
-        added.iterate_slots().for_each(|slot| handover.former_holders.insert(slot));
-        let progress_count = handover.progress_count;
-        self.emit_handover_item(Some(progress_count), added);
-    }
-
-    fn is_catch_up_expected(&self) -> bool {
-        self.suspended_daemons.iterate_slots().any(|slot| self.depends_on_handover(slot))
     }
 
     fn release_former_holders(&mut self) {

@@ -8,7 +8,7 @@ use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::item::{ClusterItem, RingState};
 use crate::format::record::{RingChange, StateChange};
-use crate::format::status::{ReformationReason, RemovalReason, SuspensionReason};
+use crate::format::status::{ReformationReason, SuspensionReason};
 use crate::sequencer::{Change, Daemon, Sequencer};
 
 /// A replica that can take leaves, and the slots of those that it has.
@@ -163,7 +163,7 @@ impl Sequencer {
         let members = members.map(|identity| (identity.name.clone(), identity.address)).collect();
         self.ring = RingState { epoch: change.epoch, reason: change.reason, members };
         self.emit_cluster_item(ClusterItem::Ring(self.ring.clone()), None);
-        let [mut stopped, mut silent, mut demoted] = <[DaemonSet; 3]>::default();
+        let [mut silent, mut demoted] = <[DaemonSet; 2]>::default();
         let mut removals = Vec::new();
         for incarnation in previous_members {
             let Some(slot) = self.find_slot(incarnation).filter(|_| !self.ring_members.contains(&incarnation)) else {
@@ -172,16 +172,16 @@ impl Sequencer {
             self.end_replication(slot);
             if let Some(reason) = self.get_daemon(slot).pending_removal {
                 removals.push((reason, slot));
-            } else if self.get_daemon(slot).is_stopping {
-                stopped.insert(slot);
             } else if !change.retired.contains(&incarnation) {
                 silent.insert(slot);
-            } else if change.reason != ReformationReason::Promotion {
+            } else if change.reason != ReformationReason::Promotion && !self.is_due_for_removal(slot) {
                 self.demote_daemon(slot, false);
                 demoted.insert(slot);
             }
         }
-        self.change_state(StateChange::Remove(RemovalReason::GracefulStop), &stopped);
+        self.remove_closed_daemons();
+        silent.retain_all(&self.all_daemons);
+        removals.retain(|&(_, slot)| self.all_daemons.contains(slot));
         for removals in removals.chunk_by(|first, second| first.0 == second.0) {
             self.change_state(StateChange::Remove(removals[0].0), &removals.iter().map(|&(_, slot)| slot).collect());
         }

@@ -118,7 +118,7 @@ fn ring_member_is_removed_only_once_it_has_left_the_ring_whatever_the_reason() {
             sequencer.apply_control(ControlRecord::ChangeState(change, attachments.clone()));
         }
         assert_eq!(list_incarnations(&sequencer), [1, 2, 3, 4, 5], "{reason:?}");
-        assert!(slots[..3].iter().all(|&slot| sequencer.get_daemon(slot).is_stopping), "{reason:?}");
+        assert!(slots[..3].iter().all(|&slot| sequencer.is_due_for_removal(slot)), "{reason:?}");
         let (members, retired, reason) = (vec![1, 5], vec![2, 3, 4], ReformationReason::GracefulStop);
         sequencer.apply_control(ControlRecord::RingChange(RingChange { epoch: 2, reason, members, retired }));
         assert_eq!(list_incarnations(&sequencer), [1, 5]);
