@@ -1,13 +1,17 @@
 //! The subcommands that read or create a daemon's files: `daemon`, `check-config` and `keygen`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use ordercast_daemon::ConfigSource;
+use ordercast_daemon::{Config, ConfigSource};
 
 use crate::allocator::release_free_memory;
 use crate::escape::{escape_message, escape_text};
 use crate::output::{write_output, write_table};
+
+pub const UNLABELED_DESCRIPTION: &str =
+    "inferred from the order of the addresses; only failure_domain labels are exact";
 
 #[derive(clap::Args)]
 pub struct DaemonArgs {
@@ -59,7 +63,19 @@ pub fn run_check_config(args: CheckConfigArgs) -> anyhow::Result<()> {
         format!("keys:\t{}", config.list_key_fingerprints().join(", ")),
         format!("client socket:\t{}", escape_text(config.socket_path.as_os_str().as_encoded_bytes())),
     ];
-    write_table(lines.into_iter().chain(warnings))
+    let failure_domains = (host_count > 1).then(|| format!("failure domains:\t{}", describe_failure_domains(&config)));
+    write_table(lines.into_iter().chain(failure_domains).chain(warnings))
+}
+
+fn describe_failure_domains(config: &Config) -> String {
+    let (hosts, default_label) = (&config.file.hosts, config.file.failure_domain.as_ref());
+    let labels = hosts.iter().map(|host| host.failure_domain.as_ref().or(default_label));
+    let labels = Vec::from_iter(labels.map(|label| label.map_or("", |label| label.trim())));
+    match labels.iter().filter(|label| label.is_empty()).count() {
+        0 => format!("{} in this file", BTreeSet::from_iter(labels).len()),
+        count if count == hosts.len() => UNLABELED_DESCRIPTION.to_owned(),
+        count => format!("{count} hosts have no failure_domain, and count as one domain"),
+    }
 }
 
 #[derive(clap::Args)]

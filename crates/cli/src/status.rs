@@ -61,6 +61,8 @@ pub fn list_fields(report: &StatusReport) -> Vec<(&'static str, String)> {
     ];
     if !status.failure_domain.is_empty() {
         fields.push(("failure domain", escape_text(&status.failure_domain).to_string()));
+    } else if status.configured_daemon_count > 1 {
+        fields.push(("failure domain", format!("none, so {}", crate::config::UNLABELED_DESCRIPTION)));
     }
     if !status.retired_replicas.is_empty() {
         fields.push(("retired replicas", join_names(&status.retired_replicas)));

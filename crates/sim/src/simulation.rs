@@ -55,7 +55,15 @@ impl Simulation {
     /// Starts the daemons of the first `host_count` hosts at once, and runs until they have formed a cluster.
     pub fn start_cluster(&mut self, host_count: usize) {
         (0..host_count).for_each(|host| self.cluster.start_daemon(host));
+        self.wait_until_spread();
+    }
+
+    /// Runs until the cluster has formed, and its ring is spread over the failure domains.
+    pub fn wait_until_spread(&mut self) {
         self.wait_until_formed();
+        self.wait_until("the ring is spread", self.get_recovery_timeout(), |cluster| {
+            cluster.is_formed() && cluster.iterate_nodes().all(|node| !node.get_status().is_ring_uneven)
+        });
     }
 
     pub fn start_workload(&mut self, parameters: WorkloadParameters) {

@@ -157,6 +157,10 @@ fn check_config_warns_about_settings_without_fault_tolerance() {
         directory.run_with_config("check-config", format!("hosts = [{entries}]\n{settings}")).expect_success()
     };
     assert!(!check_config("aabbc", "").contains("warning"));
+    assert_contains(&check_config("aabbc", ""), &["3 in this file"]);
+    assert_contains(&check_config("ab  c", ""), &["2 hosts have no failure_domain"]);
+    let unlabeled = directory.run_with_config("check-config", "hosts = ['127.0.0.1', '127.0.0.2', '127.0.0.3']");
+    assert_contains(&unlabeled.expect_success(), &["only failure_domain labels are exact"]);
     for (labels, settings, expected_text) in [
         ("abc", "removal_timeout_ms = 500", "removal_timeout_ms = 500"),
         ("abc", "commit_copies = 1", "commit_copies = 1:"),

@@ -1,13 +1,11 @@
 //! Orders daemons so that the loss of one failure domain spares most of any run of consecutive ones.
 
 use std::cmp::Reverse;
+use std::hash::Hash;
 
 use hashbrown::HashMap;
 
-pub(crate) fn count_by_domain<'a, D: Copy>(
-    daemons: &[D],
-    get_domain: impl Fn(D) -> &'a str,
-) -> HashMap<&'a str, usize> {
+pub(crate) fn count_by_domain<D: Copy, K: Eq + Hash>(daemons: &[D], get_domain: impl Fn(D) -> K) -> HashMap<K, usize> {
     let mut counts = HashMap::new();
     daemons.iter().for_each(|&daemon| *counts.entry(get_domain(daemon)).or_default() += 1);
     counts

@@ -1,5 +1,6 @@
 //! Small value types and estimators that know nothing of the protocol.
 
+pub(crate) mod address_spread;
 pub(crate) mod daemon_set;
 pub(crate) mod delay_estimator;
 pub(crate) mod digest;

@@ -257,6 +257,10 @@ pub(crate) enum ControlRecord {
     ReportRoundReplies(u64, DaemonSet),
     /// Ends the quorum for good. Every daemon delivers up to this position, and then gives its clients a notice.
     EndGeneration,
+    /// The leader has found no better spread of the ring over this many hosts.
+    SettleSpread {
+        host_count: usize,
+    },
 }
 
 impl ControlRecord {

@@ -33,7 +33,7 @@ use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::ItemStore;
 use crate::ring::reformation::{Broadcast, Reformation, Witness};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
-use crate::sequencer::{GenerationSettings, Sequencer};
+use crate::sequencer::{GenerationSettings, Sequencer, Spread};
 use crate::transport::channel::{Channel, read_checked_frame};
 use crate::transport::context::Context;
 use follower::Follower;
@@ -195,6 +195,7 @@ impl Replica {
         let mut sequencer = Sequencer::new(generation, counter, hosts).with_hash_seed(context.config.hash_seed);
         sequencer.settings = GenerationSettings::new(identity.proposal.target);
         sequencer.confirmation_rounds.commit_copies = context.config.settings.commit_copies;
+        sequencer.replicas.spread = Spread::new(context.config.settings.ring_size);
         sequencer.set_previous_hosts(&context.config.previous_hosts);
         sequencer.apply_control(ControlRecord::Admit(identity));
         let mut ring = Ring::new(context.now, RingConfig { epoch: 0, ..config.clone() }, counter);

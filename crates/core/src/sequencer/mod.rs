@@ -58,8 +58,11 @@ pub(crate) use membership::quorum::NonVotingMembers;
 pub(crate) use membership::readiness::Readiness;
 pub(crate) use membership::settings::GenerationSettings;
 use membership::stops::Stops;
+#[cfg(test)]
+pub(crate) use roles::holders::HolderDomains;
 pub(crate) use roles::replicas::Feed;
 use roles::replicas::Replicas;
+pub(crate) use roles::spread::{HostOrder, Spread, SpreadState};
 use safe::SafeMessages;
 #[cfg(test)]
 pub(crate) use safe::WaitingRecord;
@@ -287,6 +290,7 @@ impl Sequencer {
             ControlRecord::RingChange(change) => self.change_ring(change),
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),
+            ControlRecord::SettleSpread { host_count } => self.settle_spread(host_count),
             ControlRecord::DecayFailureCounts => self.decay_failure_counts(),
             ControlRecord::ExpireLeases { removal_number, elapsed } => {
                 self.safe.elections.leases.expire_leases(removal_number, elapsed)

@@ -54,3 +54,4 @@ mod throttled_daemons;
 mod timeout_changes;
 #[cfg(feature = "next-version")]
 mod upgrades;
+mod zone_spread;

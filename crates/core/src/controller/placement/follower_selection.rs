@@ -15,6 +15,8 @@ const MIN_HOST_COUNT: usize = 20;
 const MAX_AUTOMATIC_REPLICA_COUNT: usize = 75;
 /// Each member sends its entries to every learner.
 const MAX_LEARNER_COUNT: usize = 16;
+/// A follower's role moves to a failure domain with this many fewer replicas. The failure of one follower causes less.
+const MIN_DOMAIN_IMBALANCE: usize = 3;
 
 /// An unresolved name counts as a host of its own, so that a DNS fault on the sequencer demotes no follower.
 fn count_hosts(config: &Config) -> usize {
@@ -58,14 +60,47 @@ pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -
     if surplus_count == 0 {
         return Vec::new();
     }
-    let get_domain = |slot| sequencer.get_daemon(slot).identity.failure_domain.as_str();
+    let get_domain = |slot| sequencer.get_follower_domain(slot);
     let mut counts = count_by_domain(&replicas, get_domain);
     let select_next = || {
-        let index = (0..followers.len()).max_by_key(|&index| counts[get_domain(followers[index])])?;
-        *counts.get_mut(get_domain(followers[index]))? -= 1;
+        let index = (0..followers.len()).max_by_key(|&index| counts[&get_domain(followers[index])])?;
+        *counts.get_mut(&get_domain(followers[index]))? -= 1;
         Some(followers.remove(index))
     };
     std::iter::from_fn(select_next).take(surplus_count).collect()
+}
+
+/// Returns up to `max_count` leaves in the failure domains that lack replicas. As many followers then become surplus.
+fn select_respread_followers(
+    context: &Context,
+    sequencer: &Sequencer,
+    demotions: &Demotions,
+    max_count: usize,
+) -> Vec<Slot> {
+    let get_domain = |slot| sequencer.get_follower_domain(slot);
+    let get_host = |slot| sequencer.get_daemon(slot).identity.address.ip();
+    let replicas = Vec::from_iter(sequencer.replicas.all.iterate_slots());
+    let mut followers = Vec::from_iter(sequencer.replicas.followers.iterate_slots());
+    let mut counts = count_by_domain(&replicas, get_domain);
+    let mut hosts = HashSet::<_>::from_iter(replicas.iter().map(|&slot| get_host(slot)));
+    let is_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
+        sequencer.is_promotable_leaf(slot) && daemon.failure_count == 0 && demotions.can_promote(context, slot, daemon)
+    };
+    let select_next = || {
+        let count_replicas = |slot| counts.get(&get_domain(slot)).copied().unwrap_or(0);
+        let index = (0..followers.len()).max_by_key(|&index| count_replicas(followers[index]))?;
+        let surplus = followers.remove(index);
+        let leaves = sequencer.iterate_daemons().filter(is_candidate).map(|(slot, _)| slot);
+        let leaf = leaves.filter(|&slot| !hosts.contains(&get_host(slot))).min_by_key(|&slot| count_replicas(slot))?;
+        if count_replicas(surplus) < count_replicas(leaf) + MIN_DOMAIN_IMBALANCE {
+            return None;
+        }
+        *counts.get_mut(&get_domain(surplus))? -= 1;
+        *counts.entry(get_domain(leaf)).or_default() += 1;
+        hosts.insert(get_host(leaf));
+        Some(leaf)
+    };
+    std::iter::from_fn(select_next).take(max_count).collect()
 }
 
 /// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
@@ -79,11 +114,15 @@ pub(super) fn select_followers(
     // An ineligible holder leaves only after the promotion of its successor.
     let is_leaving = |&slot: &Slot| !sequencer.is_eligible(slot) && sequencer.get_handover_progress(slot).is_some();
     let leaving_count = sequencer.replicas.all.iterate_slots().filter(is_leaving).count();
-    let mut max_count = replica_count.saturating_sub(present_count - leaving_count).min(MAX_LEARNER_COUNT);
     // The snapshots and the learners' entries would compete with the clients' traffic.
-    if sequencer.has_client_groups() {
-        max_count = max_count.min(present_count.div_ceil(2));
+    let max_learner_count = match sequencer.has_client_groups() {
+        true => MAX_LEARNER_COUNT.min(present_count.div_ceil(2)),
+        false => MAX_LEARNER_COUNT,
+    };
+    if present_count == replica_count && leaving_count == 0 {
+        return select_respread_followers(context, sequencer, demotions, max_learner_count);
     }
+    let max_count = replica_count.saturating_sub(present_count - leaving_count).min(max_learner_count);
     if max_count == 0 {
         return Vec::new();
     }
@@ -104,19 +143,19 @@ pub(super) fn select_followers(
     let mut counted = Vec::from_iter(sequencer.replicas.all.iterate_slots());
     let mut selected = Vec::new();
     while selected.len() < max_count {
-        for identity in counted.drain(..).map(|slot| &sequencer.get_daemon(slot).identity) {
-            *host_counts.entry(identity.address.ip()).or_default() += 1;
-            *domain_counts.entry(&identity.failure_domain).or_default() += 1;
+        for slot in counted.drain(..) {
+            *host_counts.entry(sequencer.get_daemon(slot).identity.address.ip()).or_default() += 1;
+            *domain_counts.entry(sequencer.get_follower_domain(slot)).or_default() += 1;
         }
         let is_required = selected.len() < missing_count;
         candidates.retain(|candidate| is_required || !is_in_backoff(candidate));
         let rank_candidate = |&index: &usize| {
-            let daemon = candidates[index].1;
+            let (slot, daemon) = candidates[index];
             (
                 is_in_backoff(&candidates[index]),
                 host_counts.get(&daemon.identity.address.ip()).copied(),
                 daemon.failure_count,
-                domain_counts.get(&daemon.identity.failure_domain).copied(),
+                domain_counts.get(&sequencer.get_follower_domain(slot)).copied(),
             )
         };
         let Some(index) = (0..candidates.len()).min_by_key(rank_candidate) else { break };

@@ -5,6 +5,7 @@ mod follower_selection;
 mod planner;
 mod promotion_checks;
 mod retirements;
+mod ring_spread;
 
 pub(crate) use follower_selection::compute_replica_count;
 pub(crate) use planner::{Planner, select_spare_host};

@@ -6,9 +6,11 @@ use super::demotions::Demotions;
 use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
+use super::ring_spread::{
+    Vacancies, get_label, needs_reordering, order_members, remove_surplus_members, select_respread,
+};
 use crate::Time;
 use crate::base::daemon_set::Slot;
-use crate::base::failure_domains::{count_by_domain, interleave_domains};
 use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::record::{ControlRecord, StateChange};
@@ -17,7 +19,7 @@ use crate::format::timeouts::Timeouts;
 use crate::replica::{Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
 use crate::ring::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
 use crate::ring::{Circulation, Peer, Ring, RingConfig};
-use crate::sequencer::{Daemon, Sequencer};
+use crate::sequencer::{Daemon, Sequencer, SpreadState};
 use crate::transport::context::Context;
 
 /// Further transfers wait while the snapshots in progress add up to this.
@@ -71,34 +73,6 @@ pub(crate) struct Planner {
 
 fn get_peer(daemon: &Daemon) -> Peer {
     Peer::from(&daemon.identity)
-}
-
-fn get_domain(sequencer: &Sequencer, peer: Peer) -> &str {
-    sequencer.find_slot(peer.incarnation).map_or("", |slot| &sequencer.get_daemon(slot).identity.failure_domain)
-}
-
-/// Spreads each domain's members evenly around the ring, and keeps the leader.
-fn order_members(sequencer: &Sequencer, members: &mut [Peer]) {
-    let leader = members[0];
-    interleave_domains(members, |peer| get_domain(sequencer, peer));
-    let leader_index = members.iter().position(|peer| *peer == leader).unwrap_or(0);
-    members.rotate_left(leader_index);
-}
-
-/// Returns the most members of one failure domain that are consecutive in token order.
-fn compute_max_run_length(sequencer: &Sequencer, members: &[Peer]) -> usize {
-    let domains = Vec::from_iter(members.iter().map(|&peer| get_domain(sequencer, peer))).repeat(2);
-    domains.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0).min(members.len())
-}
-
-/// Whether the failure of one domain would destroy every copy of an entry, and another order has shorter runs.
-fn needs_reordering(context: &Context, sequencer: &Sequencer, members: &[Peer]) -> bool {
-    let run_length = compute_max_run_length(sequencer, members);
-    (context.config.settings.commit_copies..members.len()).contains(&run_length) && {
-        let mut members = members.to_vec();
-        order_members(sequencer, &mut members);
-        compute_max_run_length(sequencer, &members) < run_length
-    }
 }
 
 /// Returns an active host to vote beside `members`, if those need one. The present witness is the first choice.
@@ -248,6 +222,9 @@ impl Planner {
             let mut learners = results.passed;
             promoted.extend(learners.extract_if(.., |peer| is_follower(peer)));
             if members.len() == ring.get_member_count() && candidates.is_empty() && self.transfers.is_empty() {
+                if let Some(record) = self.find_settled_spread(context, sequencer, &members) {
+                    upstream.leaf_detector.queue_request(record);
+                }
                 let replica_count = compute_replica_count(context.config);
                 let slots = select_followers(context, sequencer, &self.demotions, replica_count);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
@@ -305,7 +282,8 @@ impl Planner {
         let is_witness_removed = ring.config.witness.is_none_or(|peer| sequencer.find_slot(peer.incarnation).is_none());
         let has_new_witness = witness != ring.config.witness
             && ((has_no_candidate && self.transfers.is_empty()) || (has_long_transfer && is_witness_removed));
-        let is_outdated = has_new_witness || needs_reordering(context, sequencer, &ring.config.members);
+        let is_outdated =
+            has_new_witness || needs_reordering(&context.config.settings, sequencer, &ring.config.members);
         // A leader that receives nothing takes the others for lossy, and its ballot would preempt their reformation.
         if context.now - ring.get_activity_time() > circulation.get_conditions(context).get_reformation_timeout() {
             return None;
@@ -319,16 +297,13 @@ impl Planner {
             _ if ready.is_empty() && members.len() == ring.get_member_count() && !is_outdated => return None,
             _ => ReformationReason::Promotion,
         };
-        while members.len() > context.config.settings.ring_size {
-            let counts = count_by_domain(&members, |peer| get_domain(sequencer, peer));
-            members.remove((0..members.len()).max_by_key(|&index| counts[get_domain(sequencer, members[index])])?);
-        }
+        remove_surplus_members(sequencer, &mut members, context.config.settings.ring_size);
         // The fault for which a learner was prepared has ended.
         if members == ring.config.members && !is_outdated {
             (self.transfers, self.ready_at) = (Vec::new(), None);
             return None;
         }
-        order_members(sequencer, &mut members);
+        order_members(&context.config.settings, sequencer, &mut members);
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
     }
 
@@ -492,6 +467,39 @@ impl Planner {
         context.wake_now();
     }
 
+    /// Returns the daemons that a respread in address order adds to `chosen`. Some may not yet be ready for a promotion.
+    fn list_respread_targets(&self, context: &Context, sequencer: &Sequencer, chosen: &[Peer]) -> Vec<Slot> {
+        let (spread, state) = (&sequencer.replicas.spread, sequencer.replicas.spread.get_state());
+        let Some(order) = spread.get_host_order().filter(|_| state != SpreadState::Settled) else { return Vec::new() };
+        let members = Vec::from_iter(chosen.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation)));
+        let is_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
+            // A small gain does not justify the promotion of a daemon that has failed.
+            let is_reliable = state == SpreadState::Uneven || daemon.failure_count == 0;
+            let is_available =
+                sequencer.is_eligible(slot) && !sequencer.is_ring_member(slot) && !members.contains(&slot);
+            let has_failed_check =
+                self.demotions.get_failed_check_time(context.now, daemon.identity.incarnation).is_some();
+            is_reliable && is_available && !has_failed_check && self.demotions.can_promote(context, slot, daemon)
+        };
+        let candidates = Vec::from_iter(sequencer.iterate_active_daemons().filter(is_candidate).map(|(slot, _)| slot));
+        select_respread(order, &members, &candidates, context.config.settings.ring_size)
+    }
+
+    /// Returns the record that ends a respread of the ring of `members`, if no daemon can improve that.
+    fn find_settled_spread(&self, context: &Context, sequencer: &Sequencer, members: &[Peer]) -> Option<ControlRecord> {
+        let spread = &sequencer.replicas.spread;
+        let host_count = spread.get_host_order()?.count_hosts();
+        let is_settled = spread.get_state() == SpreadState::Improvable
+            && self.list_respread_targets(context, sequencer, members).is_empty();
+        is_settled.then_some(ControlRecord::SettleSpread { host_count })
+    }
+
+    /// No transfer shows whether a follower keeps up.
+    fn is_lagging_follower(&self, sequencer: &Sequencer, slot: Slot) -> bool {
+        sequencer.replicas.followers.contains(slot)
+            && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0]
+    }
+
     /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.
     /// `faulty` is a further member, which stays until it is replaced.
     fn select_learners(
@@ -506,38 +514,37 @@ impl Planner {
         let mut chosen: Vec<_> =
             members.iter().copied().chain(self.transfers.iter().map(|transfer| transfer.learner)).collect();
         let member_count = chosen.len() - self.transfers.len();
-        let mut counts = count_by_domain(&chosen, |peer| get_domain(sequencer, peer));
+        let max_count = (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1);
+        let targets = self.list_respread_targets(context, sequencer, &chosen);
+        // One reformation then promotes them all.
+        if targets.iter().all(|&slot| sequencer.is_voter(slot) && !self.is_lagging_follower(sequencer, slot)) {
+            let peers = targets.iter().map(|&slot| get_peer(sequencer.get_daemon(slot)));
+            chosen.extend(peers.take(max_count.saturating_sub(chosen.len())));
+        }
+        let mut vacancies = Vacancies::new(sequencer, &chosen, ring_size);
 
         // The generation would otherwise end, and a `leaf_only` daemon would found the next one.
         let accepts_leaf_only = chosen.is_empty() && sequencer.needs_successor();
         let mut candidates: Vec<_> = (sequencer.iterate_active_daemons())
-            .filter(|&(slot, daemon)| {
-                let is_member = sequencer.replicas.all.contains(slot) && daemon.feed.is_none();
-                sequencer.is_voter(slot) && sequencer.can_have_role(slot, accepts_leaf_only) && !is_member
-            })
-            .filter(|(_, daemon)| {
-                self.transfers.iter().all(|transfer| transfer.learner.incarnation != daemon.identity.incarnation)
-            })
+            .filter(|&(slot, _)| sequencer.is_voter(slot) && sequencer.can_have_role(slot, accepts_leaf_only))
+            .filter(|&(slot, daemon)| !sequencer.is_ring_member(slot) && !chosen.contains(&get_peer(daemon)))
             .filter(|&(slot, _)| self.demotions.can_promote_early(context, slot))
             .collect();
         if candidates.iter().any(|&(slot, _)| sequencer.is_eligible(slot)) {
             candidates.retain(|&(slot, _)| sequencer.is_eligible(slot));
         }
         let mut affected_domains = self.demotions.list_affected_domains(context.now, sequencer);
-        affected_domains.extend(faulty.map(|peer| get_domain(sequencer, peer)));
+        affected_domains.extend(faulty.map(|peer| get_label(sequencer, peer)));
         let disconnected_domains = self.demotions.list_disconnected_domains(context.now, sequencer);
-        while chosen.len() <= ring_size && chosen.len() < (1 + MAX_LEARNERS_PER_MEMBER) * member_count.max(1) {
+        while chosen.len() <= ring_size && chosen.len() < max_count {
             // A backoff never keeps the ring below its minimum.
             if chosen.len() >= min_count {
                 candidates.retain(|&(slot, daemon)| self.demotions.can_promote(context, slot, daemon));
             }
-            let count_domain =
-                |daemon: &Daemon| counts.get(daemon.identity.failure_domain.as_str()).copied().unwrap_or(0);
             let rank_candidate = |&(slot, daemon): &(Slot, &Daemon)| {
                 let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
-                // No transfer shows whether a follower keeps up.
-                let is_lagging =
-                    daemon.feed.is_some() && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0];
+                let is_lagging = self.is_lagging_follower(sequencer, slot);
+                let (misfit, distance) = vacancies.rate_candidate(sequencer, slot);
                 let failure_rank = (
                     daemon.failure_count,
                     self.slow_replicas.get_score(context, slot),
@@ -548,20 +555,20 @@ impl Planner {
                     disconnected_domains.contains(daemon.identity.failure_domain.as_str()),
                     !self.demotions.can_promote(context, slot, daemon),
                 );
-                (retry_rank, is_lagging, count_domain(daemon), daemon.feed.is_none(), is_domain_affected, failure_rank)
+                (retry_rank, is_lagging, misfit, daemon.feed.is_none(), is_domain_affected, failure_rank, distance)
             };
             let Some(index) = (0..candidates.len()).min_by_key(|&index| rank_candidate(&candidates[index])) else {
                 break;
             };
-            let (_, daemon) = candidates.remove(index);
-            if chosen.len() == ring_size && counts.values().all(|&count| count <= count_domain(daemon) + 1) {
+            let (slot, daemon) = candidates.remove(index);
+            if chosen.len() == ring_size && !vacancies.improves_complete_ring(sequencer, slot) {
                 break;
             }
             chosen.push(get_peer(daemon));
             if daemon.identity.is_leaf_only {
                 break;
             }
-            *counts.entry(&daemon.identity.failure_domain).or_default() += 1;
+            vacancies.add_member(sequencer, slot);
         }
         chosen.split_off(member_count + self.transfers.len())
     }

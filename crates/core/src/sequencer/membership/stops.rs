@@ -137,7 +137,7 @@ impl Sequencer {
             && self.find_min_acked_position() >= self.stops.barrier_position
     }
 
-    fn is_ring_member(&self, slot: Slot) -> bool {
+    pub fn is_ring_member(&self, slot: Slot) -> bool {
         self.ring_members.contains(&self.get_daemon(slot).identity.incarnation)
     }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::base::address_spread::{interleave_parts, is_within_minority};
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::failure_domains::{count_by_domain, interleave_domains};
 use crate::format::descriptor::Holders;
@@ -15,8 +16,23 @@ pub(crate) struct HolderTable {
     pub order: Vec<Slot>,
     /// The ring members outside `order`. They take the copies for which it has no suitable replica.
     pub spares: Vec<Slot>,
-    /// Those of both lists whose failure domain must not have every copy of a payload. Ascending.
-    minority_slots: Vec<Slot>,
+    domains: HolderDomains,
+}
+
+/// The sets of holders that must not have every copy of a payload.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum HolderDomains {
+    /// Each label of these holders, which ascend.
+    Labels(Vec<Slot>),
+    /// If all holders have one label or none: each minority of them that is contiguous in address order. This is the rank
+    /// of each slot in that order. It ignores the leaves, so that their admissions move no copy.
+    Addresses(Vec<Option<usize>>),
+}
+
+impl Default for HolderDomains {
+    fn default() -> Self {
+        Self::Labels(Vec::new())
+    }
 }
 
 impl HolderTable {
@@ -32,15 +48,23 @@ impl Sequencer {
         self.replicas.all.contains(slot) && self.get_daemon(slot).replica_position <= position && self.is_eligible(slot)
     }
 
-    fn get_domain(&self, slot: Slot) -> &str {
-        &self.get_daemon(slot).identity.failure_domain
-    }
-
     /// Whether `slot` and the `holders` in its failure domain would be `copy_count` copies that one failure can destroy.
     pub fn fills_domain(&self, slot: Slot, holders: impl Iterator<Item = Slot>, copy_count: usize) -> bool {
-        let is_in_domain = |&holder: &Slot| self.get_domain(holder) == self.get_domain(slot);
-        self.replicas.holders.minority_slots.binary_search(&slot).is_ok()
-            && holders.filter(is_in_domain).count() + 1 >= copy_count
+        let table = &self.replicas.holders;
+        match &table.domains {
+            HolderDomains::Labels(minority_slots) => {
+                let is_in_domain = |&holder: &Slot| self.get_label(holder) == self.get_label(slot);
+                minority_slots.binary_search(&slot).is_ok() && holders.filter(is_in_domain).count() + 1 >= copy_count
+            }
+            HolderDomains::Addresses(ranks) => {
+                let find_rank = |slot| ranks.get(usize::from(slot)).copied().flatten();
+                let other_ranks = SmallVec::<[_; 8]>::from_iter(holders.filter_map(find_rank));
+                let holder_count = table.order.len() + table.spares.len();
+                other_ranks.len() + 1 >= copy_count
+                    && find_rank(slot)
+                        .is_some_and(|rank| is_within_minority(rank, &other_ranks, copy_count, holder_count))
+            }
+        }
     }
 
     /// Lists the replicas that must copy a payload: one for each of its `holders` that has left, and one more if a
@@ -53,11 +77,13 @@ impl Sequencer {
             slots.len() >= copy_count
                 && (slots.len() < 2 || !self.fills_domain(slots[0], slots[1..].iter().copied(), slots.len()))
         };
-        // This start is independent of the number of replicas, so most changes of those move no copy.
-        let (HolderTable { order, spares, .. }, first_slot) = (&self.replicas.holders, holders.slots.first());
-        let start = (0..order.len()).min_by_key(|&index| order[index].wrapping_sub(*first_slot.unwrap_or(&0)));
-        let (before, after) = order.split_at(start.unwrap_or(0));
-        for &slot in after.iter().chain(before).chain(spares) {
+        if is_complete(&slots) {
+            return SmallVec::new();
+        }
+        // This order is independent of the other replicas, so most changes of those move no copy.
+        let mut candidates = self.replicas.holders.order.clone();
+        candidates.sort_unstable_by_key(|slot| slot.wrapping_sub(*holders.slots.first().unwrap_or(&0)));
+        for &slot in candidates.iter().chain(&self.replicas.holders.spares) {
             if is_complete(&slots) {
                 break;
             }
@@ -76,12 +102,9 @@ impl Sequencer {
     }
 
     /// A domain is a minority among the admitted daemons or among `hosts`. The latter does not depend on which of the
-    /// other hosts run. If it has all `holders`, no copy can be outside it.
+    /// other hosts run.
     fn list_minority_slots(&self, holders: &[Slot]) -> Vec<Slot> {
-        let get_domain = |slot| self.get_domain(slot);
-        if count_by_domain(holders, get_domain).len() < 2 {
-            return Vec::new();
-        }
+        let get_domain = |slot| self.get_label(slot);
         let daemons = Vec::from_iter(self.all_daemons.iterate_slots());
         let hosts = Vec::from_iter(daemons.iter().copied().filter(|&slot| self.get_daemon(slot).is_configured));
         let [daemon_counts, host_counts] = [&daemons, &hosts].map(|slots| count_by_domain(slots, get_domain));
@@ -92,12 +115,20 @@ impl Sequencer {
     }
 
     fn build_holder_table(&self) -> HolderTable {
-        let slots = Vec::from_iter(self.replicas.all.iterate_slots().filter(|&slot| self.is_eligible(slot)));
+        let mut slots = Vec::from_iter(self.replicas.all.iterate_slots().filter(|&slot| self.is_eligible(slot)));
         let are_members_upstreams = self.are_members_upstreams();
-        let (mut order, spares): (Vec<_>, _) =
-            slots.iter().partition(|&&slot| are_members_upstreams || self.replicas.followers.contains(slot));
-        interleave_domains(&mut order, |slot| self.get_domain(slot));
-        HolderTable { order, spares, minority_slots: self.list_minority_slots(&slots) }
+        let takes_payloads = |slot: &&Slot| are_members_upstreams || self.replicas.followers.contains(**slot);
+        if count_by_domain(&slots, |slot| self.get_label(slot)).len() > 1 {
+            let (mut order, spares): (Vec<_>, _) = slots.iter().partition(takes_payloads);
+            interleave_domains(&mut order, |slot| self.get_label(slot));
+            return HolderTable { order, spares, domains: HolderDomains::Labels(self.list_minority_slots(&slots)) };
+        }
+        let mut ranks = vec![None; slots.last().map_or(0, |&slot| usize::from(slot) + 1)];
+        slots.sort_by_key(|&slot| self.get_daemon(slot).identity.address);
+        slots.iter().enumerate().for_each(|(rank, &slot)| ranks[usize::from(slot)] = Some(rank));
+        let (order, spares): (Vec<_>, _) = slots.iter().partition(takes_payloads);
+        let order = interleave_parts(&order, self.confirmation_rounds.commit_copies.max(1));
+        HolderTable { order, spares, domains: HolderDomains::Addresses(ranks) }
     }
 
     fn set_holder_table(&mut self, table: HolderTable) {

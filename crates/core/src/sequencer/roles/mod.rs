@@ -4,4 +4,5 @@ pub(super) mod eligibility;
 pub(super) mod handover;
 pub(super) mod holders;
 pub(super) mod replicas;
+pub(super) mod spread;
 pub(super) mod topology;

@@ -8,7 +8,7 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::item::ClusterItem;
 use crate::format::record::Attachment;
 use crate::format::status::{DemotionReason, Event};
-use crate::sequencer::{Daemon, Sequencer};
+use crate::sequencer::{Daemon, Sequencer, Spread};
 
 /// A member feeds this many followers. Each further one is fed by one of those, so that no link carries many copies of
 /// the log. See `journal/replicas.md`.
@@ -33,6 +33,7 @@ pub(crate) struct Replicas {
     /// Those and the ring members.
     pub all: DaemonSet,
     pub holders: HolderTable,
+    pub spread: Spread,
     pub(in crate::sequencer) handover: Handover,
 }
 

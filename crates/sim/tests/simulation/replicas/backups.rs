@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ordercast_core::status::State;
-use ordercast_sim::{Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation};
+use ordercast_sim::{Fault, Filter, HostIndex, HostSet, LinkCapacity, LinkRule, Parameters, Simulation};
 use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
 
@@ -122,6 +122,29 @@ fn payload_survives_a_failure_domain_whose_links_were_slow() {
     cluster.inject_fault(Fault::PowerLoss(domain_hosts.clone()));
     let outcome = cluster.finish_without_healing();
     outcome.assert_only_affected(&domain_hosts);
+    assert_delivery_count(&outcome, sender, recipient, 1);
+}
+
+/// Bug 2001. Likewise without labels: the zone has 5 of the 12 replicas, which are consecutive in address order.
+#[test]
+fn payload_survives_an_unlabeled_zone_whose_links_were_slow() {
+    let mut cluster = ReplicaCluster::start_default();
+    let sender = cluster.sender;
+    let mut replicas = [&cluster.ring[..], &cluster.followers].concat();
+    replicas.sort_unstable();
+    let zone = replicas.windows(5).find(|zone| zone.contains(&sender.upstream)).unwrap();
+    let failed_hosts = [zone, &[sender.host]].concat();
+    let other_hosts = Vec::from_iter((0..24).filter(|host| !failed_hosts.contains(host)));
+    let is_served_outside = |leaf: &HostIndex| !zone.contains(&cluster.simulation.cluster.get_upstream(*leaf).unwrap());
+    let leaf = cluster.leaves.iter().copied().rfind(is_served_outside).unwrap();
+    let recipient = cluster.add_recipient(leaf);
+    let rule = LinkRule::impair_outbound(zone, LINK, build_delay(2 * SECOND));
+    cluster.impair_links(LinkRule { destinations: HostSet::Only(other_hosts), ..rule });
+    cluster.send_agreed_messages(1, 1000);
+    cluster.wait_until_ordered(sender);
+    cluster.inject_fault(Fault::PowerLoss(failed_hosts.clone()));
+    let outcome = cluster.finish_without_healing();
+    outcome.assert_only_affected(&failed_hosts);
     assert_delivery_count(&outcome, sender, recipient, 1);
 }
 

@@ -154,13 +154,18 @@ fn pause_of_every_holder_keeps_the_quorum_and_the_lease_and_removes_nobody() {
     recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, origin, recipient, 1));
 }
 
-/// Makes the recipients wait for a payload, and then pauses every leaf but the sender's, so that no majority runs.
+/// Makes the recipients wait for a payload, and then pauses every leaf but the sender's, and enough followers that no
+/// majority runs.
 fn pause_majority(cluster: &mut ReplicaCluster) {
     fail_holders(cluster, Fault::Pause);
     cluster.run_for(5 * SECOND);
     let sender = cluster.sender;
     let mut leaves = cluster.simulation.cluster.list_hosts_with_role(Role::Leaf);
     leaves.retain(|host| *host != sender.host && !cluster.holders.contains(host));
+    let mut followers = cluster.simulation.cluster.list_hosts_with_role(Role::Replica);
+    let sender_hosts = [Some(sender.host), cluster.simulation.cluster.get_upstream(sender.host)];
+    followers.retain(|host| !sender_hosts.contains(&Some(*host)) && !cluster.holders.contains(host));
+    leaves.extend(followers.into_iter().take(12usize.saturating_sub(leaves.len() + cluster.holders.len())));
     assert!(leaves.len() + cluster.holders.len() >= 12, "leaves = {leaves:?}");
     cluster.inject_fault(Fault::Pause(leaves));
 }

@@ -130,6 +130,8 @@ fn descriptor_replaces_the_fragments_that_are_in_the_log() {
     for seed in 0..8 {
         let mut parameters = build_ring_parameters(9, 3);
         (parameters.seed, parameters.settings.commit_copies, parameters.tuning.replica_count) = (seed, 3, Some(9));
+        // The first three hosts remain the ring when the others start.
+        parameters.failure_domain_count = 3;
         let mut simulation = Simulation::new(parameters);
         (3..5).for_each(|host| simulation.cluster.get_config_mut(host).tuning.is_leaf_only = true);
         simulation.start_cluster(5);

@@ -1,0 +1,119 @@
+//! The constraint that the failure domains put on the leader's choice of ring members. The planner chooses among the
+//! candidates that satisfy it equally well.
+
+use hashbrown::HashMap;
+
+use crate::Settings;
+use crate::base::address_spread::{TargetRanks, compute_margin, interleave_parts};
+use crate::base::daemon_set::Slot;
+use crate::base::failure_domains::{count_by_domain, interleave_domains};
+use crate::ring::Peer;
+use crate::sequencer::{HostOrder, Sequencer};
+
+pub(super) fn get_label(sequencer: &Sequencer, peer: Peer) -> &str {
+    sequencer.find_slot(peer.incarnation).map_or("", |slot| sequencer.get_label(slot))
+}
+
+fn get_rank(sequencer: &Sequencer, order: &HostOrder, peer: Peer) -> usize {
+    sequencer.find_slot(peer.incarnation).map_or(0, |slot| order.get_rank(slot))
+}
+
+/// The failure domains in which a ring lacks members.
+pub(super) enum Vacancies<'a> {
+    /// The number of members with each label.
+    Labels(HashMap<&'a str, usize>),
+    /// The target ranks without a member.
+    Addresses(&'a HostOrder, TargetRanks),
+}
+
+impl<'a> Vacancies<'a> {
+    pub fn new(sequencer: &'a Sequencer, members: &[Peer], ring_size: usize) -> Self {
+        let Some(order) = sequencer.replicas.spread.get_host_order() else {
+            return Self::Labels(count_by_domain(members, |peer| get_label(sequencer, peer)));
+        };
+        // A ring that is complete, or takes every host, leaves no choice.
+        let has_choice = (members.len() + 1..order.count_hosts()).contains(&ring_size);
+        let mut targets = TargetRanks::new(order.count_hosts(), if has_choice { ring_size } else { 0 });
+        targets.remove_occupied(&Vec::from_iter(members.iter().map(|&peer| get_rank(sequencer, order, peer))));
+        Self::Addresses(order, targets)
+    }
+
+    /// Returns how badly the daemon in `slot` fits a vacancy, and a preference among those that fit equally. Lower is better.
+    pub fn rate_candidate(&self, sequencer: &Sequencer, slot: Slot) -> (usize, usize) {
+        match self {
+            Self::Labels(counts) => (counts.get(sequencer.get_label(slot)).copied().unwrap_or(0), 0),
+            Self::Addresses(order, targets) => {
+                let distance = targets.get_distance(order.get_rank(slot));
+                (distance.saturating_sub(compute_margin(order.count_hosts())), distance)
+            }
+        }
+    }
+
+    /// Whether the daemon in `slot` should replace a member with a more frequent label.
+    pub fn improves_complete_ring(&self, sequencer: &Sequencer, slot: Slot) -> bool {
+        let (own_count, _) = self.rate_candidate(sequencer, slot);
+        matches!(self, Self::Labels(counts) if counts.values().any(|&count| count > own_count + 1))
+    }
+
+    pub fn add_member(&mut self, sequencer: &'a Sequencer, slot: Slot) {
+        match self {
+            Self::Labels(counts) => *counts.entry(sequencer.get_label(slot)).or_default() += 1,
+            Self::Addresses(order, targets) => targets.remove_occupied(&[order.get_rank(slot)]),
+        }
+    }
+}
+
+/// Returns the `candidates` that complete the ring of `members`, or let it survive a larger zone's failure.
+pub(super) fn select_respread(order: &HostOrder, members: &[Slot], candidates: &[Slot], ring_size: usize) -> Vec<Slot> {
+    let mut target_ring = order.compute_target_ring(&[members, candidates].concat(), ring_size);
+    let is_better = members.len() < ring_size
+        || order.compute_tolerated_zone_size(&target_ring)
+            > order.compute_tolerated_zone_size(&order.compute_target_ring(members, ring_size));
+    target_ring.retain(|slot| is_better && !members.contains(slot));
+    target_ring
+}
+
+/// Keeps the `ring_size` of `members` that are spread best.
+pub(super) fn remove_surplus_members(sequencer: &Sequencer, members: &mut Vec<Peer>, ring_size: usize) {
+    if let Some(order) = sequencer.replicas.spread.get_host_order().filter(|_| members.len() > ring_size) {
+        let targets = TargetRanks::new(order.count_hosts().max(ring_size), ring_size);
+        *members = targets.compute_target_ring(members, |peer| get_rank(sequencer, order, peer));
+    }
+    while members.len() > ring_size {
+        let counts = count_by_domain(members, |peer| get_label(sequencer, peer));
+        let index = (0..members.len()).max_by_key(|&index| counts[get_label(sequencer, members[index])]);
+        members.remove(index.expect("the ring has a member"));
+    }
+}
+
+/// Spreads each domain's members evenly around the ring, and keeps the leader.
+pub(super) fn order_members(settings: &Settings, sequencer: &Sequencer, members: &mut Vec<Peer>) {
+    let leader = members[0];
+    match sequencer.replicas.spread.get_host_order() {
+        None => interleave_domains(members, |peer| get_label(sequencer, peer)),
+        // A zone with `commit_copies` members would have half of the ring, so the order does not matter.
+        Some(_) if 2 * settings.commit_copies >= members.len() => {}
+        Some(_) => {
+            members.sort_unstable_by_key(|peer| peer.address);
+            *members = interleave_parts(members, 2);
+        }
+    }
+    let leader_index = members.iter().position(|peer| *peer == leader).unwrap_or(0);
+    members.rotate_left(leader_index);
+}
+
+/// Returns the most members with one label that are consecutive in token order.
+fn compute_max_run_length(sequencer: &Sequencer, members: &[Peer]) -> usize {
+    let labels = Vec::from_iter(members.iter().map(|&peer| get_label(sequencer, peer))).repeat(2);
+    labels.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0).min(members.len())
+}
+
+/// Whether the failure of one label's hosts would destroy every copy of an entry, and another order has shorter runs.
+pub(super) fn needs_reordering(settings: &Settings, sequencer: &Sequencer, members: &[Peer]) -> bool {
+    let run_length = compute_max_run_length(sequencer, members);
+    (settings.commit_copies..members.len()).contains(&run_length) && {
+        let mut members = members.to_vec();
+        order_members(settings, sequencer, &mut members);
+        compute_max_run_length(sequencer, &members) < run_length
+    }
+}
