@@ -2,12 +2,14 @@
 //!
 //! In a *pass*, the origin asks its upstream page by page which of them still have an item, and frees the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::base::daemon_set::Slot;
 use crate::base::digest::flip_last_bit;
 use crate::format::descriptor::PayloadId;
 use crate::format::timeouts::Timeouts;
@@ -17,7 +19,7 @@ use crate::transport::context::Context;
 
 /// A pass starts once the copies have grown by this much, and by an eighth.
 const MIN_GROWTH_BYTES: usize = 256 << 10;
-/// What the copies may take beyond `retention_bytes`. The leader's own limit usually applies first.
+/// What the copies may take beyond `retention_bytes`. The holders' own limits usually apply first.
 const MAX_EXCESS_BYTES: usize = 8 << 20;
 /// The bookkeeping of one allocation.
 const ALLOCATION_BYTES: usize = 16;
@@ -36,12 +38,38 @@ struct RetainedMessage {
     is_shared: bool,
 }
 
+/// The payloads of one origin that a suspended daemon needs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    pub recipient: Slot,
+    /// That of the last of their items.
+    pub position: u64,
+    pub byte_count: u64,
+}
+
+/// Sums the backlogs of each recipient, which are added in the order of their positions.
+#[derive(Default)]
+pub(crate) struct Backlogs(BTreeMap<Slot, Backlog>);
+
+impl Backlogs {
+    pub fn add_backlog(&mut self, mut backlog: Backlog) {
+        backlog.byte_count += self.0.get(&backlog.recipient).map_or(0, |earlier| earlier.byte_count);
+        self.0.insert(backlog.recipient, backlog);
+    }
+
+    pub fn find_largest(&self) -> Option<Backlog> {
+        self.0.values().copied().max_by_key(|backlog| backlog.byte_count)
+    }
+}
+
 struct Pass {
     /// Where the requested page starts.
     start_position: u64,
     /// The first message that no page has covered.
     index: usize,
     request_at: Time,
+    /// The largest one of each page so far.
+    backlogs: Backlogs,
 }
 
 #[derive(Default)]
@@ -131,7 +159,12 @@ impl RetainedMessages {
                 return None;
             }
             self.last_pass.1 = context.now;
-            self.pass = Some(Pass { start_position: self.find_first_position()?, index: 0, request_at: context.now });
+            self.pass = Some(Pass {
+                start_position: self.find_first_position()?,
+                index: 0,
+                request_at: context.now,
+                backlogs: Backlogs::default(),
+            });
         }
         let Pass { start_position, request_at, .. } = self.pass.as_mut()?;
         let is_due = context.check_interval(request_at, context.get_duration(Timeouts::ORIGIN_RETRY_INTERVAL));
@@ -147,6 +180,7 @@ impl RetainedMessages {
         store: Option<&PayloadStore>,
     ) -> Option<OriginMessage> {
         let pass = self.pass.as_mut().filter(|pass| pass.start_position == page.start_position)?;
+        page.largest_backlog.into_iter().for_each(|backlog| pass.backlogs.add_backlog(backlog));
         let needed_seqs = page.list_origin_seqs();
         for message in self.messages.range_mut(pass.index..) {
             match message.position.map(NonZeroU64::get) {
@@ -174,6 +208,7 @@ impl RetainedMessages {
             (pass.start_position, pass.request_at) = (page.end_position + 1, context.now);
             return None;
         }
+        let largest_backlog = pass.backlogs.find_largest();
         self.messages.retain(|message| message.payload.is_some());
         if self.messages.capacity() > 4 * self.messages.len() {
             self.messages.shrink_to(2 * self.messages.len());
@@ -182,6 +217,6 @@ impl RetainedMessages {
         if self.byte_count <= context.config.tuning.retention_bytes + MAX_EXCESS_BYTES {
             return None;
         }
-        Some(OriginMessage::OverLimit { incarnation: page.incarnation, position: self.find_first_position()? })
+        largest_backlog.map(OriginMessage::OverLimit)
     }
 }

@@ -109,14 +109,19 @@ impl ReplicatedState {
         if cfg!(debug_assertions) && !self.sequencer.effects.changes.is_empty() {
             self.sequencer.assert_invariants();
         }
-        let is_releasing = self.store.release_items(&self.sequencer);
         for (slot, is_resumed) in std::mem::take(&mut self.sequencer.effects.new_voters) {
             self.new_voters.add_voter(context, &self.sequencer, slot, is_resumed);
         }
         for slot in std::mem::take(&mut self.sequencer.effects.raised_slots) {
             self.new_voters.restart_wait(context, &self.sequencer, slot);
         }
-        if is_releasing || (self.applied_seq < ring.get_deliverable_seq() && !self.has_corrupt_record) {
+        if self.applied_seq < ring.get_deliverable_seq() && !self.has_corrupt_record {
+            context.wake_now();
+        }
+    }
+
+    fn release_items(&mut self, context: &mut Context, has_payload: impl Fn(PayloadId) -> bool) {
+        if self.store.release_items(&self.sequencer, has_payload) {
             context.wake_now();
         }
     }

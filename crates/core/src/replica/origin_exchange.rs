@@ -6,10 +6,11 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::daemon_set::Slot;
+use crate::clients::retained_messages::{Backlog, Backlogs};
 use crate::clients::submission::Clients;
 use crate::format::datagram::Control;
 use crate::format::descriptor::PayloadId;
-use crate::format::item::Item;
 use crate::format::record::{ControlRecord, StateChange};
 use crate::format::status::RemovalReason;
 use crate::node::participant::Participant;
@@ -38,6 +39,8 @@ pub(crate) struct NeededPage {
     pub is_last: bool,
     /// The difference of each `origin_seq` from the previous one, which starts as 0.
     seq_steps: Vec<u64>,
+    /// The suspended daemon that needs most of these payloads.
+    pub largest_backlog: Option<Backlog>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,28 +51,34 @@ pub(crate) enum OriginMessage {
         start_position: u64,
     },
     Page(NeededPage),
-    /// Likewise: the copies exceed the origin's limit, and the item at `position` has confirmed the oldest.
-    OverLimit {
-        incarnation: u64,
-        position: u64,
-    },
+    /// Likewise: the copies exceed the origin's limit, and this is the largest backlog among them.
+    OverLimit(Backlog),
     /// From a replica to an origin.
     Fetch(Chunk),
     Data(Chunk, #[serde(with = "serde_bytes")] Vec<u8>),
     Absent(PayloadId),
 }
 
-/// Returns the id of the payload of `item`, if `incarnation` is its origin and some daemon needs it.
-fn find_needed_id(replicated: &ReplicatedState, item: &Item, incarnation: u64) -> Option<PayloadId> {
-    let id = item.get_payload_ref()?.id;
-    (id.incarnation == incarnation && item.is_needed(&replicated.sequencer)).then_some(id)
-}
-
 impl NeededPage {
     fn from_items(replicated: &ReplicatedState, incarnation: u64, start_position: u64) -> Self {
         let (mut seqs, mut end_position, mut is_last) = (Vec::new(), replicated.sequencer.position, true);
+        let (sequencer, mut backlogs) = (&replicated.sequencer, Backlogs::default());
         for (index, item) in replicated.store.iterate_after(start_position.saturating_sub(2)).enumerate() {
-            seqs.extend(find_needed_id(replicated, item, incarnation).map(|id| id.origin_seq));
+            if let Some(payload) = item.get_payload_ref()
+                && payload.id.incarnation == incarnation
+                && item.is_needed(sequencer)
+            {
+                seqs.push(payload.id.origin_seq);
+                let is_behind = |&slot: &Slot| sequencer.acked_positions[usize::from(slot)] < item.position;
+                for recipient in item.destinations.iterate_intersection(&sequencer.suspended_daemons).filter(is_behind)
+                {
+                    backlogs.add_backlog(Backlog {
+                        recipient,
+                        position: item.position,
+                        byte_count: payload.byte_count.into(),
+                    });
+                }
+            }
             if index == MAX_SCANNED_ITEM_COUNT || seqs.len() == MAX_LISTED_ITEM_COUNT {
                 (end_position, is_last) = (item.position, false);
                 break;
@@ -77,7 +86,7 @@ impl NeededPage {
         }
         seqs.sort_unstable();
         let seq_steps = seqs.iter().scan(0, |previous, &seq| Some(seq - std::mem::replace(previous, seq))).collect();
-        Self { incarnation, start_position, end_position, is_last, seq_steps }
+        Self { incarnation, start_position, end_position, is_last, seq_steps, largest_backlog: backlogs.find_largest() }
     }
 
     /// The result is ascending.
@@ -90,17 +99,14 @@ impl NeededPage {
     }
 }
 
-/// Requests the removal of the suspended daemon that lags most, of those that need the origin's message at `position`.
-fn remove_lagging_recipient(upstream: &mut Upstream, incarnation: u64, position: u64) -> Option<()> {
-    let replicated @ ReplicatedState { sequencer, store, .. } = &upstream.replicated;
-    let mut items = store.iterate_after(position.saturating_sub(2)).take_while(|item| item.position <= position);
-    let item = items.find(|item| find_needed_id(replicated, item, incarnation).is_some())?;
-    let get_acked_position = |&slot: &_| sequencer.acked_positions[usize::from(slot)];
-    let slots = item.destinations.iterate_intersection(&sequencer.suspended_daemons);
-    let slot = slots.min_by_key(get_acked_position).filter(|slot| get_acked_position(slot) < item.position)?;
-    let change = StateChange::Remove(RemovalReason::RetentionLimit);
-    upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![sequencer.get_attachment(slot)]));
-    Some(())
+/// Requests the removal of the recipient of `backlog`, unless that has caught up.
+fn remove_lagging_recipient(upstream: &mut Upstream, Backlog { recipient, position, .. }: Backlog) {
+    let sequencer = &upstream.replicated.sequencer;
+    if sequencer.suspended_daemons.contains(recipient) && sequencer.acked_positions[usize::from(recipient)] < position {
+        let (change, attachment) =
+            (StateChange::Remove(RemovalReason::RetentionLimit), sequencer.get_attachment(recipient));
+        upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+    }
 }
 
 impl Participant {
@@ -132,9 +138,7 @@ impl Participant {
                 let store = upstream.map(|upstream| &upstream.exchange.store);
                 return clients.origin.retained.handle_page(context, &page, store);
             }
-            (OriginMessage::OverLimit { incarnation, position }, Some(upstream)) => {
-                remove_lagging_recipient(upstream, incarnation, position)?
-            }
+            (OriginMessage::OverLimit(backlog), Some(upstream)) => remove_lagging_recipient(upstream, backlog),
             (OriginMessage::Fetch(chunk @ Chunk { id, .. }), _) if id.incarnation == own_incarnation => {
                 // No download ends without its first chunk.
                 if chunk.offset == 0 {

@@ -91,7 +91,7 @@ impl Snapshot {
             parts: [start].into_iter().chain(chunks).chain([end]).collect(),
             applied_seq,
             position: sequencer.position,
-            byte_count: state.len() + store.archive.byte_count,
+            byte_count: state.len() + store.archive.get_byte_count(),
         }
     }
 }
@@ -349,6 +349,7 @@ impl Learner {
             self.replicated.as_mut().filter(|replicated| replicated.applied_seq < ring.get_deliverable_seq())
         {
             replicated.apply_entries(context, ring, MAX_STEP_BYTES, |_, _, _| {});
+            replicated.release_items(context, |_| false);
             replicated.sequencer.effects.changes.clear();
             replicated.store.archive.freed_payloads.clear();
             ring.trim_log(replicated.applied_seq, !replicated.sequencer.replicas.followers.is_empty());
@@ -389,7 +390,7 @@ impl Learner {
                 let replicated = ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters);
                 self.replicated = Some(ReplicatedState { progress_tracker, ..replicated });
             }
-            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item),
+            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item, false),
             Part::ItemsEnd => {
                 let store = &mut self.replicated.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);

@@ -141,7 +141,7 @@ impl Upstream {
 
     /// The size of the items that some daemon has not acknowledged, and of the payloads without an item.
     pub fn get_retained_bytes(&self) -> usize {
-        self.replicated.store.archive.byte_count
+        self.replicated.store.archive.get_byte_count()
             + self.replicated.store.recent_bytes
             + self.exchange.store.unordered_bytes
     }
@@ -192,6 +192,7 @@ impl Upstream {
                 self.streams.fan_out_item(now, item, payload);
             }
         });
+        self.replicated.release_items(context, |id| self.exchange.store.contains_payload(id));
         let (applied_seq, deliverable_seq) = (self.replicated.applied_seq, ring.get_deliverable_seq());
         self.deliverable_times.drain(..self.deliverable_times.partition_point(|&(seq, _)| seq <= applied_seq));
         if self.deliverable_times.back().map_or(applied_seq, |&(seq, _)| seq) < deliverable_seq {
@@ -267,7 +268,7 @@ impl Upstream {
             &mut self.replicated,
             &mut self.streams,
             conditions,
-            ring.index == Some(0),
+            &mut self.exchange.store,
         );
         self.meter.observe_log(context, &self.replicated);
         let has_item_backlog = self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;

@@ -10,15 +10,16 @@ use super::leaf_verdict::{
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
+use super::retention_limiter::RetentionLimiter;
 use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{Control, DeliveryState, Identity};
 use crate::format::dynamic_settings::TimeoutRaise;
-use crate::format::record::{ControlRecord, StateChange, StopReport};
-use crate::format::status::RemovalReason;
+use crate::format::record::{ControlRecord, StopReport};
 use crate::format::timeouts::Timeouts;
 use crate::replica::ReplicatedState;
-use crate::replication::stream::{Archive, DaemonStream, Streams};
+use crate::replication::payload::PayloadStore;
+use crate::replication::stream::{DaemonStream, Streams};
 use crate::ring::{ChangeRequests, Load, RingConditions};
 use crate::sequencer::{RoundQuery, Sequencer};
 use crate::transport::context::Context;
@@ -28,23 +29,14 @@ use crate::transport::founder_load::MAX_UNCONFIRMED_COUNT;
 const ACK_INTERVAL: Duration = Duration::from_millis(10);
 /// A confirmation round costs two datagrams for each host, so rounds are urgent only once in this time for each.
 const ROUND_INTERVAL_PER_HOST: Duration = Duration::from_nanos(12_500);
-/// As many as fit one record.
-const MAX_DAEMONS_PER_RECORD: usize = 1000;
-
 const MAX_REQUESTS_PER_VISIT: usize = 64;
-/// What a ring member retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
-const MAX_RETENTION_EXCESS_BYTES: usize = 8 << 20;
 
 pub(crate) struct LeafFailureDetector {
     /// Admissions, reattachments, removals and stop reports that wait for the token. Whoever caused one repeats it if it is lost.
     requests: Vec<ControlRecord>,
     pub progress_tracker: ProgressTracker,
     tick_at: Time,
-    compaction_at: Time,
-    /// Whether the archive was over the retention limit when the last compaction began.
-    was_over_limit: bool,
-    /// Whether the archive has three quarters of that limit.
-    is_near_limit: bool,
+    retention_limiter: RetentionLimiter,
     ack_at: Time,
     /// The position of the running confirmation round, once its acknowledgements are urgent.
     urgent_round_position: Option<u64>,
@@ -81,9 +73,7 @@ impl LeafFailureDetector {
             requests: Vec::new(),
             progress_tracker,
             tick_at: now,
-            compaction_at: now,
-            was_over_limit: false,
-            is_near_limit: false,
+            retention_limiter: RetentionLimiter::default(),
             ack_at: now,
             urgent_round_position: None,
             urgent_round_at: now,
@@ -230,21 +220,19 @@ impl LeafFailureDetector {
         replicated: &mut ReplicatedState,
         streams: &mut Streams,
         conditions: &RingConditions,
-        is_leader: bool,
+        payloads: &mut PayloadStore,
     ) {
         let now = context.now;
         let ReplicatedState { sequencer, store, .. } = replicated;
         self.poll_confirmation_round(context, sequencer, conditions.has_learners);
         self.send_round_queries(context, sequencer, streams);
-        let is_needed =
-            streams.as_slice().len() > 1 || !sequencer.suspended_daemons.is_empty() || store.archive.byte_count > 0;
+        let is_needed = streams.as_slice().len() > 1
+            || !sequencer.suspended_daemons.is_empty()
+            || store.archive.get_byte_count() > 0;
         if !is_needed {
             self.progress_tracker.clear_progress();
         }
-        if store.archive.is_compacting() {
-            store.archive.continue_compaction(sequencer);
-            context.wake_now();
-        }
+        self.retention_limiter.poll_compaction(context, sequencer, &mut store.archive, payloads);
         if !is_needed
             || !context.check_interval(
                 &mut self.tick_at,
@@ -263,55 +251,12 @@ impl LeafFailureDetector {
             }
         }
         self.progress_tracker.update_progress(now, sequencer);
-        self.is_near_limit = store.archive.byte_count > context.config.tuning.retention_bytes / 4 * 3;
-        if !store.archive.is_compacting() {
-            self.limit_retention(context, sequencer, &mut store.archive, conditions, is_leader);
+        let (archive, progress_tracker) = (&mut store.archive, &self.progress_tracker);
+        if let Some(record) =
+            self.retention_limiter.poll_removal(context, sequencer, archive, conditions, progress_tracker)
+        {
+            self.push_request(record, |_| false);
         }
-    }
-
-    /// Compacts the archive now and then. If it is over the limit before and after that, the leader removes daemons.
-    fn limit_retention(
-        &mut self,
-        context: &mut Context,
-        sequencer: &Sequencer,
-        archive: &mut Archive,
-        conditions: &RingConditions,
-        is_leader: bool,
-    ) {
-        let retention_bytes = context.config.tuning.retention_bytes;
-        let is_over_limit = archive.byte_count > retention_bytes;
-        if std::mem::take(&mut self.was_over_limit) && is_over_limit && is_leader {
-            self.remove_slowest_daemons(context, sequencer, conditions, archive);
-        }
-        if archive.byte_count > 0 && context.now >= self.compaction_at {
-            self.compaction_at = context.now + conditions.get_token_timeout() * if self.is_near_limit { 1 } else { 5 };
-            self.was_over_limit = is_over_limit;
-            archive.begin_compaction(sequencer, is_over_limit);
-            context.wake_now();
-        }
-    }
-
-    fn remove_slowest_daemons(
-        &mut self,
-        context: &Context,
-        sequencer: &Sequencer,
-        conditions: &RingConditions,
-        archive: &Archive,
-    ) {
-        let excess_bytes = archive.byte_count - context.config.tuning.retention_bytes;
-        let mut slots = archive.list_removal_candidates(sequencer, excess_bytes);
-        let Some(&slowest) = slots.first() else { return };
-        // It may be healthy, and only have been suspended by an upstream with a bad link.
-        let is_progressing =
-            self.progress_tracker.get_stall_time(context, slowest) < 4 * conditions.get_token_timeout();
-        if is_progressing && excess_bytes < MAX_RETENTION_EXCESS_BYTES {
-            return;
-        }
-        slots.truncate(MAX_DAEMONS_PER_RECORD);
-        let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
-        self.requests.push(ControlRecord::ChangeState(StateChange::Remove(RemovalReason::RetentionLimit), attachments));
-        // The next check must see the result of this removal.
-        self.compaction_at = self.compaction_at.max(context.now + context.get_duration(Timeouts::MIN_SILENCE_LIMIT));
     }
 
     /// Returns the requests and acknowledgements to put into the log now.
@@ -457,7 +402,7 @@ impl LeafFailureDetector {
         let now = context.now;
         let active =
             streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
-        let is_backlog_full = self.is_near_limit
+        let is_backlog_full = self.retention_limiter.is_near_limit()
             && streams.as_slice().iter().any(|stream| self.is_busy_catching_up(context, sequencer, stream));
         active.fold(Load { is_backlog_full, ..Load::default() }, |load, stream| {
             let (lag, normal_lag) = (stream.get_lag(now), get_normal_lag(context, stream));

@@ -6,6 +6,7 @@ mod leaf_verdict;
 mod payload_wait;
 mod progress_tracker;
 mod record_stall;
+mod retention_limiter;
 mod ring_stall;
 mod silence_history;
 mod slow_replica;

@@ -14,6 +14,7 @@ use crate::Time;
 use crate::base::daemon_set::DaemonSet;
 use crate::base::digest::flip_last_bit;
 use crate::format::descriptor::PayloadId;
+use crate::replication::stream::PAYLOAD_ENTRY_BYTES;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -68,6 +69,8 @@ pub(crate) struct PayloadStore {
     /// still refers to one, and the replacements of the holders copy it long before that time.
     recovered: HashMap<PayloadId, (Entry, Time)>,
     recovered_bytes: usize,
+    /// The payloads that have arrived after their items, since the last [`Self::take_fetched_bytes`].
+    fetched_bytes: usize,
 }
 
 impl PayloadStore {
@@ -86,6 +89,22 @@ impl PayloadStore {
     /// Computes no checksum, so only a copy that an earlier read has rejected counts as absent.
     pub(super) fn has_payload(&self, id: PayloadId) -> bool {
         self.iterate_copies(id).any(|entry| !entry.is_corrupt.get())
+    }
+
+    /// Whether an entry of the present term takes memory for `id`.
+    pub fn contains_payload(&self, id: PayloadId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    pub fn take_fetched_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.fetched_bytes)
+    }
+
+    /// Frees the ordered payload `id`, unless the log counts on this replica for it.
+    pub fn remove_spare_copy(&mut self, id: PayloadId) {
+        if matches!(self.entries.get(&id), Some(Entry { state: State::Ordered { is_duty: false }, .. })) {
+            self.remove_payload(id);
+        }
     }
 
     /// Returns a further reference to the payload's allocation.
@@ -126,6 +145,7 @@ impl PayloadStore {
     }
 
     pub(super) fn insert_ordered(&mut self, id: PayloadId, bytes: &[u8], is_duty: bool) {
+        self.fetched_bytes += bytes.len() + PAYLOAD_ENTRY_BYTES;
         let create_entry = |state| Entry::new(Bytes::copy_from_slice(bytes), state);
         let entry = self.entries.entry(id).or_insert_with(|| create_entry(State::Ordered { is_duty: false }));
         if entry.is_corrupt.get() {

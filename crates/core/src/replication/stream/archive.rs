@@ -1,26 +1,15 @@
 //! The items that every active daemon has acknowledged, but a suspended one has not.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use super::archive_usage::{Usage, get_archived_bytes};
 use crate::base::daemon_set::Slot;
-use crate::format::descriptor::PayloadId;
+use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item::Item;
 use crate::sequencer::Sequencer;
 
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;
-
-/// The allocator's header for an item's body, and its reference count.
-pub(super) const BODY_OVERHEAD_BYTES: usize = 48;
-/// A holder's entry for one payload, while its hash table doubles and the old table still exists.
-const PAYLOAD_ENTRY_BYTES: usize = 256;
-
-/// What `item` counts against `retention_bytes`.
-fn get_archived_bytes(item: &Item) -> usize {
-    let entry_bytes = if item.get_payload_ref().is_some() { PAYLOAD_ENTRY_BYTES } else { 0 };
-    let word_count = if item.destinations.is_bitmap() { 4 + item.destinations.iterate_words().count() } else { 0 };
-    item.get_memory_bytes() + BODY_OVERHEAD_BYTES + entry_bytes + word_count * size_of::<u64>()
-}
 
 /// The items in one allocation of an [`ItemQueue`].
 const CHUNK_ITEM_COUNT: usize = 256;
@@ -69,21 +58,33 @@ pub(crate) struct Archive {
     /// The items that the compaction in progress has kept. They precede `items`.
     kept_items: ItemQueue,
     items: ItemQueue,
-    is_compacting: bool,
+    usage: Usage,
+    /// That of `kept_items`, during a compaction.
+    kept_usage: Option<Usage>,
     /// The acknowledged positions that the last compaction began with, of the daemons that could need an item.
     compacted_positions: Vec<(Slot, u64)>,
-    /// Present if the last compaction was forced. For each daemon that needs a kept item, by its acknowledged position:
-    /// the size of the items that no later daemon needs.
-    needed_bytes: Option<BTreeMap<(u64, Slot), usize>>,
-    pub byte_count: usize,
     /// The payloads of the items that were freed, here or before archiving. The caller takes them after each poll.
     pub freed_payloads: Vec<PayloadId>,
 }
 
 impl Archive {
-    pub fn push_item(&mut self, item: Item) {
-        self.byte_count += get_archived_bytes(&item);
+    /// `has_payload` is whether this replica stores a payload of `item` outside the log.
+    pub fn push_item(&mut self, item: Item, has_payload: bool) {
+        self.usage.add_item(get_archived_bytes(&item, has_payload), item.destinations.iterate_slots());
         self.items.push_item(item);
+    }
+
+    /// What this replica stores for the items.
+    pub fn get_byte_count(&self) -> usize {
+        self.usage.byte_count
+    }
+
+    /// Counts payloads that have arrived late as those of archived items, until the next compaction shows whether they are.
+    pub fn add_fetched_bytes(&mut self, byte_count: usize) {
+        if self.usage.byte_count > 0 {
+            self.usage.byte_count += byte_count;
+            self.kept_usage.iter_mut().for_each(|usage| usage.byte_count += byte_count);
+        }
     }
 
     #[inline]
@@ -94,7 +95,9 @@ impl Archive {
     /// Takes the items of `older`, which precede those of this archive. Neither has been compacted yet.
     pub fn prepend_archive(&mut self, mut older: Archive) {
         older.items.chunks.append(&mut self.items.chunks);
-        (self.items, self.byte_count) = (older.items, self.byte_count + older.byte_count);
+        older.usage.byte_count += self.usage.byte_count;
+        self.items = older.items;
+        self.usage = older.usage;
     }
 
     /// Iterates over the chunks that have an item after `position`, in order.
@@ -118,7 +121,7 @@ impl Archive {
     }
 
     pub fn is_compacting(&self) -> bool {
-        self.is_compacting
+        self.kept_usage.is_some()
     }
 
     /// Starts to free the items that have since been acknowledged, or whose daemons were removed. Unless `is_forced`,
@@ -128,55 +131,48 @@ impl Archive {
         let positions: Vec<_> = ((0..).zip(sequencer.acked_positions.iter().copied()))
             .filter(|&(slot, position)| position < last_position || sequencer.suspended_daemons.contains(slot))
             .collect();
-        self.is_compacting |= is_forced || positions.is_empty() || positions != self.compacted_positions;
+        if is_forced || positions.is_empty() || positions != self.compacted_positions {
+            self.kept_usage = Some(self.usage.begin_recount());
+        }
         self.compacted_positions = positions;
-        self.needed_bytes = is_forced.then(BTreeMap::new);
     }
 
-    /// Lists the suspended daemons that lag most, until their removal frees `excess_bytes`. Daemons that fail together
-    /// can share all their items. It requires a forced compaction to have ended.
+    /// Lists the suspended daemons whose removal frees `excess_bytes`. It requires a compaction to have just ended.
     pub fn list_removal_candidates(&self, sequencer: &Sequencer, excess_bytes: usize) -> Vec<Slot> {
-        let (mut slots, mut freed_bytes) = (Vec::new(), 0);
-        for (&(_, slot), byte_count) in self.needed_bytes.iter().flatten() {
-            if freed_bytes >= excess_bytes {
-                break;
-            }
-            freed_bytes += byte_count;
-            if sequencer.suspended_daemons.contains(slot) && !slots.contains(&slot) {
-                slots.push(slot);
-            }
-        }
+        let mut slots = self.usage.list_largest_consumers(excess_bytes);
+        slots.retain(|&slot| sequencer.suspended_daemons.contains(slot));
         slots
     }
 
-    pub fn continue_compaction(&mut self, sequencer: &Sequencer) {
+    /// `keeps_payload` returns whether this replica goes on storing the payload of a needed item.
+    pub fn continue_compaction(&mut self, sequencer: &Sequencer, mut keeps_payload: impl FnMut(&PayloadRef) -> bool) {
+        let Some(mut kept_usage) = self.kept_usage.take() else { return };
         for _ in 0..STEP_ITEM_COUNT {
             let Some(item) = self.items.pop_item() else { break };
             if item.is_needed(sequencer) {
-                if let Some(needed_bytes) = &mut self.needed_bytes {
-                    let keys = item.iterate_needing_daemons(sequencer);
-                    let last_key = keys.inspect(|&key| _ = needed_bytes.entry(key).or_default()).max();
-                    last_key
-                        .into_iter()
-                        .for_each(|key| *needed_bytes.entry(key).or_default() += get_archived_bytes(&item));
-                }
+                let byte_count = get_archived_bytes(&item, item.get_payload_ref().is_some_and(&mut keeps_payload));
+                kept_usage.add_item(byte_count, item.iterate_needing_daemons(sequencer));
                 self.kept_items.push_item(item);
             } else {
-                self.byte_count -= get_archived_bytes(&item);
                 self.record_freed_item(&item);
             }
         }
-        if self.items.chunks.is_empty() {
-            (self.items, self.is_compacting) = (std::mem::take(&mut self.kept_items), false);
+        if !self.items.chunks.is_empty() {
+            self.kept_usage = Some(kept_usage);
+            return;
         }
+        self.items = std::mem::take(&mut self.kept_items);
+        self.usage = if self.items.chunks.is_empty() { Usage::default() } else { kept_usage };
     }
 }
 
 impl Item {
-    /// Iterates over the destinations that have not acknowledged it, each after its acknowledged position.
-    fn iterate_needing_daemons<'a>(&'a self, sequencer: &'a Sequencer) -> impl Iterator<Item = (u64, Slot)> + 'a {
-        let add_position = |slot| Some((*sequencer.acked_positions.get(usize::from(slot))?, slot));
-        self.destinations.iterate_slots().filter_map(add_position).filter(|&(position, _)| position < self.position)
+    /// Iterates over the destinations that have not acknowledged it.
+    pub fn iterate_needing_daemons<'a>(&'a self, sequencer: &'a Sequencer) -> impl Iterator<Item = Slot> + 'a {
+        let get_acked_position = |slot: &Slot| sequencer.acked_positions.get(usize::from(*slot));
+        self.destinations
+            .iterate_slots()
+            .filter(move |slot| get_acked_position(slot).is_some_and(|&acked| acked < self.position))
     }
 
     #[inline]

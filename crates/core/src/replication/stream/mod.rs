@@ -1,6 +1,7 @@
 //! The streams from one replica to the daemons that it serves: fan-out, batching and the intake of records.
 
 mod archive;
+mod archive_usage;
 mod daemon_stream;
 mod dense_pacer;
 mod meter;
@@ -22,6 +23,7 @@ use crate::sequencer::{Daemon, JoinRun, Sequencer};
 use crate::transport::context::Context;
 use crate::transport::founder_load::compute_timer_factor;
 pub(crate) use archive::Archive;
+pub(crate) use archive_usage::PAYLOAD_ENTRY_BYTES;
 pub use daemon_stream::AwaitedPayload;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;

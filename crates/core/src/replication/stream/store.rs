@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::archive::Archive;
+use crate::format::descriptor::PayloadId;
 use crate::format::item::Item;
 use crate::sequencer::Sequencer;
 
@@ -42,7 +43,7 @@ impl ItemStore {
     }
 
     /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.
-    pub fn release_items(&mut self, sequencer: &Sequencer) -> bool {
+    pub fn release_items(&mut self, sequencer: &Sequencer, has_payload: impl Fn(PayloadId) -> bool) -> bool {
         let (mut work_bytes, mut released_count) = (0, 0);
         let has_suspended = !sequencer.suspended_daemons.is_empty();
         let is_acked = |item: &Item| item.position <= sequencer.acked_floor;
@@ -58,7 +59,8 @@ impl ItemStore {
             }
             if has_suspended && item.is_needed(sequencer) {
                 item.detach_from_entry();
-                self.archive.push_item(item.clone());
+                self.archive
+                    .push_item(item.clone(), item.get_payload_ref().is_some_and(|payload| has_payload(payload.id)));
             } else {
                 self.archive.record_freed_item(item);
             }

@@ -186,15 +186,17 @@ fn full_holder_is_not_counted_as_a_backup() {
     let stored_count = cluster.get_counters(full_host).stored_payload_count;
     assert!((1..=6).contains(&stored_count), "the full holder has stored_payload_count = {stored_count}");
     // The messages are also delivered if `full_host` acknowledges refused payloads, so count the substitute copies.
-    let spare_hosts = cluster.followers.iter().filter(|host| !cluster.holders.contains(host));
+    let spare_hosts = cluster.followers.iter().chain(&cluster.ring).filter(|host| !cluster.holders.contains(host));
     let spare_counts = Vec::from_iter(spare_hosts.map(|&host| cluster.get_counters(host).stored_payload_count));
     assert!(stored_count + spare_counts.iter().sum::<u64>() >= 40, "spare_counts = {spare_counts:?}");
+    // The ordered payloads exceed the limit of `full_host` too, and it would request the recipient's removal.
+    let request_loss = cluster.impair_links(LinkRule::impair_outbound(&[full_host], Filter::Kind("FeedUp"), BLOCKED));
     cluster.heal_fault(ring_delay);
     cluster.wait_until_ordered(sender);
     let failing_hosts = cluster.holders[..2].to_vec();
     cluster.inject_fault(Fault::PowerLoss(failing_hosts.clone()));
     cluster.run_for(SUSPENSION_TIME);
-    [pause, payload_loss].into_iter().for_each(|fault| cluster.heal_fault(fault));
+    [pause, payload_loss, request_loss].into_iter().for_each(|fault| cluster.heal_fault(fault));
     let outcome = cluster.finish_without_healing();
     assert_eq!(Vec::from_iter(outcome.list_disconnected_hosts()), []);
     assert_delivery_count(&outcome, sender, recipient, 40);

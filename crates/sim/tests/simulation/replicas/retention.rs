@@ -2,18 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use ordercast_sim::{Fault, Simulation};
+use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
+use ordercast_wire::request::Service;
 
-use super::setup::{ReplicaCluster, SUSPENSION_TIME, build_replica_parameters};
+use super::setup::{Client, GROUP, ReplicaCluster, SUSPENSION_TIME, build_replica_parameters};
 use crate::support::MILLISECOND;
 
 const RETENTION_BYTES: usize = 8 << 20;
 
 #[test]
 fn daemons_that_share_their_items_are_removed_together() {
-    let mut parameters = build_replica_parameters();
-    parameters.tuning.retention_bytes = RETENTION_BYTES;
-    let mut cluster = ReplicaCluster::start_cluster(Simulation::new(parameters));
+    let mut cluster = start_cluster(build_replica_parameters());
     let (idle_client, hosts) = (cluster.connect_client(cluster.leaves[1], "idle"), cluster.leaves[2..].to_vec());
     hosts.iter().for_each(|&host| _ = cluster.add_recipient(host));
     cluster.inject_fault(Fault::Pause(cluster.leaves[1..].to_vec()));
@@ -22,11 +21,89 @@ fn daemons_that_share_their_items_are_removed_together() {
     for _ in 0..1000 {
         cluster.send_agreed_messages(2, 16_000);
         cluster.run_for(MILLISECOND);
-        peak_bytes = peak_bytes.max(cluster.get_counters(cluster.ring[0]).retained_bytes as usize);
+        peak_bytes = peak_bytes.max(cluster.get_counters(cluster.holders[0]).retained_bytes as usize);
     }
     assert!((RETENTION_BYTES..RETENTION_BYTES + (8 << 20)).contains(&peak_bytes), "peak_bytes = {peak_bytes}");
     let disconnected_hosts = cluster.finish_run().list_disconnected_hosts();
     assert_eq!(disconnected_hosts, BTreeSet::from_iter(hosts), "d{} needs no message", idle_client.host);
+}
+
+fn start_cluster(mut parameters: Parameters) -> ReplicaCluster {
+    parameters.tuning.retention_bytes = RETENTION_BYTES;
+    ReplicaCluster::start_cluster(Simulation::new(parameters))
+}
+
+fn add_member(cluster: &mut ReplicaCluster, host: HostIndex, group: &str) {
+    let member = cluster.connect_client(host, group);
+    cluster.simulation.cluster.join_group(member.connection, group);
+    cluster.wait_until_ordered(member);
+}
+
+fn send_message(cluster: &mut ReplicaCluster, sender: Client, group: &str, byte_count: usize) {
+    assert!(cluster.simulation.cluster.send_message(sender.connection, Service::Agreed, &[group], byte_count));
+}
+
+/// Pauses two daemons. The first misses one small message, and the second then misses twice the limit.
+fn assert_only_larger_backlog_is_removed(mut cluster: ReplicaCluster) {
+    let (sender, hosts) = (cluster.sender, [cluster.leaves[1], cluster.leaves[2]]);
+    add_member(&mut cluster, hosts[0], "quiet");
+    add_member(&mut cluster, hosts[1], "busy");
+    cluster.inject_fault(Fault::Pause(vec![hosts[0]]));
+    send_message(&mut cluster, sender, "quiet", 100);
+    cluster.run_for(SUSPENSION_TIME);
+    cluster.inject_fault(Fault::Pause(vec![hosts[1]]));
+    cluster.run_for(SUSPENSION_TIME);
+    for _ in 0..2 * RETENTION_BYTES / 16_000 {
+        send_message(&mut cluster, sender, "busy", 16_000);
+        cluster.run_for(MILLISECOND);
+    }
+    assert_eq!(cluster.finish_run().list_disconnected_hosts(), [hosts[1]].into());
+}
+
+/// Bug 2002.
+#[test]
+fn limit_of_a_replica_spares_an_older_and_smaller_backlog() {
+    assert_only_larger_backlog_is_removed(start_cluster(build_replica_parameters()));
+}
+
+/// Bug 2002.
+#[test]
+fn limit_of_an_origin_spares_an_older_and_smaller_backlog() {
+    let origin_host = ReplicaCluster::start_default().sender.host;
+    let mut simulation = Simulation::new(build_replica_parameters());
+    simulation.cluster.get_config_mut(origin_host).tuning.retention_bytes = 1 << 20;
+    let mut cluster = ReplicaCluster::start_cluster(simulation);
+    cluster.simulation.cluster.parameters.tuning.retention_bytes = 1 << 20;
+    assert_only_larger_backlog_is_removed(cluster);
+}
+
+/// Bug 2002. One group of holders has three quarters of the limit for each of three senders, and the recipient's upstream
+/// is pushed all of that.
+#[test]
+fn payloads_count_only_on_their_holders() {
+    let mut cluster = start_cluster(build_replica_parameters());
+    let mut senders = Vec::new();
+    let mut holders = BTreeSet::new();
+    for host in cluster.followers.clone() {
+        let sender = cluster.connect_client(host, "origin");
+        if !holders.contains(&host) {
+            holders.extend(cluster.find_holders(sender));
+            senders.push(sender);
+        }
+    }
+    assert_eq!(senders.len(), 3);
+    let recipient = cluster.add_recipient(cluster.leaves[1]);
+    cluster.inject_fault(Fault::Pause(vec![recipient.host]));
+    cluster.run_for(SUSPENSION_TIME);
+    let mut peak_bytes = 0;
+    for _ in 0..RETENTION_BYTES / 4 * 3 / 16_000 {
+        senders.iter().for_each(|&sender| send_message(&mut cluster, sender, GROUP, 16_000));
+        cluster.run_for(4 * MILLISECOND);
+        let counters = cluster.simulation.cluster.iterate_nodes().map(|node| node.get_counters());
+        peak_bytes = counters.map(|counters| counters.retained_bytes as usize).fold(peak_bytes, usize::max);
+    }
+    assert!(peak_bytes < RETENTION_BYTES + (8 << 20), "peak_bytes = {peak_bytes}");
+    cluster.finish_run().assert_no_disconnect();
 }
 
 /// A holder's table has an entry for each payload, and doubles in one step.

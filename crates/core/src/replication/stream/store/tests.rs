@@ -6,7 +6,7 @@ use crate::format::host_list::HostList;
 
 const BODY_BYTES: usize = 4000;
 const ITEM_BYTES: usize = size_of::<Item>() + BODY_BYTES;
-const ARCHIVED_BYTES: usize = ITEM_BYTES + crate::replication::stream::archive::BODY_OVERHEAD_BYTES;
+const ARCHIVED_BYTES: usize = ITEM_BYTES + crate::replication::stream::archive_usage::BODY_OVERHEAD_BYTES;
 /// About 8 MiB.
 const ITEM_COUNT: u64 = 2000;
 const MAX_STEP_BYTES: usize = (1 << 20) + ITEM_BYTES;
@@ -38,7 +38,7 @@ fn build_sequencer(acked_position: u64, is_suspended: bool) -> Sequencer {
 /// Runs one step, checks its size, and returns whether a further one is due.
 fn release_step(store: &mut ItemStore, sequencer: &Sequencer) -> bool {
     let previous_bytes = store.recent_bytes;
-    let is_step_due = store.release_items(sequencer);
+    let is_step_due = store.release_items(sequencer, |_| false);
     let released_bytes = previous_bytes - store.recent_bytes;
     assert!(released_bytes <= MAX_STEP_BYTES, "one step released {released_bytes} bytes");
     assert!(released_bytes > 0 || !is_step_due, "a step without progress requested another");
@@ -65,7 +65,10 @@ fn suspension_archives_a_backlog_in_steps() {
         assert_complete_stream(&store, 100);
     }
     assert_complete_stream(&store, 100);
-    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES));
+    assert_eq!(
+        (store.recent_bytes, store.archive.get_byte_count()),
+        (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES)
+    );
 }
 
 #[test]
@@ -73,7 +76,7 @@ fn acknowledgement_frees_a_backlog_in_steps() {
     let (mut store, sequencer) = (build_store(), build_sequencer(ITEM_COUNT - 10, false));
     while release_step(&mut store, &sequencer) {}
     assert_complete_stream(&store, ITEM_COUNT - 10);
-    assert_eq!((store.recent_bytes, store.archive.byte_count), (10 * ITEM_BYTES, 0));
+    assert_eq!((store.recent_bytes, store.archive.get_byte_count()), (10 * ITEM_BYTES, 0));
 }
 
 #[test]
@@ -92,21 +95,24 @@ fn steps_during_a_compaction_keep_the_order() {
     }
     let sequencer = build_sequencer(100, true);
     store.archive.begin_compaction(&sequencer, false);
-    store.archive.continue_compaction(&sequencer);
+    store.archive.continue_compaction(&sequencer, |_| false);
     assert!(store.archive.is_compacting());
     while release_step(&mut store, &sequencer) || store.archive.is_compacting() {
         assert_complete_stream(&store, 100);
         if store.archive.is_compacting() {
-            store.archive.continue_compaction(&sequencer);
+            store.archive.continue_compaction(&sequencer, |_| false);
         }
     }
     assert_complete_stream(&store, 100);
-    assert_eq!((store.recent_bytes, store.archive.byte_count), (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES));
+    assert_eq!(
+        (store.recent_bytes, store.archive.get_byte_count()),
+        (0, (ITEM_COUNT as usize - 100) / 2 * ARCHIVED_BYTES)
+    );
 }
 
 fn push_items(archive: &mut Archive, positions: impl Iterator<Item = u64>) {
     for position in positions {
-        archive.push_item(Item::new(0, position, &[], Bytes::new(), DaemonSet::from_slot(LAGGING_SLOT)));
+        archive.push_item(Item::new(0, position, &[], Bytes::new(), DaemonSet::from_slot(LAGGING_SLOT)), false);
     }
 }
 

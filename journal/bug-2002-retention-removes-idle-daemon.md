@@ -1,0 +1,28 @@
+# 2002: the retention limit removed a daemon that had missed 100 bytes
+
+**Symptom.** One daemon paused, and a second crashed 0.5 s later. The second missed 280 MiB, and both were removed. Six daemons that paused together and missed 47 MiB each lost one of them.
+
+**Causes.**
+
+- The limit removed daemons in the order of their acknowledged positions, until the excess was freed. The oldest backlog went first, however small. An origin's limit chose the recipient of its oldest copy likewise.
+- Only the leader enforced the limit, so it counted every payload as its own. With followers it stores almost none.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| `retention_bytes` for each daemon | Unbounded: a zone of 133 daemons could take 33 GiB of a replica without followers |
+| The leader computes each holder's bytes from the descriptors | It cannot see pushes, fetches or another replica's limit |
+| Each replica counts what it stores, and requests removals itself | Chosen |
+| Bytes by the set of daemons that need them, for an exact choice | The sets can be as many as the items, and the choice would stall the token |
+| Remove by descending own need, until the freed items cover the excess | Chosen. A compaction credits each item to the last of its daemons in the order of the previous count, so one pass suffices |
+
+Counting alone would have moved the problem: a daemon's upstream is pushed everything that it needs, and a rack's leaves often share one upstream. So a replica above its limit first discards those copies, if all holders still have their role. The catch-up then fetches them.
+
+An origin learns the largest backlog of each page of its release pass, and reports the largest sum.
+
+**Limit.** Daemons whose backlogs are on the same replica still share its limit, as all do without followers. A removed daemon then needs at least as much of it as any that stays.
+
+**Cost.** One lookup in the payload table for each archived item, and again in each compaction. The normal path archives nothing. A payload that is fetched counts at once, as an estimate that the next compaction corrects.
+
+**Tests.** `replicas::retention` in the simulator, and `archive_usage::tests`.
