@@ -16,6 +16,8 @@
 mod payloads;
 mod state;
 mod stops;
+mod tail_commit;
+mod tail_cut;
 mod transition;
 
 use stateright::{Model, Property};
@@ -23,6 +25,8 @@ use stateright::{Model, Property};
 pub use payloads::{PayloadModel, PayloadRule};
 pub use state::State;
 pub use stops::{StopModel, StopRule};
+pub use tail_commit::{TailCommitModel, TailCommitRule};
+pub use tail_cut::{TailCutModel, TailCutRule};
 pub use transition::Action;
 
 /// A rule of the protocol that [`RingLogModel::removed_rule`] can remove, to show that it is necessary.

@@ -1,0 +1,77 @@
+//! Searches every state of the tail's two models, and shows that the removal of each rule yields a counterexample.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use ordercast_model::{TailCommitModel, TailCommitRule, TailCutModel, TailCutRule};
+use stateright::{Checker, HasDiscoveries, Model};
+
+const CHANGES: TailCutModel =
+    TailCutModel { message_count: 2, change_count: 2, has_late_join: false, has_claim: false, removed_rule: None };
+const LATE_JOIN: TailCutModel = TailCutModel { change_count: 1, has_late_join: true, ..CHANGES };
+const CLAIM: TailCutModel = TailCutModel { change_count: 1, has_claim: true, ..CHANGES };
+const GENERATIONS: TailCommitModel = TailCommitModel { generation_count: 2, removed_rule: None };
+
+trait CheckedValue: Clone + Debug + PartialEq + Send + Sync {}
+impl<T: Clone + Debug + PartialEq + Send + Sync> CheckedValue for T {}
+
+trait CheckedModel: Model<State: CheckedValue + Hash, Action: CheckedValue> + Copy + Debug + Send + Sync + 'static {}
+impl CheckedModel for TailCutModel {}
+impl CheckedModel for TailCommitModel {}
+
+fn assert_properties_hold(model: impl CheckedModel) {
+    let checker = model.checker().spawn_dfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_property_fails(model: impl CheckedModel) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let mut invariants = model.properties().into_iter().filter(|each| each.expectation.discovery_is_failure());
+    let failure = invariants.find_map(|each| Some((each.name, checker.discovery(each.name)?)));
+    let (name, path) = failure.unwrap_or_else(|| panic!("every property holds in {model:?}"));
+    println!("in {model:?}, \"{name}\" fails after {:?}", path.into_actions());
+}
+
+#[test]
+fn survivors_deliver_the_same_safe_messages() {
+    [CHANGES, LATE_JOIN, CLAIM].into_iter().for_each(assert_properties_hold);
+}
+
+#[test]
+fn each_rule_of_the_cut_is_necessary() {
+    let cases = [
+        (CHANGES, TailCutRule::VoteEndsConsumption),
+        (CHANGES, TailCutRule::VotesAreMajority),
+        (CHANGES, TailCutRule::ReleaseAwaitsChange),
+        (LATE_JOIN, TailCutRule::ChangeStatesRelease),
+        (CHANGES, TailCutRule::ChangeStatesDiscards),
+        (LATE_JOIN, TailCutRule::JoinStatesRelease),
+        (CHANGES, TailCutRule::CutIsLowest),
+        (CHANGES, TailCutRule::CutIgnoresInactiveDaemons),
+        (CHANGES, TailCutRule::LaggingVoteLowersCut),
+        (CHANGES, TailCutRule::CutCoversKnownRelease),
+        (CHANGES, TailCutRule::TailNeedsSameChange),
+        (CLAIM, TailCutRule::TailOmitsClaims),
+    ];
+    for (model, rule) in cases {
+        assert_property_fails(TailCutModel { removed_rule: Some(rule), ..model });
+    }
+}
+
+#[test]
+fn generations_commit_one_cut() {
+    assert_properties_hold(GENERATIONS);
+}
+
+#[test]
+fn each_rule_of_the_commit_is_necessary() {
+    let rules = [
+        TailCommitRule::CommitAwaitsMajority,
+        TailCommitRule::VoteStatesAcceptedCut,
+        TailCommitRule::DaemonAcceptsOneCut,
+    ];
+    for rule in rules {
+        assert_property_fails(TailCommitModel { removed_rule: Some(rule), ..GENERATIONS });
+    }
+}
