@@ -3,4 +3,5 @@
 pub(crate) mod delivery;
 pub(crate) mod retained_messages;
 pub(crate) mod submission;
+pub(crate) mod tail;
 pub(crate) mod uplink_meter;

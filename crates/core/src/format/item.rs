@@ -19,9 +19,10 @@ use crate::format::dynamic_settings::SettingsState;
 use crate::format::host_list::HostList;
 use crate::format::routing::GroupName;
 use crate::format::status::{Event, ReformationReason};
+use crate::format::tail::{MembershipChange, TailCut};
 use crate::sequencer::Readiness;
 
-/// A group's index, its name and its members. It precedes the first join on a daemon.
+/// A group's index, the id of the last safe release, the group's name and its members. It precedes the first join on a daemon.
 pub(crate) const MEMBER_LIST_ITEM: u8 = 0x80;
 /// A connection id. The connection's oldest unordered request now has a position.
 pub(crate) const ORDERED_ITEM: u8 = 0x81;
@@ -136,6 +137,10 @@ pub(crate) enum ClusterItem {
     WitnessedHosts(DaemonSet),
     /// After an admission that has replaced the daemon's label with that of its previous incarnation.
     InheritedFailureDomain(String),
+    MembershipChange(MembershipChange),
+    /// See `sequencer/tail.rs` for both.
+    TailProposal(TailCut),
+    TailCommit(TailCut),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

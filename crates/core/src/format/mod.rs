@@ -14,5 +14,6 @@ pub(crate) mod record;
 pub(crate) mod rollback;
 pub(crate) mod routing;
 pub mod status;
+pub(crate) mod tail;
 pub(crate) mod timeouts;
 pub(crate) mod version;

@@ -96,6 +96,11 @@ pub trait Output {
         false
     }
 
+    /// Whether `client` takes a [`TAIL_MARKER`](ordercast_wire::session::TAIL_MARKER), and safe messages after it.
+    fn accepts_tail(&self, _client: ClientKey) -> bool {
+        false
+    }
+
     /// Ends a connection. The node has already forgotten `client`.
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason);
 

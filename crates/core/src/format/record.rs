@@ -261,6 +261,8 @@ pub(crate) enum ControlRecord {
     SettleSpread {
         host_count: usize,
     },
+    /// Ends the wait for further votes on the previous generation's tail.
+    ProposeTail,
 }
 
 impl ControlRecord {

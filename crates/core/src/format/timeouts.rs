@@ -183,6 +183,10 @@ impl Timeouts {
     /// After this silence of its upstream, a daemon asks other replicas for its last committed items, at this interval.
     pub const ITEM_RECOVERY_DELAY: Timeout = Timeout::from_millis(1000);
     pub const ITEM_RECOVERY_INTERVAL: Timeout = Timeout::from_millis(100);
+    /// How long a generation collects votes on the previous one's tail. The survivors' timeouts differ by less.
+    pub const TAIL_VOTE_WAIT: Timeout = Timeout::from_millis(1000);
+    /// How long a notice waits for that generation, and how much longer for its cut.
+    pub const TAIL_WAIT: Timeout = Timeout::from_millis(3000);
     /// While its oldest request has this age, a leaf reads new requests only once per interval.
     pub const REQUEST_BACKLOG_AGE: Timeout = Timeout::from_millis(25);
     pub const REQUEST_BACKLOG_READ_INTERVAL: Timeout = Timeout::from_millis(10);

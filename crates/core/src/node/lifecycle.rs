@@ -221,6 +221,7 @@ impl Lifecycle {
                 self.abandon_generation(context, NoticeReason::NoQuorum);
             }
         }
+        self.poll_tail(context);
         if self.stop.is_some() {
             return self.poll_stop(context);
         }
@@ -245,10 +246,23 @@ impl Lifecycle {
         self.propose_settings(context);
     }
 
+    /// No cut is decided for a generation that has continued, and a stop does not wait for one.
+    #[inline]
+    fn poll_tail(&mut self, context: &mut Context) {
+        let Some(generation) = self.clients.tail.get_pending_generation() else { return };
+        let participant = self.get_participant();
+        let has_continued = participant.is_some_and(|each| each.generation == generation && each.has_quorum());
+        let has_next_generation = participant.is_some_and(|each| each.generation != generation);
+        if has_continued || self.stop.is_some() {
+            self.clients.tail.end_clients(context.output);
+        }
+        self.clients.tail.poll_deadline(context, has_next_generation);
+    }
+
     /// Clients stay connected if the generation has seen none of their requests.
     pub fn abandon_generation(&mut self, context: &mut Context, reason: NoticeReason) {
         let searching = Phase::Searching(Box::new(Discovery::new(context.now, self.hosts.len())));
-        let Phase::Participating(participant) = std::mem::replace(&mut self.phase, searching) else { return };
+        let Phase::Participating(mut participant) = std::mem::replace(&mut self.phase, searching) else { return };
         if participant.is_admitted() {
             let (generation, was_removed) = (participant.generation, participant.is_removed);
             context.output.report_event(Event::GenerationAbandoned { generation, was_removed });
@@ -264,6 +278,9 @@ impl Lifecycle {
             self.previous_presence = Some(Presence::new(participant.generation, position));
         }
         if participant.delivery.has_seen_quorum {
+            participant.delivery.has_failed |= participant.is_rolled_back();
+            let is_lost = reason == NoticeReason::NoQuorum;
+            participant.delivery.end_stream(context, &mut self.clients, participant.generation, is_lost);
             self.clients.end_clients(context.output, reason);
             // The sequencer tells the connections of two incarnations apart by their ids.
             self.clients.restart_ids(context.random.u64(..));

@@ -50,6 +50,8 @@ pub(crate) struct Upstream {
     deliverable_times: VecDeque<(u64, Time)>,
     /// When the leader next requests [`ControlRecord::ContinueDepartures`].
     departure_step_at: Time,
+    /// When the leader requests [`ControlRecord::ProposeTail`].
+    tail_proposal_at: Option<Time>,
     /// The [`DaemonStream::abandoned_payload`] of each stream that the last poll has closed. That poll can have set it.
     applied_abandonments: Vec<(String, AwaitedPayload)>,
 }
@@ -80,6 +82,7 @@ impl Upstream {
             applied_abandonments: Vec::new(),
             deliverable_times: VecDeque::new(),
             departure_step_at: context.now,
+            tail_proposal_at: None,
         };
         let attachments =
             Vec::from_iter(upstream.replicated.sequencer.iterate_daemons().map(|(slot, _)| Change::Attached(slot)));
@@ -213,6 +216,14 @@ impl Upstream {
             && context.check_interval(&mut self.departure_step_at, DEPARTURE_STEP_INTERVAL)
         {
             self.leaf_detector.queue_request(ControlRecord::ContinueDepartures);
+        }
+        if ring.index == Some(0) && sequencer.is_collecting_tail_votes() {
+            let delay = context.get_duration(Timeouts::TAIL_VOTE_WAIT).min(context.get_absence_limit() / 4);
+            if context.check_interval(self.tail_proposal_at.get_or_insert(now + delay), delay) {
+                self.leaf_detector.queue_request(ControlRecord::ProposeTail);
+            }
+        } else {
+            self.tail_proposal_at = None;
         }
         self.exchange.free_payloads(&mut store.archive.freed_payloads);
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);

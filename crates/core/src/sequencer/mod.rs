@@ -14,6 +14,7 @@ mod roles;
 mod safe;
 mod send_delays;
 mod snapshot;
+mod tail;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -66,6 +67,7 @@ pub(crate) use roles::spread::{HostOrder, Spread, SpreadState};
 use safe::SafeMessages;
 #[cfg(test)]
 pub(crate) use safe::WaitingRecord;
+pub(crate) use tail::TailDecision;
 
 /// A change that the ring member must act on, beyond forwarding items.
 pub(crate) enum Change {
@@ -155,6 +157,7 @@ pub(crate) struct Sequencer {
     export: Option<Export>,
     large_groups: LargeGroups,
     pub safe: SafeMessages,
+    tail_decision: TailDecision,
     pub confirmation_rounds: ConfirmationRounds,
     pub stops: Stops,
     /// The caller adds each item that it takes from `effects`.
@@ -204,6 +207,7 @@ impl Sequencer {
             export: None,
             large_groups: LargeGroups::default(),
             safe: SafeMessages::default(),
+            tail_decision: TailDecision::Idle,
             confirmation_rounds: ConfirmationRounds::default(),
             stops: Stops::default(),
             digest: Digest::default(),
@@ -296,6 +300,7 @@ impl Sequencer {
                 self.safe.elections.leases.expire_leases(removal_number, elapsed)
             }
             ControlRecord::ContinueDepartures => self.continue_departures(),
+            ControlRecord::ProposeTail => self.propose_tail(),
             ControlRecord::ReportHandover(report) => self.record_handover_report(report),
             ControlRecord::ReportStop(report) => self.record_stop_report(report),
             ControlRecord::AdvanceStops(step) => self.advance_stops(step),
@@ -310,6 +315,7 @@ impl Sequencer {
             self.remove_closed_daemons();
         }
         self.release_safe_messages();
+        self.commit_tail_if_accepted();
         self.complete_settings_change();
     }
 

@@ -1,6 +1,9 @@
 //! Safe messages: the payload goes to every daemon at once, and the message takes its position when all active daemons
 //! have acknowledged that. Only later records of the same connection wait behind it.
 //!
+//! A release also waits until they have acknowledged the last suspension, resumption or removal. The survivors of a lost
+//! ring then know who holds each released message, which their [tail](crate::format::tail) needs.
+//!
 //! Nothing waits behind a claim, because its connection's renewals in other elections would expire there.
 
 use std::collections::VecDeque;
@@ -18,12 +21,13 @@ use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item::{CLAIM_RELEASE_ITEM, ClusterItem, ORDERED_ITEM, SAFE_PAYLOAD_ITEM};
 use crate::format::record::RecordType;
 use crate::format::routing::Route;
+use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix};
 
 #[derive(Serialize, Deserialize)]
 struct UnreleasedMessage {
     /// The position of the payload's first item.
     id: u64,
-    /// The position that every active daemon must acknowledge. It is later than `id` after an admission.
+    /// The position that every active daemon must acknowledge. It is later than `id` after an admission or a change.
     required_position: u64,
     origin: Slot,
     connection_id: u64,
@@ -53,12 +57,20 @@ pub(crate) struct SafeMessages {
     unacknowledged: VecDeque<(u64, Slot)>,
     /// What follows from the claims among the safe messages.
     pub(super) elections: Elections,
+    /// The position of the last [`MembershipChange`].
+    change_position: u64,
+    /// Ends with the last release.
+    released: SafePrefix,
 }
 
 impl SafeMessages {
     #[inline]
     pub(super) fn has_waiting_records(&self, origin: Slot, connection_id: u64) -> bool {
         self.waiting_records.contains_key(&(origin, connection_id))
+    }
+
+    pub(super) fn get_released_id(&self) -> u64 {
+        self.released.id
     }
 
     pub(super) fn is_payload_waiting(&self, id: PayloadId) -> bool {
@@ -166,6 +178,35 @@ impl Sequencer {
         }
     }
 
+    /// Precedes the views of a suspension, resumption or removal, and the end of a removed daemon's messages.
+    pub(super) fn emit_membership_change(&mut self) {
+        self.safe.change_position = self.position + 1;
+        let mut discarded_ids = Vec::new();
+        for message in &mut self.safe.unreleased {
+            message.required_position = self.safe.change_position;
+            if !self.all_daemons.contains(message.origin) {
+                discarded_ids.push(message.id);
+            }
+        }
+        self.emit_cluster_item(self.describe_membership_change(discarded_ids), None);
+    }
+
+    /// Tells a daemon that has just been admitted of the last change, and of the releases since.
+    pub(super) fn repeat_membership_change(&mut self, slot: Slot) {
+        self.emit_cluster_item(self.describe_membership_change(Vec::new()), Some(slot));
+    }
+
+    fn describe_membership_change(&self, discarded_ids: Vec<u64>) -> ClusterItem {
+        let daemons = self.iterate_active_daemons().filter(|&(slot, _)| self.all_daemons.contains(slot));
+        let indexes = daemons.filter_map(|(_, daemon)| self.hosts.find_index(&daemon.identity.name)).collect();
+        ClusterItem::MembershipChange(MembershipChange {
+            change_position: self.safe.change_position,
+            active_hosts: ActiveHosts { hosts_digest: self.hosts.digest, indexes },
+            released: self.safe.released,
+            discarded_ids,
+        })
+    }
+
     /// Tells the origins that every active daemon has their messages. Only then may a `flush` return: the failure of most
     /// ring members can destroy every copy of a release that has reached the origin alone.
     fn confirm_safe_messages(&mut self) {
@@ -200,6 +241,7 @@ impl Sequencer {
             else {
                 break;
             };
+            self.safe.released = SafePrefix { id, change_position: self.safe.change_position };
             if self.has_departures() {
                 let names = Route::decode(&body).into_iter().flat_map(Route::iterate_names);
                 names.flat_map(str::from_utf8).for_each(|name| self.complete_departures(name));

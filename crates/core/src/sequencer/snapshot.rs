@@ -59,6 +59,7 @@ struct SequencerFormat {
     export: Option<Export>,
     large_groups: LargeGroups,
     safe: SafeMessages,
+    tail_decision: TailDecision,
     confirmation_rounds: ConfirmationRounds,
     stops: Stops,
     digest: Digest,

@@ -85,6 +85,11 @@ impl Clients {
         }
     }
 
+    /// Implements `Output::accepts_tail`.
+    pub fn accepts_tail(&self, key: ClientKey) -> bool {
+        self.connections[key].access.accepts_tail
+    }
+
     /// Implements `Output::end_client`.
     pub fn end_client(&mut self, key: ClientKey, reason: NoticeReason) {
         if self.undrained_sessions.remove(&key) {

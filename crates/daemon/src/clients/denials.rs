@@ -25,6 +25,8 @@ pub struct AccessState {
     pub accepts_raised_claims: bool,
     /// Whether it has announced `LEASE_DENIALS`.
     pub accepts_lease_denials: bool,
+    /// Whether the client has announced `capability::TAIL`.
+    pub accepts_tail: bool,
     /// Whether the log has a denial under the present rules.
     has_logged_denial: bool,
     pub denied_send_count: u64,

@@ -181,6 +181,7 @@ impl Clients {
                 connection.access.accepts_denials = capabilities & capability::DENIALS != 0;
                 connection.access.accepts_raised_claims = capabilities & capability::CLAIMS != 0;
                 connection.access.accepts_lease_denials = capabilities & capability::LEASE_DENIALS != 0;
+                connection.access.accepts_tail = capabilities & capability::TAIL != 0;
                 if let Output::Socket(output) = &mut connection.output {
                     output.reported_backlog = (capabilities & capability::BACKLOG != 0).then_some(false);
                 }

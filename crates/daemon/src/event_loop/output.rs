@@ -97,6 +97,10 @@ impl Output for NodeOutput<'_> {
         self.clients.has_event_backlog()
     }
 
+    fn accepts_tail(&self, client: ClientKey) -> bool {
+        self.clients.accepts_tail(client)
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.end_client(client, reason);
     }

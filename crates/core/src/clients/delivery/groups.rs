@@ -144,7 +144,23 @@ impl Groups {
         confirms_request: bool,
     ) -> Result<usize, Malformed> {
         let route = Route::decode(frame.get(MESSAGE_BODY_OFFSET..).ok_or(Malformed)?)?;
-        let mut selected = SmallVec::<[ClientKey; 32]>::new();
+        let mut selected = SmallVec::new();
+        self.select_recipients(clients, route, &mut selected);
+        selected.iter().for_each(|&client| output.deliver_frame(client, frame));
+        if confirms_request && clients.is_local(route.sender_id) {
+            clients.confirm_request(output, route.sender_id);
+        }
+        Ok(selected.len())
+    }
+
+    /// Fills the empty `selected` with the clients that a message is for, and counts the message.
+    #[inline]
+    pub(super) fn select_recipients(
+        &mut self,
+        clients: &mut Clients,
+        route: Route,
+        selected: &mut SmallVec<[ClientKey; 32]>,
+    ) {
         let mut source_count = 0;
         for name in route.iterate_names() {
             if let Some(group) = self.groups.find_group_mut(name) {
@@ -165,11 +181,6 @@ impl Groups {
             selected.sort_unstable();
             selected.dedup();
         }
-        selected.iter().for_each(|&client| output.deliver_frame(client, frame));
-        if confirms_request && clients.is_local(route.sender_id) {
-            clients.confirm_request(output, route.sender_id);
-        }
-        Ok(selected.len())
     }
 
     /// Applies and delivers the view of a join or a removal, and returns the number of recipients.

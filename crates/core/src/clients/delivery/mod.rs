@@ -4,6 +4,7 @@ mod bulk_share;
 mod groups;
 mod safe_payloads;
 mod state_views;
+mod stream_end;
 mod traffic;
 mod witnessed_hosts;
 
@@ -333,7 +334,9 @@ impl Delivery {
             ORDERED_ITEM => clients.confirm_request(context.output, reader.read_u64()?),
             JOIN_REFUSED_ITEM => clients.refuse_join(context, reader.read_u64()?, reader.read_text("group name")?),
             MEMBER_LIST_ITEM => {
-                self.groups.insert_group(reader.read_u64()? as u32, reader.read_name("group name")?, reader.0)
+                let index = reader.read_u64()? as u32;
+                self.safe_payloads.record_release(reader.read_u64()?);
+                self.groups.insert_group(index, reader.read_name("group name")?, reader.0)
             }
             CLUSTER_ITEM => {
                 let item = decode_versioned(reader.0, context.config.tuning.supported_versions)?;
@@ -417,6 +420,9 @@ impl Delivery {
                 clients.origin.retained.is_enabled |= !followers.is_empty();
                 self.followers = followers;
             }
+            ClusterItem::MembershipChange(change) => self.safe_payloads.apply_change(change),
+            ClusterItem::TailProposal(cut) => clients.tail.handle_proposal(cut),
+            ClusterItem::TailCommit(cut) => clients.tail.handle_commit(context.output, cut),
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),
             ClusterItem::SendDelay { daemon, is_delayed } => context.output.report_send_delay(&daemon, is_delayed),
             ClusterItem::PositionSum(_) | ClusterItem::RoundStart => {}

@@ -1,4 +1,5 @@
-//! The payloads of safe messages that this daemon holds until their release. Releases are in the order of the ids.
+//! The payloads of safe messages that this daemon holds until their release, and what its vote on the
+//! [tail](crate::format::tail) states about them. Releases are in the order of the ids.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -7,6 +8,7 @@ use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::write_frame;
 
 use crate::format::datagram::Malformed;
+use crate::format::tail::{ActiveHosts, MembershipChange, SafePrefix, StreamEnd};
 
 /// The capacity that the frame buffer keeps when a small message follows a large one.
 const MAX_RETAINED_FRAME_BYTES: usize = 64 << 10;
@@ -28,6 +30,11 @@ pub(super) struct SafePayloads {
     discarded_bytes: u64,
     /// The id of each body, and its range in the sequence of all bodies.
     index: VecDeque<(u64, Range<u64>)>,
+    /// Ends with the last payload, and has the last change.
+    held: SafePrefix,
+    /// Ends with the last release that an item has stated.
+    released: SafePrefix,
+    active_hosts: ActiveHosts,
 }
 
 impl SafePayloads {
@@ -38,6 +45,7 @@ impl SafePayloads {
         let start = self.discarded_bytes + self.bodies.get_size() as u64;
         self.bodies.get_tail().extend_from_slice(body);
         self.index.push_back((id, start..start + body.len() as u64));
+        self.held.id = id;
     }
 
     /// Iterates over the ids and bodies, oldest first.
@@ -50,8 +58,35 @@ impl SafePayloads {
     /// Returns the body of payload `id`, and frees the earlier payloads.
     pub fn release_payload(&mut self, id: u64) -> Result<&[u8], Malformed> {
         self.discard_before(id);
+        self.record_release(id);
         let (_, body) = self.iterate_bodies().next().filter(|&(oldest_id, _)| oldest_id == id).ok_or(Malformed)?;
         Ok(body)
+    }
+
+    /// Notes that `id` is the last release. An earlier one than the last change is known from that.
+    #[inline]
+    pub fn record_release(&mut self, id: u64) {
+        if id > self.released.id {
+            self.released = SafePrefix { id, change_position: self.held.change_position };
+        }
+    }
+
+    pub fn apply_change(&mut self, change: MembershipChange) {
+        self.held = SafePrefix { id: self.held.id.max(change.released.id), change_position: change.change_position };
+        self.released = change.released;
+        self.active_hosts = change.active_hosts;
+        self.index.retain(|(id, _)| change.discarded_ids.binary_search(id).is_err());
+    }
+
+    /// Iterates over the ids and bodies that follow the last known release.
+    pub fn iterate_unreleased_bodies(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.iterate_bodies().filter(|&(id, _)| id > self.released.id)
+    }
+
+    pub fn describe_end(&self, generation: u64, is_suspended: bool) -> StreamEnd {
+        let Self { held, released, .. } = *self;
+        let active_hosts = self.active_hosts.clone();
+        StreamEnd { generation, held, released, active_hosts, is_suspended, has_recipients: false }
     }
 
     #[inline]

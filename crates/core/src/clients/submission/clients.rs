@@ -18,6 +18,7 @@ use super::pending_changes::PendingChanges;
 use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
+use crate::clients::tail::Tail;
 use crate::format::message_checksum::compute_message_checksum;
 use crate::format::record::{RecordType, encode_disconnects};
 use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
@@ -157,6 +158,7 @@ pub(crate) struct Clients {
     pub position: u64,
     /// The highest fencing token of every generation that this process has been in.
     pub highest_token: u64,
+    pub tail: Tail,
     pub traffic: Option<Box<Traffic>>,
     connections: HashMap<u64, Connection>,
     /// Indexed by [`ClientKey`].
@@ -199,6 +201,7 @@ impl Clients {
             caller_time: Time(0),
             position: 0,
             highest_token: 0,
+            tail: Tail::default(),
             traffic: None,
             connections: HashMap::new(),
             ids_by_client: Vec::new(),
@@ -407,6 +410,7 @@ impl Clients {
 
     /// Returns the id of the connection.
     pub fn disconnect_client(&mut self, client: ClientKey, cause: ViewCause) -> Option<u64> {
+        self.tail.remove_client(client);
         let connection_id = self.ids_by_client.get_mut(client)?.take()?;
         let connection = self.connections.get_mut(&connection_id)?;
         if !connection.has_submitted {
@@ -632,15 +636,17 @@ impl Clients {
         self.origin = Origin::new(first_seq);
     }
 
-    /// Gives every client a notice, and discards the unordered requests.
+    /// Gives a notice to every client that waits for no tail, and discards the unordered requests.
     pub fn end_clients(&mut self, output: &mut dyn Output, reason: NoticeReason) {
-        self.iterate_clients().for_each(|(client, _)| output.end_client(client, reason));
+        let ending_clients = self.iterate_clients().filter(|&(client, _)| !self.tail.has_client(client));
+        ending_clients.for_each(|(client, _)| output.end_client(client, reason));
         let discarded_request_count = self.discarded_request_count + self.count_unconfirmed_requests();
         *self = Self {
             id_count: self.id_count,
             discarded_request_count,
             caller_time: self.caller_time,
             highest_token: self.highest_token,
+            tail: std::mem::take(&mut self.tail),
             ..Self::new(self.first_id, self.origin.next_seq)
         };
     }

@@ -12,6 +12,7 @@ use crate::controller::failure_detector::{LatenessReport, Ping};
 use crate::controller::placement::CheckMessage;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::format::record::StopReport;
+use crate::format::tail::TailVote;
 use crate::node::admission::{Applicant, Claim, RefusalReply, RivalMessage};
 use crate::node::participant::GenerationReply;
 use crate::replica::item_recovery::{ItemChunk, ItemRequest};
@@ -45,6 +46,7 @@ pub(crate) struct Identity {
     pub highest_token: u64,
     /// See [`Tuning::max_lease`](crate::Tuning::max_lease).
     pub max_lease: Duration,
+    pub tail_vote: Box<TailVote>,
     /// The process has been in no other generation since this position. The sequencer lowers it to that of the admission.
     pub presence_position: u64,
     pub proposal: SettingsProposal,
@@ -70,6 +72,7 @@ impl Identity {
             offer_position: 0,
             highest_token: 0,
             max_lease: crate::Tuning::default().max_lease,
+            tail_vote: Box::default(),
             presence_position: u64::MAX,
             proposal: Default::default(),
             datagram_limit: DatagramLimit::default(),

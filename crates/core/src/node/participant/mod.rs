@@ -101,6 +101,7 @@ impl Participant {
             offer_position,
             highest_token: clients.highest_token,
             max_lease: config.tuning.max_lease,
+            tail_vote: Box::new(clients.tail.get_vote().clone()),
             presence_position: u64::MAX,
             proposal: applicant.proposal,
             datagram_limit: context.path_monitor.get_own_limit(),

@@ -184,7 +184,12 @@ impl Sequencer {
         let local_count = member_slots.iter().filter(|&&member_slot| member_slot == slot).count();
         let destinations = group.daemons.clone();
         if let Some((index, body)) = member_list {
-            self.emit_item(MEMBER_LIST_ITEM, &[index], body.into(), DaemonSet::from_slot(slot));
+            self.emit_item(
+                MEMBER_LIST_ITEM,
+                &[index, self.safe.get_released_id()],
+                body.into(),
+                DaemonSet::from_slot(slot),
+            );
         }
         self.emit_view(name, ViewCause::Join, &member, destinations);
         self.update_group_size(name, member_count, local_count);

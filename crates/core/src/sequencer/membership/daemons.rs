@@ -221,6 +221,7 @@ impl Sequencer {
         });
         self.attach_new_daemon(slot);
         self.begin_stream(slot);
+        self.repeat_membership_change(slot);
         self.report_predecessor(slot);
         self.send_settings(slot);
         self.exchange_election_state(slot);
@@ -238,6 +239,7 @@ impl Sequencer {
         self.send_large_groups(slot);
         self.repeat_send_delays(slot);
         self.resend_safe_payloads(slot);
+        self.record_tail_vote(slot);
         self.join_group(slot, incarnation, &member, DAEMON_GROUP);
         self.update_acked_floor();
     }
@@ -349,6 +351,9 @@ impl Sequencer {
             });
         }
         events.into_iter().for_each(|event| self.emit_cluster_item(ClusterItem::Event(event), None));
+        if !slots.is_empty() {
+            self.emit_membership_change();
+        }
         if cause.is_removal() {
             self.remove_daemon_members(&slots, cause);
             slots.iterate_slots().for_each(|slot| self.free_slot(slot));

@@ -1,0 +1,77 @@
+//! What daemons state and decide about a *tail*: the safe messages that they deliver after the loss of their generation.
+//!
+//! A safe message is released only once every active daemon holds it and has consumed the last *change*, which is a
+//! suspension, a resumption or a removal. The id of a safe message is the position of its payload.
+
+use serde::{Deserialize, Serialize};
+
+use crate::base::daemon_set::DaemonSet;
+
+/// The safe messages up to `id`, without those that the changes up to `change_position` have discarded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SafePrefix {
+    pub id: u64,
+    pub change_position: u64,
+}
+
+/// The active daemons, by their indexes in the host list with `hosts_digest`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ActiveHosts {
+    pub hosts_digest: u64,
+    pub indexes: DaemonSet,
+}
+
+/// Precedes the views of a change in every stream. A new daemon gets one for the last change.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MembershipChange {
+    pub change_position: u64,
+    pub active_hosts: ActiveHosts,
+    /// Ends with the last release.
+    pub released: SafePrefix,
+    /// The unreleased messages of the daemons that the change removes. Ascending.
+    pub discarded_ids: Vec<u64>,
+}
+
+/// What a daemon knows of the safe messages of `generation`, which it has left for good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamEnd {
+    pub generation: u64,
+    /// Ends with the last payload, and has the last change.
+    pub held: SafePrefix,
+    pub released: SafePrefix,
+    pub active_hosts: ActiveHosts,
+    pub is_suspended: bool,
+    /// Whether a client waits for the cut.
+    pub has_recipients: bool,
+}
+
+/// The end of the tail of `generation`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TailCut {
+    pub generation: u64,
+    pub prefix: SafePrefix,
+}
+
+/// What a daemon states at its admission, about the last generation in which it has seen a quorum.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum TailVote {
+    /// The process has been in no such generation.
+    #[default]
+    Blank,
+    /// It has acknowledged items that it has not handled, so it supports no cut.
+    Abstention,
+    StreamEnd(StreamEnd),
+    /// It has accepted this proposal, and accepts no other.
+    Accepted(TailCut),
+}
+
+impl TailVote {
+    pub fn supports_cut(&self, cut: TailCut) -> bool {
+        match self {
+            Self::Blank => true,
+            Self::Abstention => false,
+            Self::StreamEnd(end) => end.generation == cut.generation,
+            Self::Accepted(accepted_cut) => *accepted_cut == cut,
+        }
+    }
+}
