@@ -147,6 +147,9 @@ fn observe_event(monitor: &mut Monitor, observer: &mut Observer, event: EventRef
             }
             let (sender, position, groups) = (message.sender.connection_id, message.position, &buffer[..group_count]);
             let envelope = Envelope { sender, is_safe: message.content.service == Service::Safe, groups };
+            if monitor.has_tail_marker() {
+                return monitor.check_tail_message(position, envelope, message.content.payload);
+            }
             let (index, compared_count) = monitor.check_message(position, envelope, message.content.payload)?;
             observer.totals.delivery_count += 1;
             observer.totals.compared_count += compared_count as u64;
@@ -181,7 +184,7 @@ fn observe_event(monitor: &mut Monitor, observer: &mut Observer, event: EventRef
                 }
             }
         }
-        EventRef::TailMarker => {}
+        EventRef::TailMarker => monitor.check_tail_marker()?,
         EventRef::JoinRefused { group, reason } => {
             return Err(build_violation!(Liveness, "the join of {group:?} was refused: {reason}"));
         }

@@ -61,6 +61,8 @@ pub struct Monitor {
     pub requested_groups: Vec<u32>,
     pub pending_requests: VecDeque<Request>,
     memberships: Vec<Membership>,
+    /// Present after the tail marker: the position of the last message since, or 0. `last_position` then stays.
+    tail_position: Option<u64>,
 }
 
 impl Monitor {
@@ -124,6 +126,36 @@ impl Monitor {
         Ok((header.send_index, compared_count))
     }
 
+    pub fn has_tail_marker(&self) -> bool {
+        self.tail_position.is_some()
+    }
+
+    /// Ends the gap-free events.
+    pub fn check_tail_marker(&mut self) -> Result<(), Violation> {
+        match self.tail_position.replace(0) {
+            None => Ok(()),
+            Some(_) => Err(build_violation!(NoGap, "a second tail marker arrived")),
+        }
+    }
+
+    /// Checks a message after the tail marker. Agreed messages and views can be missing before it.
+    pub fn check_tail_message(&mut self, position: u64, envelope: Envelope, payload: &[u8]) -> Result<(), Violation> {
+        let previous = self.tail_position.replace(position).unwrap_or(0).max(self.last_position);
+        let is_member = self.memberships.iter().any(|membership| envelope.groups.contains(&membership.group));
+        let is_direct = envelope.sender == self.connection && envelope.groups == [DIRECT_GROUP];
+        if parse_payload(envelope, payload).is_none() {
+            Err(build_violation!(Integrity, "the checksum at position {position} does not match {envelope:?}"))
+        } else if !envelope.is_safe {
+            Err(build_violation!(NoGap, "position {position} follows the tail marker: {envelope:?}"))
+        } else if position <= previous {
+            Err(build_violation!(OneOrder, "position {position} follows {previous}"))
+        } else if !is_member && !is_direct {
+            Err(build_violation!(MembersOnly, "position {position} reached a non-member: {envelope:?}"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Checks `view`, and sets its `member_digest`.
     pub fn check_view(
         &mut self,
@@ -178,6 +210,9 @@ impl Monitor {
     }
 
     fn advance_position(&mut self, position: u64) -> Result<(), Violation> {
+        if self.has_tail_marker() {
+            return Err(build_violation!(NoGap, "a view at position {position} follows the tail marker"));
+        }
         match std::mem::replace(&mut self.last_position, position) {
             previous if previous < position => Ok(()),
             previous => Err(build_violation!(OneOrder, "position {position} follows {previous}")),

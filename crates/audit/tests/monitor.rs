@@ -143,3 +143,22 @@ fn a_missing_marker_fails() {
     assert_eq!(first.check_drained(true).unwrap_err().promise, Promise::Drain);
     assert_eq!(second.check_drained(false).unwrap_err().promise, Promise::Drain);
 }
+
+#[test]
+fn only_safe_messages_of_its_groups_follow_a_tail_marker() {
+    const SAFE: Envelope = Envelope { is_safe: true, ..OWN };
+    let receive_tail_message = |monitor: &mut Monitor, position, envelope| {
+        let payload = build_payload(envelope, &build_header(1), b"text");
+        monitor.check_tail_message(position, envelope, &payload).map_err(|violation| violation.promise)
+    };
+    let [mut monitor, _] = build_members();
+    monitor.expect_send(0, &[GROUP]);
+    monitor.check_tail_marker().unwrap();
+    assert_eq!(receive_tail_message(&mut monitor, 10, SAFE), Ok(()));
+    assert_eq!(monitor.last_position, 2);
+    assert_eq!(receive_tail_message(&mut monitor, 10, SAFE), Err(Promise::OneOrder));
+    assert_eq!(receive_tail_message(&mut monitor, 11, OWN), Err(Promise::NoGap));
+    assert_eq!(receive_tail_message(&mut monitor, 12, Envelope { groups: &[8], ..SAFE }), Err(Promise::MembersOnly));
+    assert_eq!(receive_view(&mut monitor, 13, ViewCause::Leave, 2, &[]), Err(Promise::NoGap));
+    assert_eq!(monitor.check_tail_marker().unwrap_err().promise, Promise::NoGap);
+}

@@ -10,7 +10,7 @@ use crate::memberships::Memberships;
 use crate::violation::Findings;
 use crate::{
     Log, Scenario, Violation, components, cycles, daemons, deliveries, ends, gaps, generations, load, stops,
-    submissions, timeline,
+    submissions, tails, timeline,
 };
 
 /// Totals over the whole history.
@@ -32,6 +32,8 @@ pub struct Summary {
     pub delivery_count: u64,
     /// Counted once for each connection that received the view.
     pub view_count: u64,
+    /// The part of `delivery_count` that follows a tail marker.
+    pub tail_delivery_count: u64,
     pub generation_count: u64,
     /// Safe messages sent and delivered while a daemon was unreachable, and checked against `$daemons` (P7.1).
     pub safe_during_fault_count: u64,
@@ -74,6 +76,7 @@ pub fn check_history(logs: Vec<Log>, scenario: &Scenario) -> io::Result<Analysis
     } else {
         submissions::check_submissions(&history, &memberships, &faults, &mut findings);
         stops::check_cluster_stops(&history, &memberships, &faults, &mut findings);
+        summary.tail_delivery_count = tails::check_tails(&history, &faults, &mut findings);
         missed_deliveries = gaps::check_gaps(&history, &events, &faults, &mut summary, &mut findings)?;
     }
     (summary.violation_count, summary.violations) = (findings.count, findings.violations);

@@ -11,7 +11,7 @@ use ordercast_wire::event::ViewCause;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
-use crate::log::{DaemonEntry, Log, Record, SetHash};
+use crate::log::{DaemonEntry, Log, Record, SetHash, TailDelivery};
 use crate::{End, MessageId};
 
 /// A position or time after all others.
@@ -112,6 +112,8 @@ pub(crate) struct Connection {
     pub first_event_ns: u64,
     /// The connection must have received every event before this position for which it was eligible.
     pub end_position: u64,
+    /// The messages after the tail marker, if there was one. No other field counts them.
+    pub tail: Option<Vec<TailDelivery>>,
     pub reported_generation: Option<u64>,
     /// Equal for connections that share an order. Below `History::generation_ids.len()` if a view identifies it.
     pub generation: u32,
@@ -157,6 +159,12 @@ impl History {
     #[inline]
     pub fn find_connection(&self, connection_id: u64) -> Option<usize> {
         self.connection_indices.get(&connection_id).map(|&index| index as usize)
+    }
+
+    /// Returns the indices of the sender and of its send.
+    pub fn find_send(&self, id: MessageId) -> Option<(usize, usize)> {
+        let (sender, send_index) = (self.find_connection(id.connection_id)?, id.send_index as usize);
+        (send_index < self.sends[sender].len()).then_some((sender, send_index))
     }
 
     pub fn find_destination(&self, key: u64) -> Option<usize> {

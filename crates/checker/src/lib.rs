@@ -30,6 +30,7 @@ mod samples;
 mod scenario;
 mod stops;
 mod submissions;
+mod tails;
 mod timeline;
 mod violation;
 
@@ -38,5 +39,5 @@ pub use history::ConnectionInfo;
 pub use log::Log;
 pub use recorder::{ConnectionHandle, ConnectionOptions, End, Recorder, SendAttempt};
 pub use samples::Sample;
-pub use scenario::{Fault, FaultKind, RetentionOverflow, Scenario};
+pub use scenario::{Fault, FaultKind, RetentionOverflow, RingLoss, Scenario};
 pub use violation::{MessageId, Predicate, Violation};

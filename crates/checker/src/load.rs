@@ -151,6 +151,12 @@ impl Loader {
                 self.add_event(handle, time_ns, position);
             }
             Record::View(view) => self.add_view(handle, time_ns, view),
+            Record::TailMarker if connection.tail.is_some() => self.report_event_after_marker(handle, "another marker"),
+            Record::TailMarker => connection.tail = Some(Vec::new()),
+            Record::TailDelivery(delivery) => {
+                self.delivery_count += 1;
+                connection.tail.get_or_insert_default().push(delivery);
+            }
             Record::Send { send_index, content_hash, tag, is_safe, is_refused, group_keys } => {
                 let sends = &mut history.sends[handle];
                 if send_index as usize != sends.len() {
@@ -249,8 +255,18 @@ impl Loader {
         connection.received_positions.insert_value(position);
     }
 
+    fn report_event_after_marker(&mut self, handle: usize, event: &str) {
+        let info = &self.history.infos[handle];
+        self.findings.add_violation("P4.4", &[info.connection_id], &[], || {
+            format!("{info} received {event} after its tail marker")
+        });
+    }
+
     fn add_view(&mut self, handle: usize, time_ns: u64, view: ViewRecord<'_>) {
         self.view_count += 1;
+        if self.history.connections[handle].tail.is_some() {
+            self.report_event_after_marker(handle, "a view");
+        }
         self.add_event(handle, time_ns, view.position);
         let (connection, info) = (&mut self.history.connections[handle], &self.history.infos[handle]);
         let (position, group_key, is_join) = (view.position, view.group_key, view.cause == ViewCause::Join);

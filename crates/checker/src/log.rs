@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 use zerocopy::IntoBytes;
 
+use crate::MessageId;
 use crate::recorder::{ConnectionOptions, End};
 
 /// The first byte of a record. Its first word also has a 24-bit connection index and a 32-bit signed time delta.
@@ -20,6 +21,8 @@ pub(crate) mod kind {
     pub const DELIVERY: u8 = 6;
     pub const VIEW: u8 = 7;
     pub const END: u8 = 8;
+    pub const TAIL_MARKER: u8 = 9;
+    pub const TAIL_DELIVERY: u8 = 10;
 }
 
 /// Every [`End`], in the order of its encoding.
@@ -94,6 +97,14 @@ pub(crate) struct ViewRecord<'a> {
     pub snapshot_daemons: &'a [DaemonEntry],
 }
 
+/// A message after the tail marker. Its position is comparable only with those of other such deliveries.
+#[derive(Clone, Copy)]
+pub(crate) struct TailDelivery {
+    pub id: MessageId,
+    pub content_hash: u32,
+    pub position: u64,
+}
+
 pub(crate) enum Record<'a> {
     Open(ConnectionOptions<'a>),
     Send { send_index: u32, content_hash: u32, tag: u64, is_safe: bool, is_refused: bool, group_keys: &'a [u64] },
@@ -101,6 +112,8 @@ pub(crate) enum Record<'a> {
     JoinRefusal { group: &'a str },
     Delivery { sender_id: u64, send_index: u32, content_hash: u32, position: u64 },
     View(ViewRecord<'a>),
+    TailMarker,
+    TailDelivery(TailDelivery),
     End(End),
 }
 
@@ -231,6 +244,12 @@ impl<'a> Words<'a> {
             }
             kind::JOIN | kind::LEAVE => {
                 Record::Request { group: self.read_text()?, is_join: record_kind == kind::JOIN }
+            }
+            kind::TAIL_MARKER => Record::TailMarker,
+            kind::TAIL_DELIVERY => {
+                let [identity, connection_id, position] = self.read_array()?;
+                let id = MessageId { connection_id, send_index: identity as u32 };
+                Record::TailDelivery(TailDelivery { id, content_hash: (identity >> 32) as u32, position })
             }
             kind::JOIN_REFUSAL => Record::JoinRefusal { group: self.read_text()? },
             kind::END => Record::End(*ENDS.get(self.read_array::<1>()?[0] as usize)?),

@@ -1,9 +1,10 @@
-//! Appends what clients do and observe to one log. A record needs no per-connection state.
+//! Appends what clients do and observe to one log.
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use hashbrown::HashSet;
 use ordercast_wire::event::{Members, Message, NoticeReason, View};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
@@ -76,6 +77,8 @@ pub struct Recorder {
     words: Vec<u64>,
     time_ns: u64,
     connection_count: u32,
+    /// The open connections that have received the tail marker.
+    marked_connections: HashSet<ConnectionHandle>,
     file: Option<(Box<dyn Write + Send>, PathBuf)>,
     write_error: Option<io::Error>,
 }
@@ -150,8 +153,15 @@ impl Recorder {
     #[inline]
     pub fn record_delivery(&mut self, connection: ConnectionHandle, time_ns: u64, send_index: u32, message: &Message) {
         let content_hash = hash_content(message.content.service, message.content.groups, message.content.payload);
-        self.push_header(kind::DELIVERY, connection, time_ns);
+        let is_in_tail = !self.marked_connections.is_empty() && self.marked_connections.contains(&connection);
+        self.push_header(if is_in_tail { kind::TAIL_DELIVERY } else { kind::DELIVERY }, connection, time_ns);
         self.words.extend([content_hash | u64::from(send_index), message.sender.connection_id, message.position]);
+    }
+
+    /// Records the end of the connection's gap-free events.
+    pub fn record_tail_marker(&mut self, connection: ConnectionHandle, time_ns: u64) {
+        self.marked_connections.insert(connection);
+        self.push_header(kind::TAIL_MARKER, connection, time_ns);
     }
 
     /// Records a view. A malformed member list ends the connection's history with [`End::InvalidFrame`].
@@ -192,6 +202,7 @@ impl Recorder {
 
     /// Records the end of a connection's history. Record nothing for the connection afterwards.
     pub fn record_end(&mut self, connection: ConnectionHandle, time_ns: u64, end: End) {
+        self.marked_connections.remove(&connection);
         self.push_header(kind::END, connection, time_ns);
         self.words.push(ENDS.iter().position(|&other| other == end).expect("ENDS lists every variant") as u64);
     }

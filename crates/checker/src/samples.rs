@@ -2,9 +2,11 @@
 
 use std::io;
 
+use hashbrown::HashSet;
 use ordercast_wire::request::Service;
 
 use crate::Analysis;
+use crate::log::Record;
 
 /// One message and one of its eligible recipients.
 #[derive(Clone, Copy, Debug)]
@@ -32,22 +34,43 @@ impl Analysis {
         visit: impl Fn(&mut S, Sample) + Sync,
     ) -> io::Result<Vec<S>> {
         let history = &self.history;
+        let tails =
+            history.connections.iter().enumerate().filter_map(|(index, each)| Some((index, each.tail.as_ref()?)));
+        let tail_deliveries: HashSet<_> =
+            tails.flat_map(|(recipient, tail)| tail.iter().map(move |delivery| (recipient, delivery.id))).collect();
         history.map_logs(|log, connection_range| {
             let mut state = create_state();
-            let mut visit_sample = |sender_index: usize, send_index: usize, recipient_index, delivery_ns| {
-                let send = &history.sends[sender_index][send_index];
-                let service = if send.is_safe { Service::Safe } else { Service::Agreed };
-                let (is_refused, send_tag, send_ns) = (send.is_refused, send.tag, send.send_ns);
-                visit(
-                    &mut state,
-                    Sample { sender_index, recipient_index, service, is_refused, send_tag, send_ns, delivery_ns },
-                );
-            };
+            let mut visit_sample =
+                |sender_index: usize, send_index: usize, recipient_index, delivery_ns: Option<u64>| {
+                    if delivery_ns.is_none()
+                        && tail_deliveries
+                            .contains(&(recipient_index, history.get_message_id(sender_index, send_index)))
+                    {
+                        return;
+                    }
+                    let send = &history.sends[sender_index][send_index];
+                    let service = if send.is_safe { Service::Safe } else { Service::Agreed };
+                    let (is_refused, send_tag, send_ns) = (send.is_refused, send.tag, send.send_ns);
+                    visit(
+                        &mut state,
+                        Sample { sender_index, recipient_index, service, is_refused, send_tag, send_ns, delivery_ns },
+                    );
+                };
             history.visit_deliveries(log, connection_range.start, |delivery| {
                 if let Some((sender, _)) = delivery.send {
                     visit_sample(sender, delivery.id.send_index as usize, delivery.recipient, Some(delivery.time_ns));
                 }
             })?;
+            if !tail_deliveries.is_empty() {
+                log.visit_records(|handle, time_ns, record| {
+                    if let Record::TailDelivery(delivery) = record
+                        && let Some((sender, send_index)) = history.find_send(delivery.id)
+                    {
+                        visit_sample(sender, send_index, connection_range.start + handle, Some(time_ns));
+                    }
+                    Ok(())
+                })?;
+            }
             for missed in &self.missed_deliveries {
                 if connection_range.contains(&(missed.recipient as usize)) {
                     visit_sample(missed.sender as usize, missed.send_index as usize, missed.recipient as usize, None);

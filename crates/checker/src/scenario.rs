@@ -46,6 +46,14 @@ pub struct RetentionOverflow {
     pub period_ns: Range<u64>,
 }
 
+/// A loss of the ring, after which a majority of the daemons ran and reached each other until their clients' notices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RingLoss {
+    pub time_ns: u64,
+    /// Those of them that were active. Their clients must get every safe message that anybody gets (P7.3, P7.4).
+    pub survivor_names: Vec<String>,
+}
+
 /// The conditions of a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scenario {
@@ -59,6 +67,7 @@ pub struct Scenario {
     pub recovery_timeout_ns: u64,
     /// During one of these, an outage under `removal_timeout` may disconnect a daemon's clients.
     pub retention_overflows: Vec<RetentionOverflow>,
+    pub ring_losses: Vec<RingLoss>,
     /// Set this if the load is below capacity. From this long after a fault, no send may be refused (P5.1), and no
     /// delivery may take longer than this (P10.4).
     pub liveness_timeout_ns: Option<u64>,
@@ -78,6 +87,7 @@ impl Scenario {
             removal_timeout_ns: 10 * SECOND_NS,
             recovery_timeout_ns: 2 * SECOND_NS,
             retention_overflows: Vec::new(),
+            ring_losses: Vec::new(),
             liveness_timeout_ns: None,
             reformation_count: None,
             clock_error_ns: 0,

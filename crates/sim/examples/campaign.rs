@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use ordercast_core::status::Event;
-use ordercast_sim::{Report, TraceLevel, run_operations, run_seed};
+use ordercast_sim::{Report, TraceLevel, run_operations, run_ring_loss, run_seed};
 
 /// Runs the simulator on a range of seeds.
 #[derive(Parser)]
@@ -26,6 +26,9 @@ struct Arguments {
     /// Runs restarts, stops, changes of the host list and reloads, instead of the general faults.
     #[arg(long)]
     operations: bool,
+    /// Runs losses of the ring under safe messages instead.
+    #[arg(long, conflicts_with = "operations")]
+    ring_loss: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<usize>,
@@ -40,6 +43,7 @@ struct Totals {
     failed_seeds: Vec<u64>,
     virtual_time: Duration,
     delivery_count: u64,
+    tail_delivery_count: u64,
     iteration_count: u64,
     /// Runs in which the leader has found a replica slow.
     replacement_run_count: u64,
@@ -54,6 +58,7 @@ impl Totals {
         self.passed_count += 1;
         self.virtual_time += Duration::from_nanos(report.end_time.0);
         self.delivery_count += report.analysis.summary.delivery_count;
+        self.tail_delivery_count += report.analysis.summary.tail_delivery_count;
         self.iteration_count += report.iteration_count;
         self.replacement_run_count +=
             u64::from(report.events.iter().any(|reported| matches!(reported.event, Event::SlowReplica { .. })));
@@ -66,7 +71,13 @@ impl Totals {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let trace_level = arguments.trace.unwrap_or_default();
-    let run_simulation = if arguments.operations { run_operations } else { run_seed };
+    let run_simulation = if arguments.operations {
+        run_operations
+    } else if arguments.ring_loss {
+        run_ring_loss
+    } else {
+        run_seed
+    };
     if arguments.count > 1 {
         // Each failure gets one line, below.
         std::panic::set_hook(Box::new(|_| {}));
@@ -100,6 +111,7 @@ fn main() -> ExitCode {
     let Totals { passed_count, failed_seeds, virtual_time, delivery_count, iteration_count, .. } = &totals;
     println!("datagrams: {:?}", totals.datagram_counts);
     println!("{virtual_time:.0?} of virtual time, {iteration_count} iterations, {delivery_count} deliveries");
+    println!("{} deliveries followed a tail marker", totals.tail_delivery_count);
     println!("a replica was slow in {} runs", totals.replacement_run_count);
     println!("slowest: seed {} in {:.1?}", totals.slowest_run.1, totals.slowest_run.0);
     println!("{passed_count} seeds passed and {} failed in {:.1?}", failed_seeds.len(), start.elapsed());

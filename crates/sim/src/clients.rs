@@ -10,7 +10,7 @@ use ordercast_wire::event::{MESSAGE_FRAME, Member, Members, Message, NoticeReaso
 use ordercast_wire::frame::{peek_frame_size, split_frame};
 use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
-use ordercast_wire::session::JOIN_REFUSED_FRAME;
+use ordercast_wire::session::{JOIN_REFUSED_FRAME, TAIL_MARKER_FRAME};
 
 use crate::ordering_intervals::OrderingIntervals;
 use crate::payload::{SafePayloads, build_payload, read_send_index};
@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     /// Set to exceed the receive limit at the next frame.
     pub is_at_limit: bool,
     pub is_slow_reader: bool,
+    /// Whether the client has the capability for a tail.
+    pub accepts_tail: bool,
     /// The connection id of the sender of the last message that this connection received.
     pub last_sender_id: Option<u64>,
     pub connection_id: u64,
@@ -122,6 +124,7 @@ impl Clients {
             unconfirmed: VecDeque::new(),
             ordered: VecDeque::new(),
             is_at_limit: false,
+            accepts_tail: true,
             is_slow_reader,
             last_sender_id: None,
             connection_id,
@@ -270,8 +273,22 @@ impl Clients {
                 let group = std::str::from_utf8(group).expect("a valid group name");
                 self.recorder.record_join_refusal(self.connections[index].handle, now.0, group)
             }
+            (TAIL_MARKER_FRAME, []) => self.receive_tail_marker(now, index),
             (frame_type, _) => panic!("d{host} delivered a frame of unknown type {frame_type}"),
         }
+    }
+
+    pub fn accepts_tail(&self, host: HostIndex, key: ClientKey) -> bool {
+        self.connections[self.get_index(host, key)].accepts_tail
+    }
+
+    fn receive_tail_marker(&mut self, now: Time, index: ConnectionIndex) {
+        let connection = &mut self.connections[index];
+        trace!(self.trace_level, Events, now, "d{} c{index} gets the tail marker", connection.host);
+        assert!(connection.accepts_tail, "c{index} got a tail marker without the capability");
+        // The daemons that have failed with the ring need not hold the later messages.
+        connection.active_hosts.clear();
+        self.recorder.record_tail_marker(connection.handle, now.0);
     }
 
     fn receive_message(&mut self, now: Time, index: ConnectionIndex, message: &Message) {

@@ -37,6 +37,7 @@ mod reformation_faults;
 mod replica_faults;
 mod replicas;
 mod requests;
+mod ring_loss;
 mod simulation;
 mod slow_link_faults;
 mod snapshot;
@@ -54,6 +55,7 @@ pub use network::{
 pub use operations::run_operations;
 pub use parameters::{Parameters, get_host_name, parse_host_name};
 pub use random_run::{run_seed, run_seed_with_bulk_clients};
+pub use ring_loss::run_ring_loss;
 pub use simulation::{Report, Simulation};
 pub use snapshot::Snapshot;
 pub use stalls::StallPattern;

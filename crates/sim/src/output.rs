@@ -89,6 +89,10 @@ impl Output for HostOutput<'_> {
         self.clients.stream_lag_reports.insert(self.host, is_low);
     }
 
+    fn accepts_tail(&self, client: ClientKey) -> bool {
+        self.clients.accepts_tail(self.host, client)
+    }
+
     fn end_client(&mut self, client: ClientKey, reason: NoticeReason) {
         self.clients.receive_notice(self.now, self.host, client, reason);
     }

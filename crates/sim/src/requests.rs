@@ -24,6 +24,11 @@ impl Cluster {
         self.clients.connections[connection].is_open
     }
 
+    /// Makes `connection` that of a client without the capability for a tail.
+    pub fn disable_tail(&mut self, connection: ConnectionIndex) {
+        self.clients.connections[connection].accepts_tail = false;
+    }
+
     pub fn get_direct_address(&self, connection: ConnectionIndex) -> String {
         self.clients.connections[connection].direct_address.clone()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use ordercast_checker::{Analysis, Scenario, check_history};
+use ordercast_checker::{Analysis, RingLoss, Scenario, check_history};
 use ordercast_core::Time;
 
 use crate::trace::trace;
@@ -35,6 +35,7 @@ pub struct Report {
 pub struct Simulation {
     pub cluster: Cluster,
     workload: Option<Workload>,
+    pub(crate) ring_losses: Vec<RingLoss>,
 }
 
 impl Simulation {
@@ -42,7 +43,7 @@ impl Simulation {
     pub fn new(parameters: Parameters) -> Self {
         trace!(parameters.trace_level, Events, Time(0), "{parameters:?}");
         let rng = Rng::with_seed(parameters.seed).fork();
-        Self { cluster: Cluster::new(parameters, rng), workload: None }
+        Self { cluster: Cluster::new(parameters, rng), workload: None, ring_losses: Vec::new() }
     }
 
     /// Starts every daemon at once, and runs until the cluster has formed.
@@ -203,6 +204,7 @@ impl Simulation {
             removal_timeout_ns: parameters.settings.removal_timeout.as_nanos() as u64,
             recovery_timeout_ns: 5 * parameters.settings.suspicion_timeout.as_nanos() as u64,
             retention_overflows: if has_low_retention { self.cluster.export_retention_overflows() } else { Vec::new() },
+            ring_losses: self.ring_losses.clone(),
             ..Scenario::new(parameters.host_count)
         }
     }

@@ -287,7 +287,10 @@ impl Client {
                     }
                     (view.group, true)
                 }
-                EventRef::TailMarker => continue,
+                EventRef::TailMarker => {
+                    context.recorder.record_tail_marker(self.handle, now_ns);
+                    continue;
+                }
                 EventRef::JoinRefused { group, .. } => {
                     context.recorder.record_join_refusal(self.handle, now_ns, group);
                     (group, false)

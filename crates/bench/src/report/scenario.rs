@@ -1,6 +1,6 @@
 //! Tells the checker what the histories do not show: the faults and the cluster's limits.
 
-use ordercast_checker::{Fault, FaultKind, RetentionOverflow, Scenario};
+use ordercast_checker::{Fault, FaultKind, RetentionOverflow, RingLoss, Scenario};
 
 use crate::cluster::format_daemon_name;
 use crate::fault_record::FaultRecord;
@@ -34,6 +34,7 @@ pub fn build_scenario(results: &[HostResult], plan: &Plan, faults: &[FaultRecord
         faults: faults.iter().filter_map(convert_fault).collect(),
         removal_timeout_ns: run.removal_timeout_ns,
         retention_overflows: faults.iter().filter_map(|record| find_retention_overflow(run, plan, record)).collect(),
+        ring_losses: faults.iter().filter_map(|record| find_ring_loss(run, faults, record)).collect(),
         liveness_timeout_ns: run.workload.liveness_timeout_s.map(|timeout_s| (timeout_s * 1e9) as u64),
         reformation_count: Some(reformation_count),
         clock_error_ns: 2 * results.iter().map(|result| result.conditions.clock_error_ns).max().unwrap_or(0),
@@ -53,6 +54,21 @@ fn count_tolerated_failures(run: &RunParameters, faults: &[FaultRecord], recover
     };
     let is_ring_lost = faults.iter().any(|record| count_failed_ring_members(record.start_ns) > ring_limit);
     if is_ring_lost { ring_limit } else { run.workload.daemon_count }
+}
+
+/// Returns a crash of a minority of the daemons that no other fault precedes or follows within two `removal_timeout`s.
+/// If it ends the generation, the other daemons' clients must agree on the safe messages.
+fn find_ring_loss(run: &RunParameters, faults: &[FaultRecord], record: &FaultRecord) -> Option<RingLoss> {
+    let margin_ns = 2 * run.removal_timeout_ns;
+    let is_near = |other: &&FaultRecord| {
+        other.start_ns < record.start_ns + margin_ns
+            && other.end_ns.is_none_or(|end_ns| record.start_ns < end_ns + margin_ns)
+    };
+    let is_minority = 2 * record.targets.len() < run.workload.daemon_count;
+    let is_isolated_crash = record.fault.action == Action::Kill && faults.iter().filter(is_near).count() == 1;
+    let survivors = (0..run.workload.daemon_count).filter(|index| !record.targets.contains(index));
+    (is_minority && is_isolated_crash)
+        .then(|| RingLoss { time_ns: record.effective_ns, survivor_names: survivors.map(format_daemon_name).collect() })
 }
 
 fn convert_fault(record: &FaultRecord) -> Option<Fault> {

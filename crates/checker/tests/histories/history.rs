@@ -39,6 +39,7 @@ pub enum Item {
     JoinRefusal(String),
     Delivery(u64, SentMessage),
     View(u64, ViewItem),
+    TailMarker,
     End(End),
 }
 
@@ -130,6 +131,7 @@ fn record_item(recorder: &mut Recorder, handle: ConnectionHandle, time_ns: u64, 
             let view = View { position: *position, generation: *generation, cause: *cause, group, changed, snapshot };
             recorder.record_view(handle, time_ns, &view);
         }
+        Item::TailMarker => recorder.record_tail_marker(handle, time_ns),
         Item::End(end) => recorder.record_end(handle, time_ns, *end),
     }
 }

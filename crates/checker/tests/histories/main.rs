@@ -5,3 +5,4 @@ mod model;
 mod predicates;
 mod random;
 mod samples;
+mod tails;

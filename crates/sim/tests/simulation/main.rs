@@ -50,6 +50,7 @@ mod slow_members;
 mod snapshots;
 mod stalled_recovery;
 mod support;
+mod tails;
 mod throttled_daemons;
 mod timeout_changes;
 #[cfg(feature = "next-version")]

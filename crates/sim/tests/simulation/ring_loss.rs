@@ -151,14 +151,12 @@ fn assert_leaf_gets_delivered_message(select_observer: fn(&[HostIndex], &[HostIn
 
 /// Bug 109. Only a replica can tell which items precede the release in a leaf's stream.
 #[test]
-#[should_panic(expected = "lacks a delivered safe message")]
 fn leaves_deliver_the_same_safe_messages_when_the_whole_ring_crashes() {
     assert_leaf_gets_delivered_message(|_, leaves| leaves[0]);
 }
 
 /// Bug 109. No survivor knows of the release.
 #[test]
-#[should_panic(expected = "lacks a delivered safe message")]
 fn leaf_delivers_a_safe_message_that_a_member_of_the_crashed_ring_has_delivered() {
     assert_leaf_gets_delivered_message(|ring, _| ring[0]);
 }

@@ -1,0 +1,228 @@
+//! After the loss of the whole ring, the survivors deliver the same safe messages behind a marker. Bug 109.
+
+use std::ops::Range;
+
+use ordercast_core::Time;
+use ordercast_core::status::{Event, Role};
+use ordercast_sim::{
+    ConnectionIndex, Fault, FaultId, Filter, HostIndex, LinkRule, Report, Simulation, TraceLevel, Trigger,
+    run_ring_loss,
+};
+use ordercast_wire::request::Service;
+
+use crate::support::{BLOCKED, MILLISECOND, Outcome, SECOND, build_parameters};
+
+/// A ring of 3, and 6 leaves with one member of `g0` each.
+struct Setup {
+    simulation: Simulation,
+    start: Time,
+    ring: Vec<HostIndex>,
+    leaves: Vec<HostIndex>,
+    /// By index in `leaves`.
+    clients: Vec<ConnectionIndex>,
+    blocked_streams: Vec<FaultId>,
+}
+
+impl Setup {
+    fn new() -> Self {
+        let mut parameters = build_parameters(9);
+        parameters.settings.ring_size = 3;
+        parameters.settings.commit_copies = 2;
+        parameters.settings.removal_timeout = 4 * SECOND;
+        parameters.tuning.replica_count = Some(3);
+        let mut simulation = Simulation::form_cluster(parameters);
+        let cluster = &mut simulation.cluster;
+        let (start, ring, leaves) =
+            (cluster.get_time(), cluster.list_ring_members(), cluster.list_hosts_with_role(Role::Leaf));
+        let clients = Vec::from_iter(leaves.iter().map(|&host| cluster.connect_client(host, "member").unwrap()));
+        clients.iter().for_each(|&client| cluster.join_group(client, "g0"));
+        simulation.run_for(SECOND);
+        Self { simulation, start, ring, leaves, clients, blocked_streams: Vec::new() }
+    }
+
+    /// The leaves at `indexes` get no further item of this generation.
+    fn block_streams(&mut self, indexes: Range<usize>) {
+        let rule = LinkRule::impair_inbound(&self.leaves[indexes], Filter::Kind("StreamDown"), BLOCKED);
+        self.blocked_streams.push(self.simulation.cluster.inject_fault(Fault::Noise(vec![rule])));
+    }
+
+    /// The leaves at `indexes` acknowledge no further item, until the fault is healed.
+    fn block_acknowledgements(&mut self, indexes: Range<usize>) -> FaultId {
+        let rule = LinkRule::impair_outbound(&self.leaves[indexes], Filter::Kind("StreamUp"), BLOCKED);
+        self.blocked_streams.push(self.simulation.cluster.inject_fault(Fault::Noise(vec![rule])));
+        self.blocked_streams[self.blocked_streams.len() - 1]
+    }
+
+    /// Sends a safe message from the leaf at `index`, and runs for less than any silence limit.
+    fn send_message(&mut self, index: usize, group: &str) {
+        assert!(self.simulation.cluster.send_message(self.clients[index], Service::Safe, &[group], 100));
+        self.simulation.run_for(15 * MILLISECOND);
+    }
+
+    fn crash_ring(&mut self) -> FaultId {
+        let fault = self.simulation.cluster.inject_fault(Fault::PowerLoss(self.ring.clone()));
+        self.blocked_streams.drain(..).for_each(|fault| self.simulation.cluster.heal_fault(fault));
+        fault
+    }
+
+    /// Returns the number of messages that each of `clients` has received, and the number of all in tails.
+    fn finish_run(mut self) -> (Vec<usize>, u64) {
+        let clients = self.clients;
+        let have_ended = |cluster: &ordercast_sim::Cluster| clients.iter().all(|&client| !cluster.is_open(client));
+        self.simulation.wait_until("every client has its notice", 9 * SECOND, have_ended);
+        let outcome = Outcome { report: self.simulation.finish_run(), start: self.start };
+        let deliveries = outcome.list_deliveries();
+        let count_messages =
+            |&client: &usize| deliveries.iter().filter(|(sample, _)| sample.recipient_index == client).count();
+        (clients.iter().map(count_messages).collect(), outcome.report.analysis.summary.tail_delivery_count)
+    }
+}
+
+/// Every leaf holds one message of `g0`, which the ring has not released.
+fn start_with_held_message() -> Setup {
+    let mut setup = Setup::new();
+    setup.block_acknowledgements(5..6);
+    setup.send_message(0, "g0");
+    setup
+}
+
+#[test]
+fn tail_ends_with_the_last_message_that_every_survivor_holds() {
+    let mut setup = start_with_held_message();
+    setup.block_streams(2..3);
+    setup.send_message(0, "g0");
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![1; 6], 6));
+}
+
+/// The restarted daemons found a generation with the first survivor that leaves its own.
+#[test]
+fn cut_waits_for_the_survivors_that_time_out_later() {
+    let mut setup = start_with_held_message();
+    setup.block_streams(2..3);
+    setup.send_message(0, "g0");
+    let crash = setup.crash_ring();
+    setup.simulation.cluster.heal_fault(crash);
+    let pause = setup.simulation.cluster.inject_fault(Fault::Pause(setup.leaves[2..].to_vec()));
+    setup.simulation.run_for(500 * MILLISECOND);
+    setup.simulation.cluster.heal_fault(pause);
+    assert_eq!(setup.finish_run(), (vec![1; 6], 6));
+}
+
+#[test]
+fn client_without_the_capability_gets_only_its_notice() {
+    let mut setup = start_with_held_message();
+    setup.simulation.cluster.disable_tail(setup.clients[1]);
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![1, 0, 1, 1, 1, 1], 5));
+}
+
+#[test]
+fn survivors_without_a_majority_give_only_their_notices() {
+    let mut setup = start_with_held_message();
+    setup.crash_ring();
+    setup.simulation.cluster.inject_fault(Fault::PowerLoss(setup.leaves[..2].to_vec()));
+    assert_eq!(setup.finish_run(), (vec![0; 6], 0));
+}
+
+#[test]
+fn client_that_closes_during_the_vote_leaves_its_key_to_a_new_connection() {
+    let mut setup = start_with_held_message();
+    setup.crash_ring();
+    setup.simulation.run_for(4 * SECOND + 700 * MILLISECOND);
+    assert!(setup.simulation.cluster.is_open(setup.clients[1]));
+    setup.simulation.cluster.close_connection(setup.clients[1]);
+    let successor = setup.simulation.cluster.connect_client(setup.leaves[1], "member").unwrap();
+    setup.simulation.run_for(3 * SECOND);
+    assert!(setup.simulation.cluster.is_open(successor));
+    assert_eq!(setup.finish_run(), (vec![1, 0, 1, 1, 1, 1], 5));
+}
+
+/// The suspended leaf does not know of its suspension, and holds less than the ring has released.
+#[test]
+fn suspended_daemon_does_not_lower_the_cut() {
+    let mut setup = Setup::new();
+    setup.block_streams(5..6);
+    setup.send_message(0, "g0");
+    setup.simulation.run_for(SECOND);
+    assert!(setup.simulation.cluster.get_status(setup.leaves[0]).daemons.iter().any(|daemon| daemon.is_suspended));
+    setup.block_acknowledgements(4..5);
+    setup.send_message(0, "g0");
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![2, 2, 2, 2, 2, 0], 5));
+}
+
+/// No survivor would know of the suspension, so the suspended leaf would lower the cut below the release.
+#[test]
+fn release_waits_until_the_active_daemons_know_of_a_suspension() {
+    let mut setup = Setup::new();
+    let observer = setup.simulation.cluster.connect_client(setup.ring[0], "observer").unwrap();
+    setup.simulation.cluster.join_group(observer, "g0");
+    setup.simulation.run_for(SECOND);
+    setup.block_streams(5..6);
+    setup.send_message(0, "g0");
+    let is_suspension = |event: &Event| matches!(event, Event::Suspension { .. });
+    setup.simulation.run_for(40 * MILLISECOND);
+    setup.block_streams(0..5);
+    setup.simulation.run_until_trigger(Trigger::Event(is_suspension), SECOND).expect("a leaf is suspended");
+    setup.simulation.run_for(5 * MILLISECOND);
+    let lost_at = setup.simulation.cluster.get_time();
+    setup.simulation.expect_safe_agreement(lost_at, &setup.leaves[..5]);
+    setup.crash_ring();
+    setup.finish_run();
+}
+
+/// A daemon without a member gets no release, and keeps the payload until the next one.
+#[test]
+fn tail_has_no_message_from_before_a_join() {
+    let mut setup = Setup::new();
+    setup.simulation.cluster.join_group(setup.clients[0], "g1");
+    setup.send_message(0, "g1");
+    setup.simulation.cluster.join_group(setup.clients[1], "g1");
+    setup.simulation.run_for(15 * MILLISECOND);
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![1, 0, 0, 0, 0, 0], 0));
+}
+
+#[test]
+fn tail_has_no_message_that_the_removal_of_its_origin_has_discarded() {
+    let mut setup = Setup::new();
+    // The last leaf delays the release beyond the suspension and the removal of the origin.
+    setup.simulation.cluster.send_message(setup.clients[0], Service::Safe, &["g0"], 100);
+    setup.simulation.run_until_trigger(Trigger::Datagram("Entry"), SECOND).expect("the message has an entry");
+    setup.simulation.cluster.restart_daemons(&setup.leaves[..1]);
+    setup.simulation.run_for(50 * MILLISECOND);
+    setup.block_acknowledgements(5..6);
+    let is_removal = |event: &Event| matches!(event, Event::Removal { .. });
+    setup.simulation.run_until_trigger(Trigger::Event(is_removal), SECOND).expect("the origin is removed");
+    setup.simulation.run_for(5 * MILLISECOND);
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![0; 6], 0));
+}
+
+#[test]
+fn tail_has_no_message_of_an_election() {
+    let mut setup = Setup::new();
+    setup.simulation.cluster.join_group(setup.clients[1], "leader#election");
+    setup.simulation.run_for(15 * MILLISECOND);
+    setup.block_acknowledgements(5..6);
+    setup.send_message(1, "leader#election");
+    setup.send_message(0, "g0");
+    setup.crash_ring();
+    assert_eq!(setup.finish_run(), (vec![1; 6], 6));
+}
+
+fn count_tail_deliveries(seeds: impl Iterator<Item = u64>) -> u64 {
+    let count_deliveries = |report: Report| report.analysis.summary.tail_delivery_count;
+    seeds.map(|seed| count_deliveries(run_ring_loss(seed, TraceLevel::Off))).sum()
+}
+
+#[test]
+fn random_ring_losses_without_followers_keep_safe_messages_uniform() {
+    assert!(count_tail_deliveries((0..40).step_by(2)) > 0);
+}
+
+#[test]
+fn random_ring_losses_with_followers_keep_safe_messages_uniform() {
+    assert!(count_tail_deliveries((1..40).step_by(2)) > 0);
+}
