@@ -1,0 +1,62 @@
+"""After the loss of the ring, each client reports the tail marker, the remaining safe messages and then the notice."""
+
+import json
+import subprocess
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import Any
+
+import pytest
+
+from support import Client, ClientError, Cluster
+
+# The ring must crash before it suspends the paused leaf, which would release the message.
+SETTINGS = "ring_size = 1\nreplica_count = 1\nsuspicion_timeout_ms = 500\nremoval_timeout_ms = 10500"
+
+
+def find_ring_member(cluster: Cluster) -> int:
+    command = [cluster.executable, "status", "--json", "--socket", cluster.socket_paths[0]]
+    (name,) = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)["ring"]
+    return int(name.removeprefix("d"))
+
+
+def read_event_type(listener: subprocess.Popen[str], event_type: str) -> dict[str, Any]:
+    """Returns the next event of `event_type` that `ordercast listen` prints."""
+    assert listener.stdout is not None
+    return next(event for event in map(json.loads, listener.stdout) if event["type"] == event_type)
+
+
+def test_unreleased_safe_message_follows_the_tail_marker(
+    start_cluster: Callable[..., Cluster], connect_client: Callable[..., Client]
+) -> None:
+    cluster = start_cluster(5, SETTINGS)
+    member_index = find_ring_member(cluster)
+    paused_index, *survivor_indices = (index for index in range(5) if index != member_index)
+    plain_path, reconnecting_path, listener_path = (cluster.socket_paths[index] for index in survivor_indices)
+    plain, agreed_sender = connect_client(plain_path), connect_client(plain_path)
+    reconnecting = connect_client(reconnecting_path, command="open")
+    reconnecting.receive_type("connected")
+    for client in (plain, reconnecting):
+        client.run_command("join", group="g")
+        client.receive_type("view")
+    command = [cluster.executable, "listen", "--json", "--socket", listener_path, "g"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as listener, ExitStack() as stack:
+        stack.callback(listener.kill)
+        read_event_type(listener, "membership")
+        with cluster.pause_daemons(paused_index):
+            plain.send(["g"], b"safe", service="safe")
+            # A daemon that has the later message holds the payload of the safe one.
+            agreed_sender.send(["g"], b"agreed")
+            assert plain.receive_payload() == reconnecting.receive_payload() == b"agreed"
+            assert read_event_type(listener, "message")["payload"] == "agreed"
+            cluster.kill_daemon(member_index)
+            for client in (plain, reconnecting):
+                assert client.receive() == {"type": "tail_marker"}
+                assert client.receive()["payload"] == b"safe"
+            read_event_type(listener, "tail_marker")
+            assert read_event_type(listener, "message")["payload"] == "safe"
+            assert read_event_type(listener, "disconnect")["reason"] == "no_quorum"
+    with pytest.raises(ClientError) as caught:
+        plain.receive()
+    assert (caught.value.name, caught.value.reason) == ("disconnected", "no_quorum")
+    assert reconnecting.receive()["cause"]["reason"] == "no_quorum"
