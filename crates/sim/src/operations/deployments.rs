@@ -75,7 +75,8 @@ impl Operator {
         self.rng.shuffle(&mut hosts);
         if self.listed_hosts.len() >= MIN_HOST_COUNT && self.rng.u8(..3) == 0 {
             // Hosts with different files need not found a generation, so no fault may end this one.
-            let last_hosts = hosts.split_off(self.rng.usize(..hosts.len()));
+            // Two keep the earlier file, because the cluster would adopt a raise while the only such host restarts.
+            let last_hosts = hosts.split_off(self.rng.usize(..hosts.len() - 1));
             self.reload_hosts(&hosts, reload, Severity::Transient, None);
             let host = self.rng.usize(..self.simulation.cluster.hosts.len());
             self.restart_host(host, Severity::Transient);

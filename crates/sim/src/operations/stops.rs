@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use ordercast_core::Settings;
+use ordercast_core::status::State;
 
 use super::Operator;
 use super::checks::Expectation;
 use super::disturbance::Severity;
 use super::episode::Episode;
-use crate::random::{draw_element, draw_log_uniform, draw_subset, draw_weighted};
+use crate::random::{draw_duration, draw_element, draw_log_uniform, draw_subset, draw_weighted};
 use crate::trace::trace;
 use crate::{Cluster, Fault, FaultId, HostIndex};
 
@@ -32,6 +33,8 @@ enum SignalGap {
     Short,
     /// 20 × `suspicion_timeout`, within which the daemons that the quorum needs wait for each other.
     Long,
+    /// One daemon gets `ordercast stop --cluster` instead.
+    Request,
 }
 
 /// When the stopped daemons start again.
@@ -67,6 +70,9 @@ impl Operator {
         };
         let mut hosts = self.draw_hosts(&listed_hosts, listed_count);
         hosts.extend(draw_subset(&mut self.rng, &non_voters, non_voter_count));
+        if matches!(scope, StopScope::Cluster) && self.rng.bool() {
+            return self.run_stop(&hosts, SignalGap::Request, Restart::AfterLastExit, Severity::Severe);
+        }
         self.stop_hosts(hosts);
     }
 
@@ -99,26 +105,23 @@ impl Operator {
         let start_counts = Vec::from_iter(cluster.hosts.iter().map(|host| host.start_times.len()));
         episode.run_for_up_to(4 * suspicion_timeout);
 
-        let mut faults = Vec::new();
-        for signaled_hosts in hosts.chunks(if gap == SignalGap::Zero { hosts.len() } else { 1 }) {
-            if !faults.is_empty() {
-                episode.run_for_up_to(suspicion_timeout * if gap == SignalGap::Long { 20 } else { 1 });
-            }
-            let fault = episode.send_signals(signaled_hosts);
-            if restart == Restart::AtOwnExit {
-                episode.get_cluster().heal_fault(fault);
-            }
-            faults.push(fault);
-        }
         let has_exited = |cluster: &Cluster, host: HostIndex| {
             let state = &cluster.hosts[host];
-            state.process.as_ref().is_none_or(|process| !process.is_stopping)
-                && (state.process.is_none() || state.start_times.len() > start_counts[host])
+            let is_next_process = state.start_times.len() > start_counts[host];
+            state.process.as_ref().is_none_or(|process| is_next_process && !process.is_stopping)
         };
-        let duration =
-            episode.wait_until("each stop has ended", |cluster| hosts.iter().all(|&host| has_exited(cluster, host)));
+        let have_exited = |cluster: &Cluster| hosts.iter().all(|&host| has_exited(cluster, host));
+        let faults = match gap {
+            SignalGap::Request => episode.request_cluster_stop(),
+            _ => episode.signal_hosts(hosts, gap, restart),
+        };
+        episode.wait_for_backlog(hosts, has_exited);
+        let duration = episode.wait_until("each stop has ended", have_exited);
         let is_timely = severity != Severity::NoFault || duration < removal_timeout;
-        assert!(is_timely, "the stop of {hosts:?} without a fault ended {duration:?} after the last signal");
+        assert!(
+            is_timely,
+            "the stop of {hosts:?} without a fault ended {duration:?} after the last signal and backlog"
+        );
 
         episode.run_for_up_to(match restart {
             Restart::AtOwnExit => Duration::ZERO,
@@ -134,14 +137,52 @@ impl Operator {
         episode.finish_episode(Expectation {
             is_clean,
             keeps_generation: is_clean && (keeps_quorum || restores_quorum),
-            is_simultaneous: severity == Severity::NoFault && gap != SignalGap::Long,
+            is_simultaneous: match gap {
+                SignalGap::Zero | SignalGap::Short => severity == Severity::NoFault,
+                SignalGap::Long => false,
+                SignalGap::Request => is_clean,
+            },
         });
     }
 }
 
 impl Episode<'_> {
-    /// Each signal directly follows sends of the host's probe.
-    fn send_signals(&mut self, hosts: &[HostIndex]) -> FaultId {
+    /// Returns the faults that keep the hosts from starting again.
+    fn signal_hosts(&mut self, hosts: &[HostIndex], gap: SignalGap, restart: Restart) -> Vec<FaultId> {
+        let max_gap = self.operator.get_settings().suspicion_timeout * if gap == SignalGap::Long { 20 } else { 1 };
+        let mut faults = Vec::new();
+        for signaled_hosts in hosts.chunks(if gap == SignalGap::Zero { hosts.len() } else { 1 }) {
+            if !faults.is_empty() {
+                self.run_for_up_to(max_gap);
+            }
+            self.send_last_messages(signaled_hosts);
+            let fault = self.get_cluster().inject_fault(Fault::Stop(signaled_hosts.to_vec()));
+            if restart == Restart::AtOwnExit {
+                self.get_cluster().heal_fault(fault);
+            }
+            faults.push(fault);
+        }
+        faults
+    }
+
+    /// Like [`Self::signal_hosts`]. After a severe fault, the daemons that the request has not reached get a signal.
+    fn request_cluster_stop(&mut self) -> Vec<FaultId> {
+        let (hosts, removal_timeout) = (self.operator.list_all_hosts(), self.operator.get_settings().removal_timeout);
+        let host = draw_element(&mut self.operator.rng, &hosts);
+        let is_active = |cluster: &Cluster| cluster.is_serving(host) && cluster.get_status(host).state == State::Active;
+        self.wait_until("the daemon can take the request", is_active);
+        self.send_last_messages(&hosts);
+        let mut faults =
+            vec![self.get_cluster().request_cluster_stop(host).expect("an active daemon takes the request")];
+        if self.severity == Severity::Severe {
+            self.run_for(2 * removal_timeout);
+            faults.push(self.get_cluster().inject_fault(Fault::Stop(hosts)));
+        }
+        faults
+    }
+
+    /// The stop of `hosts` must begin at once after this.
+    fn send_last_messages(&mut self, hosts: &[HostIndex]) {
         for &host in hosts {
             let rng = &mut self.operator.rng;
             let max_count = draw_element(rng, &[1, 1, 8, 256]);
@@ -149,6 +190,17 @@ impl Episode<'_> {
             self.send_messages(host, count);
             self.probes[host].signaled_at = Some(self.get_time());
         }
-        self.get_cluster().inject_fault(Fault::Stop(hosts.to_vec()))
+    }
+
+    /// Sometimes gives one of `hosts` a client that gets no backlog file, and reads for up to 3 × `removal_timeout`.
+    fn wait_for_backlog(&mut self, hosts: &[HostIndex], has_exited: impl Fn(&Cluster, HostIndex) -> bool) {
+        let (now, removal_timeout) = (self.get_time(), self.operator.get_settings().removal_timeout);
+        let rng = &mut self.operator.rng;
+        if rng.u8(..8) == 0 {
+            let (host, end) = (draw_element(rng, hosts), now + draw_duration(rng, Duration::ZERO, 3 * removal_timeout));
+            self.get_cluster().client_backlog_hosts = vec![host];
+            self.wait_until("the client has read", |cluster| cluster.now >= end || has_exited(cluster, host));
+            self.get_cluster().client_backlog_hosts.clear();
+        }
     }
 }
