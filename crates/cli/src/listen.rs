@@ -69,7 +69,7 @@ pub fn run_listen(args: ListenArgs) -> anyhow::Result<()> {
     Err(error)
 }
 
-fn join_group(connection: &mut Connection, group: &str) -> Result<(), Error> {
+pub fn join_group(connection: &mut Connection, group: &str) -> Result<(), Error> {
     loop {
         match connection.join(group) {
             Err(Error::Refused(_)) => connection.wait_until_sendable(None)?,

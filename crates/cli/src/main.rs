@@ -15,6 +15,7 @@ mod reload;
 mod send;
 mod socket;
 mod status;
+mod stop;
 mod top;
 mod wait;
 
@@ -51,6 +52,8 @@ enum Command {
     Wait(wait::WaitArgs),
     /// Make a daemon reload its configuration, and fail if it refuses
     Reload(reload::ReloadArgs),
+    /// Stop every daemon, after every accepted send is delivered
+    Stop(stop::StopArgs),
     /// Start a cluster, run a workload on it and check every delivery
     Bench(Box<ordercast_bench::BenchArgs>),
     /// Generate a cluster key
@@ -75,6 +78,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Top(args) => top::run_top(args)?,
         Command::Wait(args) => wait::run_wait(args)?,
         Command::Reload(args) => reload::run_reload(args)?,
+        Command::Stop(args) => stop::run_stop(args)?,
         Command::Keygen(args) => config::run_keygen(args)?,
         Command::CheckConfig(args) => config::run_check_config(args)?,
         Command::Completions { shell } => {

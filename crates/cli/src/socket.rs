@@ -38,6 +38,10 @@ impl SocketArgs {
     define_query!(query_clients, Clients, Vec<ClientStatus>);
     define_query!(query_metrics, Metrics, Box<Metrics>);
 
+    pub fn request_cluster_stop(&self) -> anyhow::Result<()> {
+        admin::query_daemon(&self.socket, &Query::StopCluster, QUERY_TIMEOUT).map(drop)
+    }
+
     pub fn query_survey(&self, topic: Topic) -> anyhow::Result<Vec<SurveyEntry>> {
         match admin::query_daemon(&self.socket, &Query::Survey(topic), SURVEY_TIMEOUT)? {
             Reply::Survey(entries) => Ok(entries),

@@ -12,7 +12,7 @@ use crate::output::VariantName;
 use crate::socket::SocketArgs;
 use crate::status::{describe_host_change, describe_joint_cold_start, describe_settings_change};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct WaitArgs {

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
+use ordercast_daemon::admin::{Query, State, query_daemon};
 
-use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command};
+use crate::support::{Process, TIMEOUT, TestCluster, assert_contains, build_command, run_command};
 
 fn connect_member(cluster: &TestCluster, index: usize, transport: Transport) -> Connection {
     let options = ConnectOptions::new().transport(transport).receive_limit_bytes(32 << 20);
@@ -47,6 +48,75 @@ fn stop_of_every_daemon_delivers_the_accepted_sends() {
         assert_eq!(receive_until_notice(member, Duration::ZERO), (MESSAGE_COUNT, NoticeReason::DaemonStopped));
         assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success());
     }
+}
+
+/// The paused daemon learns of the stop only after the others' wait for a further signal would have ended.
+#[test]
+fn cluster_stop_delivers_the_sends_of_a_daemon_that_learns_of_it_late() {
+    const DAEMON_COUNT: usize = 5;
+    const MESSAGE_COUNT: usize = 1000;
+    let mut cluster = TestCluster::start(DAEMON_COUNT, &["ring_size=3"]);
+    let mut members =
+        Vec::from_iter((0..DAEMON_COUNT).map(|index| connect_member(&cluster, index, Transport::SharedMemory)));
+    cluster.pause_daemons(&[0]).unwrap();
+    (0..MESSAGE_COUNT).for_each(|_| members[0].send(Service::Safe, &["g"], &[0; 1000]).unwrap());
+    let mut command = Process::start(&mut cluster.build_command(1, &["stop", "--cluster"]));
+    cluster.wait_for_status(2, "the stop", |report| report.status.state == State::Stopping);
+    thread::sleep(Duration::from_secs(3));
+    cluster.send_signal(0, Signal::SIGCONT).unwrap();
+    let outcome = command.wait_for_exit();
+    assert_eq!(outcome.stderr, "");
+    outcome.expect_success();
+    assert!(cluster.query_status(1).is_err(), "the command has returned before its daemon's exit");
+    for (index, member) in members.iter_mut().enumerate() {
+        assert_eq!(receive_until_notice(member, Duration::ZERO), (MESSAGE_COUNT, NoticeReason::DaemonStopped));
+        assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success());
+    }
+}
+
+#[test]
+fn cluster_stop_names_the_absent_hosts_and_fails_for_a_daemon_that_is_removed() {
+    let mut cluster = TestCluster::start(5, &["removal_timeout_ms=5000"]);
+    cluster.stop_daemon(4);
+    cluster.wait_for_status(0, "the removal", |report| report.absent_hosts == ["daemon-5"]);
+    cluster.pause_daemons(&[3]).unwrap();
+    let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
+    outcome.expect_failure(&["get no request: daemon-5", "removed as failed", "may be lost: daemon-4"]);
+    (0..3).for_each(|index| assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success()));
+}
+
+#[test]
+fn cluster_stop_needs_its_option_and_a_quorum() {
+    let mut cluster = TestCluster::start(3, &[]);
+    assert_eq!(run_command(&mut cluster.build_command(0, &["stop"]), b"").status.code(), Some(2));
+    cluster.pause_daemons(&[1, 2]).unwrap();
+    cluster.wait_for_status(0, "the loss of the quorum", |report| report.status.state == State::NoQuorum);
+    run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"").expect_failure(&["no_quorum"]);
+    let error = query_daemon(&cluster.get_socket_path(0), &Query::StopCluster, TIMEOUT).unwrap_err();
+    assert_contains(&error.to_string(), &["quorum"]);
+}
+
+/// Only root could run the command as another user, so a library changes the uid that the daemon reads for its clients.
+#[test]
+fn cluster_stop_is_refused_for_another_user() {
+    const SOURCE: &str = "
+        #define _GNU_SOURCE
+        #include <sys/socket.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int getsockopt(int descriptor, int level, int name, void *value, socklen_t *size) {
+            int result = syscall(SYS_getsockopt, descriptor, level, name, value, size);
+            if (result == 0 && level == SOL_SOCKET && name == SO_PEERCRED) ((struct ucred *)value)->uid = geteuid() + 1;
+            return result;
+        }";
+    let mut cluster = TestCluster::start(1, &[]);
+    cluster.stop_daemon(0);
+    let library_path = cluster.compile_library("other_user", SOURCE);
+    let mut command = build_command(&["daemon", "--config"]);
+    let _daemon = Process::start(command.arg(cluster.get_config_path(0)).env("LD_PRELOAD", library_path));
+    cluster.run_command(0, &["wait"], b"");
+    run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"").expect_failure(&["neither root nor"]);
+    cluster.run_command(0, &["send", "--safe", "g"], b"text");
 }
 
 #[test]

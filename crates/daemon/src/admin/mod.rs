@@ -50,6 +50,8 @@ pub enum Query {
     Metrics,
     /// Asks every daemon.
     Survey(Topic),
+    /// Submits the request to stop every daemon. Refused unless the client runs as the daemon's user or as root.
+    StopCluster,
     /// Replaces the shaper's rules. Refused unless the configuration has a `[shaper]` table.
     SetShaperRules(Vec<ShaperRule>),
 }

@@ -72,15 +72,6 @@ impl Clients {
         self.discarded_request_count + node.count_discarded_requests()
     }
 
-    /// Implements `Output::has_client_backlog`.
-    pub fn has_event_backlog(&self) -> bool {
-        self.connections.iter().any(|(_, connection)| {
-            let has_backlog = connection.deferred.get_byte_count() > 0
-                || matches!(&connection.output, Output::Socket(output) if output.has_backlog());
-            connection.notice.is_some() || (connection.phase == Phase::Session && has_backlog)
-        })
-    }
-
     /// Returns the unconfirmed bytes that each connection may have, or `None` if the send buffer has space for all.
     #[inline]
     pub(super) fn get_fair_share(&self, node: &Node) -> Option<usize> {

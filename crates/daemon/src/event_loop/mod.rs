@@ -243,6 +243,9 @@ impl EventLoop {
         self.enforce_access_requirement();
         self.apply_timeouts();
         self.answer_queries();
+        if self.node.is_stop_requested() {
+            self.begin_stop();
+        }
         self.clients_deadline = self.clients.flush_output(now, &mut self.node);
         self.history.path.end_iteration(now);
         self.apply_role();

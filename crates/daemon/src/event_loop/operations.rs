@@ -21,7 +21,7 @@ impl EventLoop {
                 Ok(Query::Groups) => self.group_listings.add_query(query),
                 Ok(Query::Survey(topic)) => self.add_survey(query, topic),
                 body => {
-                    let result = body.and_then(|body| self.execute_query(body));
+                    let result = body.and_then(|body| self.execute_query(body, &query));
                     self.send_reply(query, &result.unwrap_or_else(|error| Reply::Error(format!("{error:#}"))));
                 }
             }
@@ -39,12 +39,19 @@ impl EventLoop {
         self.clients.send_reply(query, [serde_json::to_vec(reply).expect("a reply is representable as JSON")].into());
     }
 
-    fn execute_query(&mut self, query: Query) -> anyhow::Result<Reply> {
-        Ok(match query {
+    fn execute_query(&mut self, body: Query, query: &crate::clients::Query) -> anyhow::Result<Reply> {
+        Ok(match body {
             Query::Status => Reply::Status(Box::new(self.get_status_report())),
             Query::Groups | Query::Survey(_) => unreachable!("their replies take several iterations"),
             Query::Clients => Reply::Clients(self.clients.list_clients()),
             Query::Metrics => Reply::Metrics(Box::new(self.get_metrics())),
+            Query::StopCluster => {
+                let uid = self.clients.require_owner(query)?;
+                self.node.request_cluster_stop()?;
+                self.node_deadline = Time(0);
+                tracing::info!(uid, "a client has requested the stop of the cluster");
+                Reply::Done
+            }
             Query::SetShaperRules(rules) => {
                 self.network.set_shaper_rules(&rules)?;
                 Reply::Done
@@ -218,6 +225,7 @@ impl EventLoop {
             tracing::info!("daemon stopping");
             self.is_stopping = true;
             self.clients.begin_stop(&mut self.node);
+            self.node_deadline = Time(0);
         }
     }
 

@@ -94,7 +94,7 @@ impl Output for NodeOutput<'_> {
     }
 
     fn has_client_backlog(&self) -> bool {
-        self.clients.has_event_backlog()
+        !self.clients.is_drained()
     }
 
     fn accepts_tail(&self, client: ClientKey) -> bool {
