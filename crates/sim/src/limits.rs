@@ -37,7 +37,7 @@ pub(crate) fn check_refusal(node: &Node, config: &Config, unconfirmed: impl Iter
     let (open_bytes, max_age) =
         unconfirmed.fold((0, Duration::ZERO), |(sum, max), (cost, age)| (sum + cost, max.max(age)));
     // A client cannot know when the requests of a closed connection were ordered.
-    let may_be_congested = max_age > 50 * config.settings.suspicion_timeout || open_bytes < send_bytes;
+    let may_be_congested = max_age > 50 * node.get_settings().suspicion_timeout || open_bytes < send_bytes;
     assert!(
         may_be_congested && send_bytes > limit / 32,
         "P5.1: {} refused a send with {send_bytes} of {limit} bytes in use, and no request older than {max_age:?}",

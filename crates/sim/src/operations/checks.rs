@@ -7,7 +7,7 @@ use ordercast_checker::{Analysis, End, Sample};
 use ordercast_core::Time;
 use ordercast_wire::event::{NoticeReason, ViewCause};
 
-use crate::ConnectionIndex;
+use crate::{ConnectionIndex, HostIndex};
 
 const STOP_NOTICE: End = End::Notice(NoticeReason::DaemonStopped);
 
@@ -37,6 +37,8 @@ pub struct Expectation {
 pub struct EpisodeRecord {
     /// By host.
     pub probes: Vec<Probe>,
+    /// The expectation does not apply to this host.
+    pub crashing_host: Option<HostIndex>,
     pub expectation: Expectation,
 }
 
@@ -74,7 +76,7 @@ pub fn check_episodes(records: &[EpisodeRecord], analysis: &Analysis) {
 }
 
 impl EpisodeRecord {
-    fn check_end(&self, host: usize, analysis: &Analysis) -> Result<(), String> {
+    fn check_end(&self, host: HostIndex, analysis: &Analysis) -> Result<(), String> {
         let probe = &self.probes[host];
         let end = analysis.get_connections()[probe.connection].end;
         let cause = analysis.find_removal_cause(probe.connection);
@@ -82,6 +84,7 @@ impl EpisodeRecord {
             Some(_) if end == STOP_NOTICE && cause.is_some_and(|cause| cause != ViewCause::DaemonStopped) => {
                 Err(format!("got daemon_stopped, but was removed from its group with {cause:?}"))
             }
+            _ if self.crashing_host == Some(host) => Ok(()),
             Some(_) if self.expectation.is_clean && end != STOP_NOTICE => {
                 Err(format!("ended with {end:?}, although its daemon could stop"))
             }
@@ -92,11 +95,12 @@ impl EpisodeRecord {
         }
     }
 
-    fn check_stream(&self, host: usize, analysis: &Analysis, deliveries: &Deliveries) -> Result<(), String> {
+    fn check_stream(&self, host: HostIndex, analysis: &Analysis, deliveries: &Deliveries) -> Result<(), String> {
         let get_end = |probe: &Probe| analysis.get_connections()[probe.connection].end;
         let recipient = &self.probes[host];
         let stopped_at = recipient.signaled_at.filter(|_| get_end(recipient) == STOP_NOTICE);
         let has_stopped_daemons_sends = match recipient.signaled_at {
+            _ if self.crashing_host == Some(host) => false,
             Some(_) => self.expectation.is_simultaneous,
             None => self.expectation.is_clean || get_end(recipient) == End::Closed,
         };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use ordercast_core::Settings;
 use ordercast_core::status::Event;
+use ordercast_core::{DATAGRAM_KINDS, Settings};
 
 use crate::random::{draw_duration, draw_element, draw_log_duration, draw_subset, draw_weighted};
 use crate::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Trigger};
@@ -14,6 +14,8 @@ const EVENT_TRIGGERS: [fn(&Event) -> bool; 3] = [
     |event| matches!(event, Event::Removal { .. }),
     |event| matches!(event, Event::QuorumChange { .. } | Event::HostListChange { .. }),
 ];
+/// The first includes the reports of a stopping daemon.
+const HANDOVER_DATAGRAM_KINDS: [&str; 6] = ["Removed", "Prepare", "Promised", "Accept", "Accepted", "Decided"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
@@ -53,7 +55,9 @@ pub fn draw_disturbance(
         Severity::Severe => draw_duration(rng, removal_timeout * 3 / 4, 3 * removal_timeout),
         _ => draw_log_duration(rng, suspicion_timeout / 2, removal_timeout / 5),
     };
-    let trigger = (rng.u8(..4) == 0).then(|| Trigger::Event(draw_element(rng, &EVENT_TRIGGERS)));
+    let event_trigger = Trigger::Event(draw_element(rng, &EVENT_TRIGGERS));
+    let datagram_trigger = Trigger::Datagram(draw_element(rng, &HANDOVER_DATAGRAM_KINDS));
+    let trigger = draw_element(rng, &[None, None, Some(event_trigger), Some(datagram_trigger)]);
     // The first signal comes within 4 suspicion timeouts. A minority leaves 3 after that, and a majority 22.
     let max_delay = suspicion_timeout * draw_element(rng, &[2, 8, 28]);
     let delay = if trigger.is_some() { removal_timeout } else { draw_duration(rng, Duration::ZERO, max_delay) };
@@ -73,12 +77,13 @@ fn draw_outage(rng: &mut Rng, hosts: Vec<HostIndex>, suspicion_timeout: Duration
     let delay = draw_duration(rng, suspicion_timeout / 10, 2 * suspicion_timeout);
     let impairments =
         [Impairment::Loss(1.0), Impairment::Loss(0.3), Impairment::Delay { probability: 1.0, min: delay, max: delay }];
-    let rule = LinkRule::impair_inbound(&hosts, Filter::All, draw_element(rng, &impairments));
-    match rng.u8(..9) {
+    let filter = if rng.bool() { Filter::All } else { Filter::Kind(draw_element(rng, DATAGRAM_KINDS)) };
+    let rule = LinkRule::impair_inbound(&hosts, filter, draw_element(rng, &impairments));
+    match rng.u8(..11) {
         0..3 => Fault::Pause(hosts),
         3..6 => Fault::Partition(hosts),
-        6 => Fault::Links(vec![rule]),
-        7 => Fault::Links(vec![rule.reverse_direction()]),
+        6..8 => Fault::Links(vec![rule]),
+        8..10 => Fault::Links(vec![rule.reverse_direction()]),
         _ => Fault::SlowCpu(hosts, suspicion_timeout / 10),
     }
 }

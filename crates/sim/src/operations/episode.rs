@@ -10,7 +10,7 @@ use super::checks::{EpisodeRecord, Expectation, Probe};
 use super::disturbance::{Disturbance, Severity, draw_disturbance};
 use crate::random::{draw_chance, draw_duration, draw_log_uniform};
 use crate::trace::trace;
-use crate::{Cluster, FaultId, HostIndex};
+use crate::{Cluster, Fault, FaultId, HostIndex};
 
 /// In suspicion timeouts: the longest time between a formed cluster and the next episode.
 const MAX_IDLE_TIMEOUT_COUNT: u32 = 20;
@@ -26,6 +26,8 @@ enum FaultState {
 pub struct Episode<'a> {
     pub operator: &'a mut Operator,
     pub severity: Severity,
+    /// Set if the fault is the crash of only this host.
+    pub crashing_host: Option<HostIndex>,
     /// By host.
     pub probes: Vec<Probe>,
     group: String,
@@ -45,13 +47,16 @@ impl Operator {
             true => Severity::Transient,
             false => Severity::NoFault,
         };
-        let mut fault_state = FaultState::Absent;
+        let (mut fault_state, mut crashing_host) = (FaultState::Absent, None);
         trace!(cluster.parameters.trace_level, Events, cluster.now, "EPISODE {group}: {severity:?}");
         if severity != Severity::NoFault {
             let disturbance = draw_disturbance(&mut self.rng, cluster, severity, stopping_hosts);
+            if let Fault::Crash(hosts) | Fault::PowerLoss(hosts) = &disturbance.fault {
+                crashing_host = hosts.first().copied().filter(|_| hosts.len() == 1);
+            }
             fault_state = FaultState::Pending { start: cluster.now + disturbance.delay, disturbance };
         }
-        Episode { next_send_time: cluster.now, operator: self, severity, probes, group, fault_state }
+        Episode { next_send_time: cluster.now, operator: self, severity, crashing_host, probes, group, fault_state }
     }
 
     /// Returns a member of `group` on each host.
@@ -170,7 +175,7 @@ impl Episode<'_> {
             let duration = end - self.get_time();
             self.run_for(duration);
         }
-        let Self { operator: Operator { simulation, records, .. }, probes, group, .. } = self;
+        let Self { operator: Operator { simulation, records, .. }, crashing_host, probes, group, .. } = self;
         simulation.wait_until_formed();
         for probe in &probes {
             if simulation.cluster.is_open(probe.connection) {
@@ -185,6 +190,6 @@ impl Episode<'_> {
                 simulation.cluster.close_connection(probe.connection);
             }
         }
-        records.push(EpisodeRecord { probes, expectation });
+        records.push(EpisodeRecord { probes, crashing_host, expectation });
     }
 }

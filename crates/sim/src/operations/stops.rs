@@ -95,10 +95,19 @@ impl Operator {
         hosts
     }
 
+    /// Whether a quorum and a ring remain without `stopping_hosts` and any one further host.
+    fn is_crash_tolerated(&self, stopping_hosts: &[HostIndex]) -> bool {
+        let remaining_hosts = self.listed_hosts.iter().filter(|host| !stopping_hosts.contains(host));
+        let is_eligible = |&&host: &&HostIndex| !self.simulation.cluster.hosts[host].config.tuning.is_leaf_only;
+        let ring_length = remaining_hosts.clone().filter(is_eligible).count().min(self.get_settings().ring_size);
+        ring_length >= 3 && 2 * (remaining_hosts.count() - 1) > self.listed_hosts.len()
+    }
+
     fn run_stop(&mut self, hosts: &[HostIndex], gap: SignalGap, restart: Restart, max_severity: Severity) {
         let Settings { suspicion_timeout, removal_timeout, .. } = *self.get_settings();
         let remaining_count = self.listed_hosts.iter().filter(|host| !hosts.contains(host)).count();
         let keeps_quorum = 2 * remaining_count > self.listed_hosts.len();
+        let tolerates_crash = self.is_crash_tolerated(hosts);
         let mut episode = self.begin_episode(max_severity, hosts);
         let (severity, cluster) = (episode.severity, episode.get_cluster());
         trace!(cluster.parameters.trace_level, Events, cluster.now, "STOP {hosts:?}: gap {gap:?}, {restart:?}");
@@ -132,7 +141,8 @@ impl Operator {
 
         // A fault can hide a signal, and so lengthen a gap beyond the wait of the daemons that the quorum needs.
         let hides_signal = severity == Severity::Transient && gap == SignalGap::Long && !keeps_quorum;
-        let is_clean = severity != Severity::Severe && !hides_signal;
+        let is_tolerated = severity != Severity::Severe || (tolerates_crash && episode.crashing_host.is_some());
+        let is_clean = is_tolerated && !hides_signal;
         let restores_quorum = remaining_count > 0 && restart != Restart::Late;
         episode.finish_episode(Expectation {
             is_clean,
@@ -172,8 +182,8 @@ impl Episode<'_> {
         let is_active = |cluster: &Cluster| cluster.is_serving(host) && cluster.get_status(host).state == State::Active;
         self.wait_until("the daemon can take the request", is_active);
         self.send_last_messages(&hosts);
-        let mut faults =
-            vec![self.get_cluster().request_cluster_stop(host).expect("an active daemon takes the request")];
+        let mut faults = Vec::from_iter(self.get_cluster().request_cluster_stop(host));
+        assert!(!faults.is_empty() || self.severity == Severity::Severe, "d{host} refused to stop the cluster");
         if self.severity == Severity::Severe {
             self.run_for(2 * removal_timeout);
             faults.push(self.get_cluster().inject_fault(Fault::Stop(hosts)));
