@@ -1,18 +1,27 @@
 //! Random runs with fixed seeds.
 
-use ordercast_sim::{TraceLevel, run_seed, run_seed_with_bulk_clients};
+use ordercast_sim::{Report, TraceLevel, run_operations, run_seed, run_seed_with_bulk_clients};
 use rayon::prelude::*;
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
+    run_in_parallel(run_seed, seeds);
+}
+
+fn run_in_parallel(run_simulation: fn(u64, TraceLevel) -> Report, seeds: impl IntoIterator<Item = u64>) {
     let seeds = Vec::from_iter(seeds);
     // The global pool's threads would print a failed seed into the captured output of another test.
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
-    pool.install(|| seeds.into_par_iter().with_max_len(1).for_each(|seed| _ = run_seed(seed, TraceLevel::Off)));
+    pool.install(|| seeds.into_par_iter().with_max_len(1).for_each(|seed| _ = run_simulation(seed, TraceLevel::Off)));
 }
 
 #[test]
 fn quick_set_passes() {
     run_seeds(0..400);
+}
+
+#[test]
+fn quick_set_of_operations_passes() {
+    run_in_parallel(run_operations, 0..100);
 }
 
 fn list_regression_seeds(is_slow: bool) -> impl Iterator<Item = u64> {
