@@ -7,7 +7,7 @@ use ordercast_core::status::Event;
 use ordercast_core::{DATAGRAM_KINDS, Settings};
 
 use crate::random::{draw_duration, draw_element, draw_log_duration, draw_subset, draw_weighted};
-use crate::{Cluster, Fault, Filter, HostIndex, Impairment, LinkRule, Trigger};
+use crate::{Cluster, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Trigger};
 
 const EVENT_TRIGGERS: [fn(&Event) -> bool; 3] = [
     |event| matches!(event, Event::Reformation { .. }),
@@ -79,11 +79,13 @@ fn draw_outage(rng: &mut Rng, hosts: Vec<HostIndex>, suspicion_timeout: Duration
         [Impairment::Loss(1.0), Impairment::Loss(0.3), Impairment::Delay { probability: 1.0, min: delay, max: delay }];
     let filter = if rng.bool() { Filter::All } else { Filter::Kind(draw_element(rng, DATAGRAM_KINDS)) };
     let rule = LinkRule::impair_inbound(&hosts, filter, draw_element(rng, &impairments));
-    match rng.u8(..11) {
+    match rng.u8(..13) {
         0..3 => Fault::Pause(hosts),
         3..6 => Fault::Partition(hosts),
         6..8 => Fault::Links(vec![rule]),
         8..10 => Fault::Links(vec![rule.reverse_direction()]),
+        // A daemon on this link keeps answering while it drains for seconds.
+        10..12 => Fault::SlowLink(hosts, LinkCapacity { bytes_per_microsecond: 1, transmit_queue_bytes: 32 << 10 }),
         _ => Fault::SlowCpu(hosts, suspicion_timeout / 10),
     }
 }
