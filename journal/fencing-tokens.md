@@ -36,3 +36,4 @@ The first election of a generation takes 50 to 100 ms longer, and orders one rec
 ## Tests
 
 `test_one_wrong_clock_changes_no_token`, `test_token_of_a_claim_does_not_depend_on_the_candidate`, `test_token_rises_although_every_founder_has_restarted` and `test_daemons_remember_a_token_that_is_ahead_of_their_clocks`.
+The first fails if the highest clock replaces the median.

@@ -47,3 +47,5 @@ A cluster has no leader for 5 s after a cold start. Each generation orders one m
 ## Tests
 
 In `test_election.py`: `test_shorter_lease_waits_for_a_leader_of_an_earlier_generation` with a reboot, `test_no_term_starts_for_max_lease_after_a_founding`, `test_limit_is_that_of_a_majority_and_every_founding_covers_it` and `test_longer_lease_is_denied_until_a_reload_allows_it`.
+The third fails if a founding waits for the lowest value instead, and `test_wait_after_a_founding_starts_once_no_earlier_generation_can_renew_a_term` if the leader measures without a quorum lease.
+The simulator has no candidates, so these rules have no patch among its mutations.

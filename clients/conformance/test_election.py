@@ -263,6 +263,16 @@ def test_no_term_starts_for_max_lease_after_a_founding(start_cluster, connect_cl
     assert time.monotonic() - start_time > 2
 
 
+def test_wait_after_a_founding_starts_once_no_earlier_generation_can_renew_a_term(start_cluster, connect_client):
+    """Without the third host, that is one quorum lease of 13 times `suspicion_timeout` after the admissions."""
+    cluster = start_cluster(3, "suspicion_timeout_ms = 300", max_lease=3)
+    cluster.kill_daemon(2)
+    start_time = time.monotonic()
+    cluster.reboot_daemons(0, 1)
+    open_leader(connect_client, cluster.socket_paths[0])
+    assert time.monotonic() - start_time > 13 * 0.3 + 3
+
+
 def expect_lease_denial(client, max_lease_ms):
     with pytest.raises(ClientError, match=f"dispatch#election.*max_lease_ms = {max_lease_ms}") as caught:
         client.receive_type("elected")
