@@ -40,6 +40,9 @@ With more hosts than replicas, the rule is only as even as the followers. They a
 **Wrong guesses.** Replacements first followed the order of the groups, which every promotion changes, so more replicas fetched a copy. They now follow the slots.
 Followers were first spread only over the sixths. A member's margin could then lack one, so its replacement needed a snapshot, which `follower_replaces_a_ring_member_without_a_snapshot` showed.
 
+The new placement also promoted a leaf that waited for a payload, which restarted the wait for its suspension. Followers now come from the leaves that keep up.
+The test that showed this is that of [1620](bug-1620-stalls-hide-a-lag.md). It passes with 3 of the seeds 0 to 5, and passed with 3 of 6 with labels before that change. The other failures were not traced.
+
 **Cost.** A late zone causes one or two reformations, and up to a third of the followers move. The copies of a payload now cross zones, as they do with labels.
 
 **Tests.** `zone_spread` and `payload_survives_an_unlabeled_zone_whose_links_were_slow` in the simulator, and the mutation `one-holder-domain`.

@@ -108,8 +108,9 @@ pub(super) fn select_followers(
     context: &Context,
     sequencer: &Sequencer,
     demotions: &Demotions,
-    replica_count: usize,
+    is_lagging: impl Fn(Slot) -> bool,
 ) -> Vec<Slot> {
+    let replica_count = compute_replica_count(context.config);
     let present_count = sequencer.replicas.all.count_slots() as usize;
     // An ineligible holder leaves only after the promotion of its successor.
     let is_leaving = |&slot: &Slot| !sequencer.is_eligible(slot) && sequencer.get_handover_progress(slot).is_some();
@@ -155,6 +156,8 @@ pub(super) fn select_followers(
                 is_in_backoff(&candidates[index]),
                 host_counts.get(&daemon.identity.address.ip()).copied(),
                 daemon.failure_count,
+                // A promotion restarts its stream, and the wait after which it would be suspended.
+                is_lagging(slot),
                 domain_counts.get(&sequencer.get_follower_domain(slot)).copied(),
             )
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::demotions::Demotions;
-use super::follower_selection::{can_spare_replica, compute_replica_count, select_followers, select_surplus_followers};
+use super::follower_selection::{can_spare_replica, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use super::ring_spread::{
@@ -225,8 +225,8 @@ impl Planner {
                 if let Some(record) = self.find_settled_spread(context, sequencer, &members) {
                     upstream.leaf_detector.queue_request(record);
                 }
-                let replica_count = compute_replica_count(context.config);
-                let slots = select_followers(context, sequencer, &self.demotions, replica_count);
+                let slots =
+                    select_followers(context, sequencer, &self.demotions, |slot| self.is_lagging(sequencer, slot));
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
@@ -494,10 +494,13 @@ impl Planner {
         is_settled.then_some(ControlRecord::SettleSpread { host_count })
     }
 
+    fn is_lagging(&self, sequencer: &Sequencer, slot: Slot) -> bool {
+        sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0]
+    }
+
     /// No transfer shows whether a follower keeps up.
     fn is_lagging_follower(&self, sequencer: &Sequencer, slot: Slot) -> bool {
-        sequencer.replicas.followers.contains(slot)
-            && sequencer.acked_positions[usize::from(slot)] < self.sampled_positions[0]
+        sequencer.replicas.followers.contains(slot) && self.is_lagging(sequencer, slot)
     }
 
     /// Returns the listed hosts among the followers and leaves that fill the ring, or that spread it better over failure domains.

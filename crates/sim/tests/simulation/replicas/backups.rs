@@ -174,7 +174,8 @@ fn full_holder_is_not_counted_as_a_backup() {
     simulation.cluster.get_config_mut(full_host).tuning.retention_bytes = 50_000;
     let mut cluster = ReplicaCluster::start_cluster(simulation);
     assert_eq!(cluster.holders[2], full_host);
-    let (sender, recipient) = (cluster.sender, cluster.add_remote_recipient());
+    // The first remote leaf's upstream, whose payloads are blocked below, would be the first substitute.
+    let (sender, recipient) = (cluster.sender, cluster.add_recipient(*cluster.list_remote_leaves().last().unwrap()));
     let pause = cluster.inject_fault(Fault::Pause(vec![recipient.host]));
     cluster.run_for(SUSPENSION_TIME);
     let payload_loss = cluster.block_payloads(&[recipient.upstream]);
@@ -186,7 +187,7 @@ fn full_holder_is_not_counted_as_a_backup() {
     let stored_count = cluster.get_counters(full_host).stored_payload_count;
     assert!((1..=6).contains(&stored_count), "the full holder has stored_payload_count = {stored_count}");
     // The messages are also delivered if `full_host` acknowledges refused payloads, so count the substitute copies.
-    let spare_hosts = cluster.followers.iter().chain(&cluster.ring).filter(|host| !cluster.holders.contains(host));
+    let spare_hosts = cluster.followers.iter().filter(|host| !cluster.holders.contains(host));
     let spare_counts = Vec::from_iter(spare_hosts.map(|&host| cluster.get_counters(host).stored_payload_count));
     assert!(stored_count + spare_counts.iter().sum::<u64>() >= 40, "spare_counts = {spare_counts:?}");
     // The ordered payloads exceed the limit of `full_host` too, and it would request the recipient's removal.
