@@ -219,8 +219,9 @@ impl Replica {
         Upstream::new(context, self.incarnation, replicated, exchange)
     }
 
-    fn discard_upstream(&mut self, context: &Context, upstream: Upstream) {
+    fn discard_upstream(&mut self, context: &Context, mut upstream: Upstream) {
         self.lateness_meter.clear_samples();
+        upstream.exchange.end_term();
         self.incremental_drop.add_state(Some(upstream.replicated.sequencer), upstream.replicated.store);
         self.former_exchange = Some((upstream.exchange, context.now + 2 * context.get_absence_limit()));
     }

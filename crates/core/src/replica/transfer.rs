@@ -344,7 +344,11 @@ impl Learner {
 
     fn follow_log(&mut self, context: &mut Context) {
         let Some(ring) = &mut self.ring else { return };
-        ring.poll_repair(context, context.get_max_retry_interval());
+        // The leader abandons a transfer silently. The answers to further requests could fill this daemon's downlink.
+        let leader_silence = context.now - self.channel.heard_at.unwrap_or_default();
+        if leader_silence <= context.get_duration(Timeouts::MAX_LEARNER_SILENCE) {
+            ring.poll_repair(context, context.get_max_retry_interval());
+        }
         if let Some(replicated) =
             self.replicated.as_mut().filter(|replicated| replicated.applied_seq < ring.get_deliverable_seq())
         {

@@ -3,6 +3,7 @@
 //! A link's number is the later `replica_position` of its two ends. Both thus start a new link when either becomes a
 //! replica again, and a datagram for an earlier process at the same address has too low a number.
 //! A replica also starts one, with the present position as its number, to discard its backlog for a demoted peer.
+//! At the end of its own term, it does so with the next number for every peer.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -82,6 +83,10 @@ impl Link {
 
     pub fn is_window_full(&self) -> bool {
         self.channel.sender.is_window_full()
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.channel.sender.acked_offset < self.channel.sender.get_end_offset()
     }
 
     pub fn get_min_round_trip(&self) -> Duration {
@@ -208,12 +213,22 @@ impl Links {
         self.readable_indexes = (0..self.links.len()).collect();
         // A demoted peer needs none of the queued payloads, which could fill its downlink for many seconds.
         for index in 0..self.links.len() {
-            let Channel { peer, number, ref sender, .. } = self.links[index].channel;
-            if sender.acked_offset < sender.get_end_offset()
+            let Channel { peer, number, .. } = self.links[index].channel;
+            if self.links[index].has_backlog()
                 && previous_terms.current_addresses.contains(&peer)
                 && self.terms.has_term_ended(peer, number)
             {
                 self.open_link(peer, sequencer.position);
+            }
+        }
+    }
+
+    /// A former replica learns of no further demotion, so its backlog could fill a peer's downlink for many seconds.
+    pub fn discard_backlogs(&mut self) {
+        for index in 0..self.links.len() {
+            let Channel { peer, number, .. } = self.links[index].channel;
+            if self.links[index].has_backlog() {
+                self.open_link(peer, number + 1);
             }
         }
     }

@@ -98,6 +98,12 @@ impl PayloadExchange {
         self.links.inherit_links(former.links);
     }
 
+    /// Follows the loss of the role of replica. No batch waits for the queued backups any longer, and a recipient's upstream
+    /// fetches a push that it lacks.
+    pub fn end_term(&mut self) {
+        self.links.discard_backlogs();
+    }
+
     /// Follows a change of the replicas. `slot` is this daemon's.
     pub fn update_replicas(&mut self, context: &Context, sequencer: &Sequencer, slot: Option<Slot>) {
         self.slot = slot.filter(|&slot| sequencer.replicas.all.contains(slot));

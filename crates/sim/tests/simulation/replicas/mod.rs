@@ -4,6 +4,7 @@ mod backups;
 mod corrupt_payloads;
 mod fetches;
 mod followers;
+mod former_roles;
 mod handover;
 mod holders;
 mod intake_window;
