@@ -539,7 +539,6 @@ fn follower_with_a_slow_downlink_receives_a_burst_as_a_leaf() {
 
 /// Bug 1622. Each follower has queued payloads for the others when it is demoted.
 #[test]
-#[should_panic(expected = "a daemon was removed")]
 fn several_followers_with_slow_downlinks_receive_a_burst_as_leaves() {
     for seed in 0..6 {
         let mut parameters = Parameters { seed, ..build_ring_parameters(15, 5) };
