@@ -22,9 +22,10 @@ A run reports only its first violation. A seed has about 12 s of virtual time.
 
 **Wrong guess.** More kinds of failure were expected, and false alarms from the expectations. There were neither. So the earlier stop's other open bugs are rarer than one in 1,000 seeds, or need the daemon's client server, which the simulator lacks.
 
-**The [stop with a barrier](graceful-stop.md)** failed none. Six seeds failed through errors of the simulator:
+**The [stop with a barrier](graceful-stop.md)** failed none of the seeds 0 to 1,699 and 2,000 to 5,999, on successive versions of both. Seven seeds failed through errors of the simulator:
 
 - Two restarted the only host that lacked a raised timeout. The cluster adopted the raise meanwhile and refused that host, as documented.
+- One restarted a host with a list of six before any of the three earlier hosts had reloaded. They refused it as `other_cluster`. The documented steps reload first.
 - Two required that an `active` daemon takes `stop --cluster` directly after a severe fault.
 - In two, the check of a refused send used the timeout of the edited file instead of the one in use.
 

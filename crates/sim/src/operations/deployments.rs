@@ -33,7 +33,8 @@ impl Operator {
         let is_adopted = |status: &Status| {
             status.is_host_list_current && status.retired_replicas.is_empty() && !status.has_retired_holder
         };
-        self.deploy_file(&|cluster, host| reload(cluster, host, previous_hosts), is_adopted);
+        let is_admitted = 2 * hosts.iter().filter(|host| old_hosts.contains(host)).count() > hosts.len();
+        self.deploy_file(&|cluster, host| reload(cluster, host, previous_hosts), is_adopted, is_admitted);
         self.listed_hosts.clone_from(&hosts);
         let retired_hosts = Vec::from_iter(old_hosts.iter().copied().filter(|host| !hosts.contains(host)));
         if !retired_hosts.is_empty() {
@@ -41,7 +42,7 @@ impl Operator {
             self.stop_hosts(retired_hosts);
         }
         if !previous_hosts.is_empty() {
-            self.deploy_file(&|cluster, host| reload(cluster, host, &[]), is_adopted);
+            self.deploy_file(&|cluster, host| reload(cluster, host, &[]), is_adopted, true);
         }
     }
 
@@ -66,11 +67,12 @@ impl Operator {
         let reload = |cluster: &mut Cluster, host| {
             cluster.reload_settings(host, |config| edit(config, host)).map_err(|error| error.to_string())
         };
-        self.deploy_file(&reload, |status| status.has_current_settings && !status.has_other_proposal);
+        self.deploy_file(&reload, |status| status.has_current_settings && !status.has_other_proposal, true);
     }
 
     /// Reloads the hosts in a random order, sometimes with a restart in between, and waits until each `is_adopted`.
-    fn deploy_file(&mut self, reload: Reload<'_>, is_adopted: fn(&Status) -> bool) {
+    /// `is_admitted` states whether daemons with the earlier file admit one that starts with this file.
+    fn deploy_file(&mut self, reload: Reload<'_>, is_adopted: fn(&Status) -> bool, is_admitted: bool) {
         let mut hosts = self.list_all_hosts();
         self.rng.shuffle(&mut hosts);
         if self.listed_hosts.len() >= MIN_HOST_COUNT && self.rng.u8(..3) == 0 {
@@ -78,7 +80,8 @@ impl Operator {
             // Two keep the earlier file, because the cluster would adopt a raise while the only such host restarts.
             let last_hosts = hosts.split_off(self.rng.usize(..hosts.len() - 1));
             self.reload_hosts(&hosts, reload, Severity::Transient, None);
-            let host = self.rng.usize(..self.simulation.cluster.hosts.len());
+            let candidates = if is_admitted { self.list_all_hosts() } else { last_hosts.clone() };
+            let host = draw_element(&mut self.rng, &candidates);
             self.restart_host(host, Severity::Transient);
             hosts = last_hosts;
         }
