@@ -82,12 +82,11 @@ impl Sequencer {
         self.get_daemon(slot).pending_removal.is_some() || self.stops.get_phase(slot) == StopPhase::Closed
     }
 
-    /// Whether every ring member is closed, so that the generation continues only with a promotion.
+    /// Whether a closed daemon waits in a ring that no member can keep, so that only a promotion can release it.
     pub fn needs_successor(&self) -> bool {
-        let is_closed = |&incarnation| {
-            self.find_slot(incarnation).is_none_or(|slot| self.stops.get_phase(slot) == StopPhase::Closed)
-        };
-        !self.stops.is_empty() && self.ring_members.iter().all(is_closed)
+        let mut slots = self.ring_members.iter().filter_map(|&incarnation| self.find_slot(incarnation));
+        self.stops.iterate_slots(StopPhase::Closed).any(|slot| self.is_ring_member(slot))
+            && slots.all(|slot| self.is_due_for_removal(slot))
     }
 
     /// Whether the ring needs a successor, and no active daemon is a better one than that in `slot`.
