@@ -6,7 +6,8 @@ use std::time::Duration;
 use ordercast_checker::End;
 use ordercast_core::status::{Event, RemovalReason, Role, State};
 use ordercast_sim::{
-    ConnectionIndex, Fault, Filter, HostIndex, LinkCapacity, LinkRule, Parameters, Simulation, parse_host_name,
+    ConnectionIndex, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
+    parse_host_name,
 };
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::request::Service;
@@ -920,4 +921,23 @@ fn daemon_without_a_quorum_refuses_to_stop_the_cluster() {
     members.simulation.cluster.heal_fault(partition);
     members.simulation.run_for(SECOND);
     assert_eq!(members.finish_run(&[leaf]).0, [End::Drained]);
+}
+
+/// The leaf acknowledges the probe, and pauses while its barrier is on the way.
+#[test]
+fn cluster_stop_waits_for_a_daemon_that_pauses_at_the_barrier() {
+    let mut members = Members::connect_clients(disable_followers(build_ring_parameters(5, 3)));
+    let (hosts, ring, leaf) = (Vec::from_iter(0..5), members.ring.clone(), members.leaves[0]);
+    let delay = Impairment::Delay { probability: 1.0, min: 15 * MILLISECOND, max: 15 * MILLISECOND };
+    let rule = LinkRule::impair_inbound(&[leaf], Filter::All, delay);
+    members.simulation.cluster.inject_fault(Fault::Links(vec![rule]));
+    members.stop_daemons(&hosts);
+    members.wait_for_notices(&ring, SECOND);
+    let pause = members.simulation.cluster.inject_fault(Fault::Pause(vec![leaf]));
+    assert!(members.simulation.cluster.is_open(members.clients[leaf]), "the leaf has its barrier");
+    members.simulation.run_for(3 * SECOND);
+    assert_eq!(members.simulation.cluster.list_running_hosts(), hosts, "a daemon has exited");
+    members.simulation.cluster.heal_fault(pause);
+    members.wait_for_exits(&hosts, SECOND);
+    members.assert_lossless_stop(&hosts);
 }
