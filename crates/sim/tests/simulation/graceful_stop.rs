@@ -9,7 +9,7 @@ use ordercast_sim::{
     ConnectionIndex, Fault, Filter, HostIndex, Impairment, LinkCapacity, LinkRule, Parameters, Simulation,
     parse_host_name,
 };
-use ordercast_wire::event::NoticeReason;
+use ordercast_wire::event::{NoticeReason, ViewCause};
 use ordercast_wire::request::Service;
 
 use crate::support::{
@@ -940,4 +940,18 @@ fn cluster_stop_waits_for_a_daemon_that_pauses_at_the_barrier() {
     members.simulation.cluster.heal_fault(pause);
     members.wait_for_exits(&hosts, SECOND);
     members.assert_lossless_stop(&hosts);
+}
+
+/// Bug 1324.
+#[test]
+fn crash_after_the_notice_does_not_change_the_cause_in_the_views() {
+    let mut members = Members::connect_clients(build_ring_parameters(5, 3));
+    let leaf = members.leaves[0];
+    members.simulation.cluster.client_backlog_hosts.push(leaf);
+    members.stop_daemons(&[leaf]);
+    members.wait_for_notices(&[leaf], SECOND);
+    members.simulation.cluster.inject_fault(Fault::Crash(vec![leaf]));
+    members.simulation.run_for(11 * SECOND);
+    let analysis = members.simulation.finish_run().analysis;
+    assert_eq!(analysis.find_removal_cause(members.clients[leaf]), Some(ViewCause::DaemonStopped));
 }
