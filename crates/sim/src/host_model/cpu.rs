@@ -20,6 +20,7 @@ pub(super) enum Thread {
 pub(super) struct CpuUsage {
     /// By [`Thread`].
     pub work_times: [Duration; 3],
+    pub kernel_time: Duration,
     pub steal_time: Duration,
 }
 
@@ -99,29 +100,39 @@ impl Cpu {
         }
         self.core_index = core_index;
         self.thread = thread;
-        self.set_job_end(start);
+        self.core_ends[core_index] = start;
+        self.thread_ends[thread as usize] = start;
         Some(start)
     }
 
     /// Adds work to the present job, and returns when that is done.
     #[inline]
     pub fn run_work(&mut self, cost_ns: f64) -> Time {
+        let work_time = self.occupy_core(cost_ns);
+        self.usage.work_times[self.thread as usize] += work_time;
+        self.thread_ends[self.thread as usize] = self.core_ends[self.core_index];
+        self.core_ends[self.core_index]
+    }
+
+    /// Ends the present job with work that its thread does not wait for.
+    #[inline]
+    pub fn run_kernel_work(&mut self, cost_ns: f64) {
+        let work_time = self.occupy_core(cost_ns);
+        self.usage.kernel_time += work_time;
+    }
+
+    /// Returns the time of the work on this host, without its stalls.
+    #[inline]
+    fn occupy_core(&mut self, cost_ns: f64) -> Duration {
         let work_ns = cost_ns * self.cost_factor;
         let stall_ns = self.stalls.draw_stall_ns(work_ns) as u64;
-        self.usage.work_times[self.thread as usize] += Duration::from_nanos(work_ns as u64);
         self.usage.steal_time += Duration::from_nanos(stall_ns);
-        let end = Time(self.core_ends[self.core_index].0 + work_ns as u64 + stall_ns);
-        self.set_job_end(end);
-        end
+        self.core_ends[self.core_index].0 += work_ns as u64 + stall_ns;
+        Duration::from_nanos(work_ns as u64)
     }
 
     /// Delays the next job of the present thread by an exponential time, without occupying a core.
     pub fn delay_thread(&mut self, mean_ns: f64) {
         self.thread_ends[self.thread as usize].0 += (mean_ns * draw_exponential(&mut self.rng)) as u64;
-    }
-
-    fn set_job_end(&mut self, end: Time) {
-        self.core_ends[self.core_index] = end;
-        self.thread_ends[self.thread as usize] = end;
     }
 }

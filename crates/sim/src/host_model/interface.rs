@@ -141,6 +141,7 @@ impl Interface {
             return;
         }
         let time = cpu.run_work(costs.packet_ns + costs.byte_ns * packet.get_wire_bytes() as f64);
+        cpu.run_kernel_work(costs.kernel_packet_ns + costs.kernel_byte_ns * packet.get_wire_bytes() as f64);
         if is_outbound {
             self.transmit_packet(environment, Packet { time, ..packet });
         } else if let Some(free_bytes) = self.free_socket_bytes.checked_sub(packet.bytes.len()) {

@@ -69,6 +69,9 @@ pub(super) struct TunnelCosts {
     /// For each GSO packet: a batch, or each 64 KB of a larger one.
     pub packet_ns: f64,
     pub byte_ns: f64,
+    /// The further work for each packet and byte in the kernel, which occupies a core but not the tunnel.
+    pub kernel_packet_ns: f64,
+    pub kernel_byte_ns: f64,
     /// A packet that has waited for longer is dropped.
     pub max_wait_ms: u64,
 }

@@ -71,6 +71,7 @@ pub struct RoleUsage {
     pub received_mbit_s: [f64; 2],
     pub daemon_cores: [f64; 2],
     pub tunnel_cores: [f64; 2],
+    pub kernel_cores: [f64; 2],
     pub client_cores: [f64; 2],
     pub steal_cores: [f64; 2],
 }
@@ -171,6 +172,7 @@ impl RoleUsage {
             received_mbit_s: summarize_rates(&|usage| usage.interface.received_bytes as f64 * 8e-6),
             daemon_cores: summarize_cores(Thread::Daemon),
             tunnel_cores: summarize_cores(Thread::Tunnel),
+            kernel_cores: summarize_rates(&|usage| usage.cpu.kernel_time.as_secs_f64()),
             client_cores: summarize_cores(Thread::Clients),
             steal_cores: summarize_rates(&|usage| usage.cpu.steal_time.as_secs_f64()),
         }
@@ -216,6 +218,7 @@ impl LoadReport {
             ("Mbit/s in", 0, roles.map(|usage| usage.received_mbit_s)),
             ("cores: daemon", 2, roles.map(|usage| usage.daemon_cores)),
             ("cores: tunnel", 2, roles.map(|usage| usage.tunnel_cores)),
+            ("cores: kernel", 2, roles.map(|usage| usage.kernel_cores)),
             ("cores: clients", 2, roles.map(|usage| usage.client_cores)),
             ("cores: steal", 2, roles.map(|usage| usage.steal_cores)),
         ] {

@@ -60,6 +60,15 @@ fn job_waits_for_its_thread_and_for_a_core() {
 }
 
 #[test]
+fn kernel_work_occupies_a_core_but_not_its_thread() {
+    let mut cpu = Cpu::new(&load_profile("delay-only", &["cpu.core_count=2"]).cpu, Rng::with_seed(1));
+    assert_eq!(run_job(&mut cpu, Thread::Tunnel, 10.0), [0, 10]);
+    cpu.run_kernel_work(20.0);
+    assert_eq!(run_job(&mut cpu, Thread::Tunnel, 50.0), [10, 60]);
+    assert_eq!(run_job(&mut cpu, Thread::Daemon, 5.0), [30, 35]);
+}
+
+#[test]
 fn speeds_span_the_speed_ratio() {
     let (profile, mut rng) = (load_profile("delay-only", &["cpu.speed_ratio=2"]), Rng::with_seed(1));
     let mut times =
