@@ -42,6 +42,7 @@ impl Packet {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct InterfaceUsage {
+    /// Counted when they leave the link, so that a filling queue does not raise the rate.
     pub sent_bytes: u64,
     /// The part of `sent_bytes` for other zones.
     pub cross_zone_bytes: u64,
@@ -160,8 +161,10 @@ impl Interface {
         };
         let network = &environment.profile.network;
         let is_cross_zone = self.host % network.zone_count != packet.destination % network.zone_count;
-        self.usage.sent_bytes += packet.get_wire_bytes();
-        self.usage.cross_zone_bytes += if is_cross_zone { packet.get_wire_bytes() } else { 0 };
+        if environment.measured_interval.contains(&departure) {
+            self.usage.sent_bytes += packet.get_wire_bytes();
+            self.usage.cross_zone_bytes += if is_cross_zone { packet.get_wire_bytes() } else { 0 };
+        }
         let delay_us = if is_cross_zone { network.cross_zone_delay_us } else { network.zone_delay_us };
         let delay = Duration::from_nanos(delay_us * 1000 + self.rng.u64(..=network.jitter_us * 1000));
         let last_arrival = &mut self.last_arrivals[packet.destination];
@@ -191,4 +194,19 @@ impl Interface {
 #[inline]
 fn get_front_time(queue: &VecDeque<Packet>) -> Time {
     queue.front().map_or(Time::NEVER, |packet| packet.time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_passes_packets_at_its_rate_until_its_queue_is_full() {
+        let bytes = vec![0; 1000 - DATAGRAM_OVERHEAD_BYTES].into();
+        let packet = Packet { source: 0, destination: 1, time: Time(0), sent_at: Time(0), bytes, segment_bytes: 1400 };
+        let mut link = Link::new(8.0, 1500);
+        let ends_ms =
+            [0, 0, 0, 1, 9].map(|now_ms| Some(link.transmit_packet(Time(now_ms * 1_000_000), &packet)?.0 / 1_000_000));
+        assert_eq!(ends_ms, [Some(1), Some(2), None, Some(3), Some(10)]);
+    }
 }

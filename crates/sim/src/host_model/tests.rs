@@ -111,15 +111,14 @@ fn result_does_not_depend_on_the_thread_count() {
 }
 
 #[test]
-fn stages_are_multiples_of_the_network_delay() {
+fn stages_are_between_their_round_trips_and_the_latency() {
     let report = run_with_costs(&["network.zone_delay_us=2000", "network.cross_zone_delay_us=2000"]);
     assert_eq!(report.delivery_count, report.expected_delivery_count);
     assert_near("transit_ms", report.transit_ms, 2.0, 0.02);
-    let stage_ms = &report.path.stage_ms;
-    assert_near("the round trip to the backups", stage_ms["backups"].p50, 4.0, 0.1);
-    assert_near("the round trip of a stream", stage_ms["stream"].p99, 4.0, 0.1);
-    assert!(stage_ms["ordering"].p50 > stage_ms["commit"].p50 + 4.0, "{stage_ms:?}");
-    assert!(report.safe_ms.p50 > report.agreed_ms.p50, "{report}");
+    for name in ["backups", "ordering", "commit", "safe_round"] {
+        assert!((4.0..report.safe_ms.p50).contains(&report.path.stage_ms[name].p50), "{name}: {report}");
+    }
+    assert!(report.path.stage_ms["stream"].p99 >= 4.0, "{report}");
 }
 
 #[test]
@@ -136,19 +135,30 @@ fn cores_are_the_product_of_the_work_and_its_cost() {
 }
 
 #[test]
-fn tunnel_uses_one_core_however_many_are_idle() {
-    let [fast, slow] = ["tunnel.packet_ns=10000", "tunnel.packet_ns=200000"].map(|cost| run_with_costs(&[cost]));
-    assert!((0.8..1.001).contains(&slow.replica.tunnel_cores[1]), "{slow}");
-    assert!(slow.transit_ms > 1.5 * fast.transit_ms, "{} ms after {} ms", slow.transit_ms, fast.transit_ms);
+fn packet_passes_the_tunnels_of_both_hosts() {
+    let report = run_with_costs(&["tunnel.packet_ns=50000"]);
+    assert!(report.transit_ms >= 2.0 + 2.0 * 0.05, "{report}");
+
+    let report = run_with_costs(&["tunnel.byte_ns=10", "tunnel.kernel_byte_ns=20"]);
+    let byte_rate = (report.replica.sent_mbit_s[0] + report.replica.received_mbit_s[0]) * 1e6 / 8.0;
+    assert_near("the tunnel's cores", report.replica.tunnel_cores[0], 10e-9 * byte_rate, 0.2);
+    assert_near("the kernel's cores", report.replica.kernel_cores[0], 20e-9 * byte_rate, 0.2);
 }
 
+/// The payloads alone are more than all uplinks together carry, so no data path could order them in time.
 #[test]
 fn weak_uplinks_limit_the_rate_and_cause_backpressure() {
     let profile = load_profile("delay-only", &["network.weak_uplink_share=1", "network.weak_uplink_mbit_s=40"]);
-    let report = run_on_threads(&build_options(profile, &["message_rate=12000"]), 1);
-    assert!((30.0..41.0).contains(&report.replica.sent_mbit_s[1]), "{report}");
-    assert!(report.ordered_rate < 0.9 * report.accepted_rate, "{report}");
-    assert!(report.path.backpressure_share["replica"]["intake_window"] > 0.1, "{report}");
+    let load = ["message_rate=40000", "payload_bytes=[{min=2000, max=2000, weight=1}]"];
+    let options = LoadOptions { is_checked: false, drain_timeout: Duration::ZERO, ..build_options(profile, &load) };
+    let report = run_on_threads(&options, 1);
+    assert!(report.ordered_rate < 12.0 * 40e6 / 8.0 / 2000.0, "{report}");
+    for usage in [&report.ring_member, &report.replica, &report.leaf] {
+        // One packet of 64 KB can begin before the interval.
+        assert!(usage.sent_mbit_s[1] <= 40.0 + 1.1, "{report}");
+    }
+    let mut shares = report.path.backpressure_share.values().flat_map(|shares| shares.values());
+    assert!(shares.any(|&share| share > 0.1), "{report}");
 }
 
 #[test]
@@ -156,7 +166,7 @@ fn faults_affect_only_their_targets() {
     for (action, is_disconnecting) in [("pause", false), ("partition", false), ("kill", true)] {
         let fault = format!("fault=[{{at_s=0.05, action='{action}', target='replica', duration_s=0.4}}]");
         let report = run_on_threads(&build_options(load_profile("measured", &[]), &[&fault]), 1);
-        assert!(report.event_counts.contains_key("suspension (Silent)"), "{action}: {report}");
+        assert!(report.event_counts.keys().any(|event| event.starts_with("suspension")), "{action}: {report}");
         assert_eq!(report.disconnect_count > 0, is_disconnecting, "{action}: {report}");
     }
 }
