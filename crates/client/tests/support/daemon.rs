@@ -13,11 +13,12 @@ impl TestDaemon {
         let config_path = directory.path().join("daemon.toml");
         let key_path = directory.path().join("cluster.key");
         ordercast_daemon::create_key_file(&key_path).unwrap();
-        // The daemons of a pair need the same key.
-        std::fs::write(key_path, "5a".repeat(32)).unwrap();
+        // The daemons of a pair need the same key. With that of another pair, they would share its generation files.
+        let hosts_line = config.lines().find(|line| line.starts_with("hosts"));
+        let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::default();
+        std::fs::write(key_path, format!("{:064x}", std::hash::BuildHasher::hash_one(&hasher, hosts_line))).unwrap();
         let common_config = "socket_path = 'daemon.sock'\nmetrics_address = 'off'\nkey_file = 'cluster.key'";
-        let has_hosts = config.lines().any(|line| line.starts_with("hosts"));
-        let default_hosts = if has_hosts { "" } else { "hosts = []" };
+        let default_hosts = if hosts_line.is_some() { "" } else { "hosts = []" };
         std::fs::write(&config_path, format!("{common_config}\n{default_hosts}\n{config}")).unwrap();
         Self::start_in_directory(directory)
     }
