@@ -33,6 +33,8 @@ pub enum TailCutRule {
     CutIgnoresInactiveDaemons,
     /// An active daemon that lacks the last change lowers the cut to the last known release.
     LaggingVoteLowersCut,
+    /// The cut is the last known release if the active daemons are no majority.
+    CutNeedsActiveMajority,
     /// The cut is never below a known release.
     CutCoversKnownRelease,
     /// A daemon delivers a tail only if its last change is that of the cut.
@@ -243,7 +245,8 @@ impl TailCutModel {
             self.has_rule(TailCutRule::LaggingVoteLowersCut).then(Cut::default)
         });
         let held = if self.has_rule(TailCutRule::CutIsLowest) { holdings.min() } else { holdings.max() };
-        let held = held.unwrap_or_default();
+        let can_release = is_majority(latest.active_daemons) || !self.has_rule(TailCutRule::CutNeedsActiveMajority);
+        let held = held.filter(|_| can_release).unwrap_or_default();
         let release = votes.iter().map(|(_, vote)| vote.release).max().unwrap_or_default();
         if held.id > release.id || !self.has_rule(TailCutRule::CutCoversKnownRelease) { held } else { release }
     }
@@ -392,6 +395,14 @@ impl Model for TailCutModel {
             Property::always("no tail has a message from before the join", |model: &Self, state: &TailCutState| {
                 let old_ids = state.ids_before_join.unwrap_or(0);
                 model.iterate_outcomes(state).all(|each| each.tails[JOINING_INDEX] & old_ids == 0)
+            }),
+            Property::always("a known minority adds no unreleased message", |model: &Self, state: &TailCutState| {
+                let knows_minority = |index: usize| {
+                    state.get_vote(index).change_number == state.change_number && !is_majority(state.active_daemons)
+                };
+                let mut outcomes =
+                    model.iterate_outcomes(state).filter(|each| iterate_daemons(each.voters).any(knows_minority));
+                outcomes.all(|each| each.tail_ids & !state.released_ids == 0)
             }),
             // These two show that the bounds reach the states of interest.
             Property::sometimes("a tail has a released message", |model: &Self, state: &TailCutState| {

@@ -50,6 +50,7 @@ fn each_rule_of_the_cut_is_necessary() {
         (CHANGES, TailCutRule::CutIsLowest),
         (CHANGES, TailCutRule::CutIgnoresInactiveDaemons),
         (CHANGES, TailCutRule::LaggingVoteLowersCut),
+        (CHANGES, TailCutRule::CutNeedsActiveMajority),
         (CHANGES, TailCutRule::CutCoversKnownRelease),
         (CHANGES, TailCutRule::TailNeedsSameChange),
         (CLAIM, TailCutRule::TailOmitsClaims),

@@ -1,7 +1,7 @@
 //! What daemons state and decide about a *tail*: the safe messages that they deliver after the loss of their generation.
 //!
 //! A safe message is released only once every active daemon holds it and has consumed the last *change*, which is a
-//! suspension, a resumption or a removal. The id of a safe message is the position of its payload.
+//! suspension, a resumption, a removal or the return of the quorum. A message's id is the position of its payload.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub(crate) struct SafePrefix {
 }
 
 /// The active daemons, by their indexes in the host list with `hosts_digest`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ActiveHosts {
     pub hosts_digest: u64,
     pub indexes: DaemonSet,
@@ -25,7 +25,8 @@ pub(crate) struct ActiveHosts {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct MembershipChange {
     pub change_position: u64,
-    pub active_hosts: ActiveHosts,
+    /// `None` if the change leaves no quorum, so that no release follows it.
+    pub active_hosts: Option<ActiveHosts>,
     /// Ends with the last release.
     pub released: SafePrefix,
     /// The unreleased messages of the daemons that the change removes. Ascending.
@@ -39,7 +40,7 @@ pub(crate) struct StreamEnd {
     /// Ends with the last payload, and has the last change.
     pub held: SafePrefix,
     pub released: SafePrefix,
-    pub active_hosts: ActiveHosts,
+    pub active_hosts: Option<ActiveHosts>,
     pub is_suspended: bool,
     /// Whether a client waits for the cut.
     pub has_recipients: bool,

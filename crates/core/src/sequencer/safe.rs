@@ -59,6 +59,8 @@ pub(crate) struct SafeMessages {
     pub(super) elections: Elections,
     /// The position of the last [`MembershipChange`].
     change_position: u64,
+    /// Whether that has stated a quorum.
+    has_stated_quorum: bool,
     /// Ends with the last release.
     released: SafePrefix,
 }
@@ -178,9 +180,10 @@ impl Sequencer {
         }
     }
 
-    /// Precedes the views of a suspension, resumption or removal, and the end of a removed daemon's messages.
+    /// Precedes the views of a change, and the end of a removed daemon's messages.
     pub(super) fn emit_membership_change(&mut self) {
         self.safe.change_position = self.position + 1;
+        self.safe.has_stated_quorum = self.find_quorum_index(self.all_daemons.iterate_slots()).is_some();
         let mut discarded_ids = Vec::new();
         for message in &mut self.safe.unreleased {
             message.required_position = self.safe.change_position;
@@ -189,6 +192,13 @@ impl Sequencer {
             }
         }
         self.emit_cluster_item(self.describe_membership_change(discarded_ids), None);
+    }
+
+    /// No release may follow a change that has stated no quorum.
+    pub(super) fn emit_change_if_quorum_returned(&mut self) {
+        if self.has_quorum && !self.safe.has_stated_quorum {
+            self.emit_membership_change();
+        }
     }
 
     /// Tells a daemon that has just been admitted of the last change, and of the releases since.
@@ -201,7 +211,10 @@ impl Sequencer {
         let indexes = daemons.filter_map(|(_, daemon)| self.hosts.find_index(&daemon.identity.name)).collect();
         ClusterItem::MembershipChange(MembershipChange {
             change_position: self.safe.change_position,
-            active_hosts: ActiveHosts { hosts_digest: self.hosts.digest, indexes },
+            active_hosts: self
+                .safe
+                .has_stated_quorum
+                .then_some(ActiveHosts { hosts_digest: self.hosts.digest, indexes }),
             released: self.safe.released,
             discarded_ids,
         })

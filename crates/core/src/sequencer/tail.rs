@@ -35,9 +35,12 @@ pub(crate) enum TailDecision {
 /// Returns the longest prefix that all active daemons among `votes` hold, or the last known release if that is later.
 fn compute_prefix(hosts: &HostList, votes: &[(&str, &StreamEnd)]) -> Option<SafePrefix> {
     let (_, latest) = votes.iter().max_by_key(|(_, end)| end.held.change_position)?;
+    let released = votes.iter().map(|(_, end)| end.released).max()?;
+    // A ring that is cut off suspends the majority, which must not lack what only the ring holds.
+    let Some(active_hosts) = &latest.active_hosts else { return Some(released) };
     let is_known_as_active = |name: &str| {
-        let index = hosts.find_index(name).filter(|_| hosts.digest == latest.active_hosts.hosts_digest);
-        index.is_some_and(|index| latest.active_hosts.indexes.contains(index))
+        let index = hosts.find_index(name).filter(|_| hosts.digest == active_hosts.hosts_digest);
+        index.is_some_and(|index| active_hosts.indexes.contains(index))
     };
     let held_prefixes = votes.iter().filter_map(|(name, end)| {
         if end.held.change_position == latest.held.change_position {
@@ -46,7 +49,6 @@ fn compute_prefix(hosts: &HostList, votes: &[(&str, &StreamEnd)]) -> Option<Safe
         // An active daemon lacks the last change, so no release has followed that.
         is_known_as_active(name).then(SafePrefix::default)
     });
-    let released = votes.iter().map(|(_, end)| end.released).max()?;
     Some(held_prefixes.min().filter(|held| held.id > released.id).unwrap_or(released))
 }
 

@@ -104,7 +104,7 @@ fn cut_waits_for_the_survivors_that_time_out_later() {
     let crash = setup.crash_ring();
     setup.simulation.cluster.heal_fault(crash);
     let pause = setup.simulation.cluster.inject_fault(Fault::Pause(setup.leaves[2..].to_vec()));
-    setup.simulation.run_for(500 * MILLISECOND);
+    setup.simulation.run_for(900 * MILLISECOND);
     setup.simulation.cluster.heal_fault(pause);
     assert_eq!(setup.finish_run(), (vec![1; 6], 6));
 }
@@ -172,6 +172,28 @@ fn release_waits_until_the_active_daemons_know_of_a_suspension() {
     setup.finish_run();
 }
 
+/// The ring suspends every leaf, and returns in time to vote. Only its members hold their own message.
+#[test]
+fn ring_that_was_cut_off_does_not_raise_the_cut() {
+    let mut setup = Setup::new();
+    let sender = setup.simulation.cluster.connect_client(setup.ring[0], "sender").unwrap();
+    setup.simulation.cluster.join_group(sender, "g0");
+    setup.simulation.run_for(SECOND);
+    setup.clients.push(sender);
+    // The first message is released, but leaf 1 gets only its payload.
+    let acknowledgement_loss = setup.block_acknowledgements(5..6);
+    setup.send_message(0, "g0");
+    setup.block_streams(1..2);
+    setup.simulation.cluster.heal_fault(acknowledgement_loss);
+    setup.simulation.run_for(40 * MILLISECOND);
+    let partition = setup.simulation.cluster.inject_fault(Fault::Partition(setup.ring.clone()));
+    setup.blocked_streams.drain(..).for_each(|fault| setup.simulation.cluster.heal_fault(fault));
+    setup.send_message(6, "g0");
+    setup.simulation.run_for(4 * SECOND + 400 * MILLISECOND);
+    setup.simulation.cluster.heal_fault(partition);
+    assert_eq!(setup.finish_run(), (vec![1; 7], 1));
+}
+
 /// A daemon without a member gets no release, and keeps the payload until the next one.
 #[test]
 fn tail_has_no_message_from_before_a_join() {
@@ -195,9 +217,9 @@ fn tail_has_no_message_that_the_removal_of_its_origin_has_discarded() {
     setup.block_acknowledgements(5..6);
     let is_removal = |event: &Event| matches!(event, Event::Removal { .. });
     setup.simulation.run_until_trigger(Trigger::Event(is_removal), SECOND).expect("the origin is removed");
-    setup.simulation.run_for(5 * MILLISECOND);
+    setup.send_message(1, "g0");
     setup.crash_ring();
-    assert_eq!(setup.finish_run(), (vec![0; 6], 0));
+    assert_eq!(setup.finish_run(), (vec![0, 1, 1, 1, 1, 1], 5));
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub(super) struct SafePayloads {
     held: SafePrefix,
     /// Ends with the last release that an item has stated.
     released: SafePrefix,
-    active_hosts: ActiveHosts,
+    active_hosts: Option<ActiveHosts>,
 }
 
 impl SafePayloads {

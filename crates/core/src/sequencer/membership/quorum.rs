@@ -175,6 +175,7 @@ impl Sequencer {
         if let Some(hosts) = self.find_agreed_hosts().filter(|_| self.has_quorum) {
             self.adopt_hosts(hosts);
         }
+        self.emit_change_if_quorum_returned();
         self.refresh_holders();
         self.adopt_agreed_settings(false);
         self.update_max_lease();

@@ -13,7 +13,7 @@ fn build_hosts() -> HostList {
 /// Each pair is an id and a change position. Hosts 0 to 2 are active.
 fn build_end(held: (u64, u64), released: (u64, u64)) -> StreamEnd {
     let [held, released] = [held, released].map(|(id, change_position)| SafePrefix { id, change_position });
-    let active_hosts = ActiveHosts { hosts_digest: build_hosts().digest, indexes: (0..3).collect() };
+    let active_hosts = Some(ActiveHosts { hosts_digest: build_hosts().digest, indexes: (0..3).collect() });
     StreamEnd { generation: OLD_GENERATION, held, released, active_hosts, is_suspended: false, has_recipients: true }
 }
 
