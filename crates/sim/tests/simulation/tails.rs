@@ -208,18 +208,19 @@ fn tail_has_no_message_from_before_a_join() {
 
 #[test]
 fn tail_has_no_message_that_the_removal_of_its_origin_has_discarded() {
-    let mut setup = Setup::new();
-    // The last leaf delays the release beyond the suspension and the removal of the origin.
-    setup.simulation.cluster.send_message(setup.clients[0], Service::Safe, &["g0"], 100);
-    setup.simulation.run_until_trigger(Trigger::Datagram("Entry"), SECOND).expect("the message has an entry");
-    setup.simulation.cluster.restart_daemons(&setup.leaves[..1]);
+    let mut setup = start_with_held_message();
+    setup.send_message(1, "g0");
+    setup.simulation.cluster.restart_daemons(&setup.leaves[1..2]);
+    // Before each suspension, a further leaf stops acknowledging, so that nothing is released.
     setup.simulation.run_for(50 * MILLISECOND);
-    setup.block_acknowledgements(5..6);
+    setup.block_acknowledgements(4..5);
+    setup.simulation.run_for(75 * MILLISECOND);
+    setup.block_acknowledgements(3..4);
     let is_removal = |event: &Event| matches!(event, Event::Removal { .. });
     setup.simulation.run_until_trigger(Trigger::Event(is_removal), SECOND).expect("the origin is removed");
-    setup.send_message(1, "g0");
+    setup.send_message(0, "g0");
     setup.crash_ring();
-    assert_eq!(setup.finish_run(), (vec![0, 1, 1, 1, 1, 1], 5));
+    assert_eq!(setup.finish_run(), (vec![2, 0, 2, 2, 2, 2], 10));
 }
 
 #[test]
