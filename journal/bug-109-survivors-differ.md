@@ -1,29 +1,67 @@
-# 109: survivors of a lost ring differed on safe messages (partly open)
+# 109: survivors of a lost ring differed on safe messages
 
 **Found by** an independent test of the known issues (a model), with `safe_after_ring_loss` and `flushed_safe_message_lost`.
 
-**Symptom.** After the crash of the ring's majority, some survivors had delivered a safe message and others had not. A flushed one could reach no member.
+**Symptom.** After the crash of the ring's majority, some survivors had delivered a safe message and others had not. With 9 of 19 daemons killed under 600 safe sends/s, six of ten survivors lacked 5 or 10 of 399 messages, in round 5 of two runs.
+With the ring cut off before its crash, only the crashed daemons had delivered one or two.
 
-**Cause.** Without a ring, nobody passed the last committed items on. A `flush` returned once the release had reached the sender's daemon alone.
+**Cause.** Every active daemon holds a safe payload before its release, but only the replicas and the recipients learn of the release.
 
-**Fix.** 2418840: such a daemon asks every replica for its next items before the notice (`item_recovery.rs`). In addition, a safe message, and each later request of its connection, is confirmed only once every active daemon has acknowledged its position.
+## The first fix
 
-**What remains.** Only replicas supply items, so if none that has an entry survives, leaves can still differ on an unflushed message. A crashed daemon can also have delivered a message that no survivor delivers. Both need the crash of more ring members than the ring tolerates, and each client gets a notice.
+2418840: a daemon without a ring asks every replica for its next items before the notice (`item_recovery.rs`). A safe message is also confirmed only once every active daemon has acknowledged its position, so a flushed one survives.
+That does nothing if no replica with the entry survives. It stays, because it also recovers agreed messages, and serves clients without the new capability.
 
-Neither has a fix that keeps *no gaps* and lets agreed messages pass a silent leaf:
+We then argued that no complete fix keeps *no gaps* and lets agreed messages pass a silent leaf. Let A deliver the safe message m, and let an agreed message x for B precede m. The crash can destroy x, so B cannot deliver m without a gap,
+unless A has first waited for B, with every agreed message behind m. The argument is right, but it assumes that a gap must not occur. The promise only forbids a *silent* one.
 
-1. Let daemon A deliver the safe message m, and let an agreed message x for leaf B precede m in the order. If B lacks x, the crash of the replicas and of x's sender destroys it. B then has m's payload, but cannot deliver it without a gap.
-   So a relay of releases between leaves is no fix: A knows nothing of B's items, and cannot even state that there is no such x.
-2. A must therefore hold m back until every active daemon has acknowledged all its items before m's position. That position must be fixed first, because it defines those items.
-3. Every agreed message for A that is ordered meanwhile follows m, and waits with it. If B has just failed, that lasts until its suspension, although the guarantees say that agreed messages do not wait for a failed leaf.
-   Ordering none meanwhile makes them wait just as long.
+## Options
 
-Nor may a surviving member deliver an entry that it holds without knowing of its commit. It cannot distinguish the crash from a partition in which the majority has replaced that entry.
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Hold each release until every active daemon has its position | One more round for each safe message and for the events behind it, and about 100 ms for those when a leaf fails | No. It slows the normal path |
+| Each survivor delivers all that it holds | None | No. Survivors hold different suffixes, and a daemon that is only cut off would deliver what the others have discarded |
+| Survivors relay the releases that they know | A new exchange | No. It gives nothing if only a crashed daemon knew of the release |
+| The founder computes a cut from its founding votes | Changes `Probe` | No. Restarted daemons found with the first survivor that times out, so all other survivors would miss the vote |
+| **The next generation's sequencer computes it from the admissions** | One item for each change of the active daemons. A notice with a tail is 1.3 to 1.6 s later | Chosen. Discovery is unchanged, the log is the consensus, and a late daemon still gets the cut |
 
-**Cost.** The confirmation of a safe message takes one more round of acknowledgements, and occupies the send window meanwhile. This was not measured.
+The last two deliver the tail behind a marker, as Totem does in its transitional configuration. [The architecture](../docs/architecture.md#tail-of-a-lost-generation) has the rules.
 
-**Test.** `ring_loss::` in the simulator. `flushed_safe_message_has_reached_its_member_when_the_whole_ring_crashes` fails without the delayed confirmation. Three others fail without the requests for items.
-None failed without a member's inference of a commit from a leaf's position, so `surviving_members_infer_a_commit_that_only_leaves_have_seen` was added, which does.
-`leaves_deliver_the_same_safe_messages_when_the_whole_ring_crashes` and `leaf_delivers_a_safe_message_that_a_member_of_the_crashed_ring_has_delivered` are expected failures.
+## Details that the design went through
 
-**Script runs.** Both held in 3 of 3.
+- **Discards.** The first plan had each vote list the discarded messages. Such a list has no bound, and pruning it lets a suspended daemon deliver a discarded message. It is unnecessary: a release waits for the acknowledgement of the last change,
+  so an active voter that lacks that change proves that nothing was released since. The cut is then the last known release, which precedes every discard in doubt. A daemon delivers only if its last change is the cut's.
+- **Active daemons** are indexes in the host list. With slots, a removed daemon would count as the active one that has reused its slot, and lower the cut below a release. Names would not fit a request for admission.
+  An admission is no change, because an item of 512 bytes to each of 4,096 daemons would be 8 GB for one founding.
+- **Ballots.** Competing generations have no order, so Paxos would need a third phase. A daemon instead accepts one cut for good. Two different accepted cuts can then block a decision, which costs the tail, but gives no wrong one.
+- **The last release** is a field of the member list, and not of every view: a daemon with a member of the group gets the releases anyway.
+- **The marker** precedes only a tail with a message, and only a client for which its daemon holds one waits. Otherwise every notice would be later, also on an idle cluster.
+- **The wait** was first 5 s. A daemon that is only cut off would then give its notice after 15 s, beyond the audit's limit. It is now 3 s, and 6 s once a next generation exists.
+- **Positions.** No survivor need know the position of a release, so a message in a tail has 2^52 plus its id.
+
+## What went wrong
+
+The first version passed the model and 598 of 600 random ring losses. In seeds 489 and 585 the ring was cut off but alive. It suspended the majority, and later voted as the only active daemons.
+The cut then had messages that only the ring held, and the majority got no tail at all. The model had excused every daemon that was ever suspended. A change now states whether it leaves a quorum, and without one the cut is the last release.
+
+The first directed test of a discard passed without its rule, because the next payload frees a discarded one anyway. Only a discarded message behind an unreleased one needs the rule. The mutation showed that.
+
+The first model had votes and the decision as actions, and three generations. It had not finished after 7 CPU minutes. A daemon that has voted is just one that takes no step, so each state is now checked with every majority.
+
+## Evidence
+
+| Check | Result |
+| --- | --- |
+| `crates/model`, the cut: 3 daemons, 2 messages, and 2 changes, or 1 with a late join or a claim | 130,165, 55,942 and 11,570 states. Each of 13 rules has a counterexample |
+| The commit: 3 daemons, 2 generations | 93,767 states. Each of 3 rules has a counterexample |
+| `campaign --ring-loss`, seeds 400 to 1199, half with followers | All pass, with 77,106 deliveries in tails |
+| `tails::` in the simulator | Each of 8 mutations fails a directed test |
+| 400 simulated hosts, with 9 and 75 replicas | Notices after 10.0 and 10.2 to 10.4 s without a tail, and 11.5 and 11.7 s with one |
+
+A release now waits one more round trip after a suspension, a resumption or a removal. That was not measured. The normal path has no new item and no new wait.
+
+## What remains
+
+- Survivors that are no majority of the hosts, even with the restarted ones, give only the notice. They cannot tell the crash from a partition. They could still agree on the releases that one of them knows, which is not built.
+- So can a daemon that is suspended, or votes over 1 s late, or whose next generation loses its ring during the decision.
+- A restarted daemon counts for the quorum without its past. If only such voters knew of a suspension, the suspended daemon delivers what it holds, which can end early.
