@@ -12,7 +12,7 @@
 
 **Test.** None. A test with real daemons would need 400 hosts, and would assert a rate in wall-clock time.
 
-**The simulator does not show it.** Two runs had 400 hosts, 4,000 clients, round trips of 2 to 3 ms, 40 µs per iteration, and 150,000 sends/s for 2.5 s. Each took several minutes of CPU time.
+**The simulator shows it only with its [model of hosts](host-model.md).** Without that, two runs had 400 hosts, 4,000 clients, round trips of 2 to 3 ms, 40 µs per iteration, and 150,000 sends/s for 2.5 s. Each took several minutes of CPU time.
 
 | Further fault | Refused sends | p50 / p99 in ms |
 | --- | --- | --- |
