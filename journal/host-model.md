@@ -43,7 +43,7 @@ All rows have the preset `measured`, and the data path of 3ef1fb0. The runs on r
 | Leaf | 300; 2, 33; 0.06, 0.14, 1.75 | 244; 3, 32; 0.05, 0.17, 1.73 | 230; 3, 32; 0.05, 0.16, 1.75 |
 | Steal of a follower, of a leaf | 0.26, 0.06 | 0.28, 0.05 | 0.26, 0.04 |
 
-On `delay-only`, an agreed message takes 29.9 ms at 2 ms for each hop. That is the 15 hops that had been counted by hand.
+On `delay-only`, an agreed message takes 29.9 ms at 2 ms for each hop. That is 15 hops, as the path in `docs/architecture.md` suggests.
 
 ### Changed data paths
 
@@ -74,7 +74,7 @@ Those rows have `--few-groups` and 1 to 2 measured seconds, unless stated.
 | Model | Result | Cause |
 | --- | --- | --- |
 | A daemon reads as soon as a core is free | 14,200 batches/s, and 136 / 472 ms at 60,000, with all groups | The batch intervals follow the read delay, which was near zero. A mean wake-up delay of 0.3 ms gave 10,300 batches/s, and 0.6 ms gave 7,700. The preset has 0.5 ms, which is inferred and not measured |
-| The tunnel costs 4 ns for a byte, as a linear fit of the tables suggests | 85,000 ordered | Too much of it was serial. At 2 ns, 148,000 were ordered |
+| The tunnel costs 4 ns for a byte, as a linear fit of the tables suggests | 85,000 ordered | Too much of it was serial. At 2 ns, with a longer wake-up of the tunnel, 148,000 were ordered |
 | All of "the rest" is the serial tunnel | 120,000 to 144,000 ordered in runs of 2 to 3 s, and the tables seemed to match. But 4 + 4 s with all groups gave 157,000, and the second variant above ran at 73 / 201 ms | The rest was 0.2 cores short, so both cores were never busy. Demotions then moved the roles to fast hosts within seconds. With 0.25 cores of parallel work in the kernel, slow followers fall behind in applying the log, as real ones do |
 
 The last one is the lesson: a fit to short runs of an oscillating overload proves little. The ordered rate swings between 34,000 and 204,000 in successive quarters of a second.
