@@ -22,6 +22,7 @@ const MAX_EXCESS_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct RetentionLimiter {
+    /// The earliest start of the next compaction, which applies near the limit.
     compaction_at: Time,
     /// Whether the archive was over the limit when the last compaction began.
     was_over_limit: bool,
@@ -86,8 +87,9 @@ impl RetentionLimiter {
                 attachments.collect(),
             ));
         }
-        if archive.get_byte_count() > 0 && context.now >= self.compaction_at {
-            self.compaction_at = context.now + token_timeout * if self.is_near_limit { 1 } else { 5 };
+        let due_at = self.compaction_at + token_timeout * if self.is_near_limit { 0 } else { 4 };
+        if archive.get_byte_count() > 0 && context.now >= due_at {
+            self.compaction_at = context.now + token_timeout;
             self.was_over_limit = excess_bytes > 0;
             archive.begin_compaction(sequencer, self.was_over_limit);
             context.wake_now();
