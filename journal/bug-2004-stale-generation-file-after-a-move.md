@@ -19,6 +19,8 @@
 
 **Cost.** A container must keep `/run/ordercast` across restarts, even if its socket is elsewhere. Otherwise its restart counts like a reboot. A discarded cluster leaves one page for each daemon, which a start deletes after a day.
 
+Two clusters on one machine that have the same key and the same daemon names delete each other's files, so their restarts count like reboots too. That failed four client tests, whose pairs shared a key and ran in parallel. Each pair now has its own.
+
 **What remains.** A daemon that moves to another machine or container and back, or changes both its user and its socket, is a clone.
 
 **Tests.** `process_with_another_socket_invalidates_the_value_of_only_its_own_name_and_cluster`, and the other tests in `presence_file.rs`.
