@@ -21,7 +21,8 @@ Counting alone would have moved the problem: a daemon's upstream is pushed every
 
 An origin learns the largest backlog of each page of its release pass, and reports the largest sum.
 
-**A mistake.** The interval between compactions was chosen at the start of the previous one. After discarded copies it was the long one, and `retention_overshoot` reached 46 MiB under a limit of 32. It now follows the present size, and three runs reached 26 to 37 MiB.
+**Mistakes.** The decision first used the size at the next timer tick. The fetches of a catch-up had raised that again, so the daemon was removed 30 ms after its return. It now uses what the compaction has kept.
+The interval between compactions was chosen at the start of the previous one. After discarded copies it was the long one, and `retention_overshoot` reached 46 MiB under a limit of 32. It now follows the present size, and three runs reached 26 to 37 MiB.
 
 **Limit.** Daemons whose backlogs are on the same replica still share its limit, as all do without followers. A removed daemon then needs at least as much of it as any that stays.
 

@@ -72,9 +72,10 @@ impl RetentionLimiter {
         if archive.is_compacting() {
             return None;
         }
-        let excess_bytes = archive.get_byte_count().saturating_sub(retention_bytes);
         let was_over_limit = std::mem::take(&mut self.was_over_limit);
-        let slots = archive.list_removal_candidates(sequencer, if was_over_limit { excess_bytes } else { 0 });
+        let excess_bytes =
+            if was_over_limit { archive.get_compacted_bytes().saturating_sub(retention_bytes) } else { 0 };
+        let slots = archive.list_removal_candidates(sequencer, excess_bytes);
         // It may be healthy, and only have been suspended by an upstream with a bad link.
         let has_stalled = |&slot| progress_tracker.get_stall_time(context, slot) >= 4 * token_timeout;
         if slots.first().is_some_and(|slot| has_stalled(slot) || excess_bytes >= MAX_EXCESS_BYTES) {
@@ -90,7 +91,7 @@ impl RetentionLimiter {
         let due_at = self.compaction_at + token_timeout * if self.is_near_limit { 0 } else { 4 };
         if archive.get_byte_count() > 0 && context.now >= due_at {
             self.compaction_at = context.now + token_timeout;
-            self.was_over_limit = excess_bytes > 0;
+            self.was_over_limit = archive.get_byte_count() > retention_bytes;
             archive.begin_compaction(sequencer, self.was_over_limit);
             context.wake_now();
         }

@@ -61,6 +61,10 @@ pub(crate) struct Archive {
     usage: Usage,
     /// That of `kept_items`, during a compaction.
     kept_usage: Option<Usage>,
+    /// The size of `usage` at the end of the last compaction.
+    compacted_bytes: usize,
+    /// The payloads that have arrived late since that began. Some may belong to archived items.
+    fetched_bytes: usize,
     /// The acknowledged positions that the last compaction began with, of the daemons that could need an item.
     compacted_positions: Vec<(Slot, u64)>,
     /// The payloads of the items that were freed, here or before archiving. The caller takes them after each poll.
@@ -74,17 +78,18 @@ impl Archive {
         self.items.push_item(item);
     }
 
-    /// What this replica stores for the items.
+    /// An upper bound of what this replica stores for the items.
     pub fn get_byte_count(&self) -> usize {
-        self.usage.byte_count
+        self.usage.byte_count + self.fetched_bytes
     }
 
-    /// Counts payloads that have arrived late as those of archived items, until the next compaction shows whether they are.
+    /// What the last compaction has kept. That excludes later copies, which the next one may discard.
+    pub fn get_compacted_bytes(&self) -> usize {
+        self.compacted_bytes
+    }
+
     pub fn add_fetched_bytes(&mut self, byte_count: usize) {
-        if self.usage.byte_count > 0 {
-            self.usage.byte_count += byte_count;
-            self.kept_usage.iter_mut().for_each(|usage| usage.byte_count += byte_count);
-        }
+        self.fetched_bytes = if self.usage.byte_count > 0 { self.fetched_bytes + byte_count } else { 0 };
     }
 
     #[inline]
@@ -132,6 +137,7 @@ impl Archive {
             .filter(|&(slot, position)| position < last_position || sequencer.suspended_daemons.contains(slot))
             .collect();
         if is_forced || positions.is_empty() || positions != self.compacted_positions {
+            self.usage.byte_count += std::mem::take(&mut self.fetched_bytes);
             self.kept_usage = Some(self.usage.begin_recount());
         }
         self.compacted_positions = positions;
@@ -162,7 +168,8 @@ impl Archive {
             return;
         }
         self.items = std::mem::take(&mut self.kept_items);
-        self.usage = if self.items.chunks.is_empty() { Usage::default() } else { kept_usage };
+        self.compacted_bytes = kept_usage.byte_count;
+        self.usage = kept_usage;
     }
 }
 
