@@ -41,6 +41,7 @@ pub(crate) struct Connection {
     /// Set from a snapshot of the host until its restore, which discards what the connection has received meanwhile.
     pub is_unrecorded: bool,
     send_count: u32,
+    has_tail_marker: bool,
     /// The active daemons according to this connection's views of `$daemons`. Empty while it is not a member.
     active_hosts: Vec<HostIndex>,
 }
@@ -132,6 +133,7 @@ impl Clients {
             key,
             is_unrecorded: false,
             send_count: 0,
+            has_tail_marker: false,
             active_hosts: Vec::new(),
         });
         Ok(index)
@@ -286,8 +288,7 @@ impl Clients {
         let connection = &mut self.connections[index];
         trace!(self.trace_level, Events, now, "d{} c{index} gets the tail marker", connection.host);
         assert!(connection.accepts_tail, "c{index} got a tail marker without the capability");
-        // The daemons that have failed with the ring need not hold the later messages.
-        connection.active_hosts.clear();
+        connection.has_tail_marker = true;
         self.recorder.record_tail_marker(connection.handle, now.0);
     }
 
@@ -296,7 +297,9 @@ impl Clients {
         let (Content { service, payload, .. }, sender) = (message.content, message.sender);
         let (host, position, send_index) = (connection.host, message.position, read_send_index(payload));
         trace!(self.trace_level, Clients, now, "d{host} c{index} at {position} delivers {}#{send_index}", sender.name);
-        if service == Service::Safe {
+        if service == Service::Safe && connection.has_tail_marker {
+            self.safe_payloads.record_tail_delivery(now, payload);
+        } else if service == Service::Safe {
             self.safe_payloads.check_delivery(now, payload, &connection.active_hosts);
         }
         connection.last_sender_id = Some(sender.connection_id);

@@ -56,6 +56,8 @@ struct SafeMessage {
     /// By host.
     receptions: Vec<Reception>,
     first_delivered_at: Time,
+    /// Whether a connection has received it after its tail marker.
+    is_in_tail: bool,
 }
 
 /// When each host had read each safe payload from its socket.
@@ -80,7 +82,7 @@ impl SafePayloads {
         let missing_sections = u32::MAX >> (MAX_SECTION_COUNT - section_count);
         let mut receptions = vec![Reception { missing_sections, completed_at: Time::NEVER }; host_count];
         receptions[origin] = Reception { missing_sections: 0, completed_at: now };
-        self.messages.push(SafeMessage { receptions, first_delivered_at: Time::NEVER });
+        self.messages.push(SafeMessage { receptions, first_delivered_at: Time::NEVER, is_in_tail: false });
     }
 
     pub fn record_reception(&mut self, now: Time, host: HostIndex, marker: Marker) {
@@ -95,15 +97,36 @@ impl SafePayloads {
 
     /// Records a delivery, and checks that `active_hosts` held the payload before its first one (P7.1, P7.2).
     pub fn check_delivery(&mut self, now: Time, payload: &[u8], active_hosts: &[HostIndex]) {
+        self.record_delivery(now, payload).check_receptions(active_hosts);
+    }
+
+    /// Records a delivery after a tail marker. The recipient's views no longer show which daemons are active.
+    pub fn record_tail_delivery(&mut self, now: Time, payload: &[u8]) {
+        self.record_delivery(now, payload).is_in_tail = true;
+    }
+
+    /// Checks that `survivors` held each payload of a tail before its first delivery (P7.1, P7.2).
+    pub fn check_tails(&self, survivors: &[HostIndex]) {
+        let tail_messages = self.messages.iter().filter(|message| message.is_in_tail);
+        tail_messages.for_each(|message| message.check_receptions(survivors));
+    }
+
+    fn record_delivery(&mut self, now: Time, payload: &[u8]) -> &mut SafeMessage {
         let last_marker = find_markers(&payload[payload.len() - MARKER_BYTES..]).next();
         let message =
             &mut self.messages[last_marker.expect("a safe payload ends with a marker").message_index as usize];
         message.first_delivered_at = message.first_delivered_at.min(now);
+        message
+    }
+}
+
+impl SafeMessage {
+    fn check_receptions(&self, active_hosts: &[HostIndex]) {
         for &host in active_hosts {
             assert!(
-                message.receptions[host].completed_at <= message.first_delivered_at,
+                self.receptions[host].completed_at <= self.first_delivered_at,
                 "P7.1: a safe message was delivered at {:?}, before the active daemon d{host} had received its payload",
-                message.first_delivered_at,
+                self.first_delivered_at,
             );
         }
     }

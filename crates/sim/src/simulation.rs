@@ -174,6 +174,10 @@ impl Simulation {
         self.workload = None;
         self.drain_connections();
         self.cluster.check_divergences();
+        for loss in &self.ring_losses {
+            let survivors = Vec::from_iter(loss.survivor_names.iter().map(|name| crate::parse_host_name(name)));
+            self.cluster.clients.safe_payloads.check_tails(&survivors);
+        }
         let scenario = self.build_scenario();
         let lost_payload_hosts = self.cluster.list_payload_removals().into_iter().map(|(host, _)| host).collect();
         let Cluster { clients, events, transport, now, iteration_count, .. } = self.cluster;
