@@ -400,8 +400,10 @@ def test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor(
 def test_client_that_receives_during_a_stop_gets_its_backlog(start_cluster, connect_client):
     cluster = start_cluster()
     readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
-    for payload in payloads:
+    for index, payload in enumerate(payloads):
         assert [reader.receive_payload() for reader in readers] == [payload] * 2
+        # 25 KB/s for 13 s, all from what the flush has read, so the daemon sees no progress.
+        time.sleep(0.4 if index < 33 else 0)
     assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
     assert cluster.processes[0].wait(TIMEOUT) == 0
 

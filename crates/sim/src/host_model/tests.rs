@@ -166,7 +166,7 @@ fn faults_affect_only_their_targets() {
     for (action, is_disconnecting) in [("pause", false), ("partition", false), ("kill", true)] {
         let fault = format!("fault=[{{at_s=0.05, action='{action}', target='replica', duration_s=0.4}}]");
         let report = run_on_threads(&build_options(load_profile("measured", &[]), &[&fault]), 1);
-        assert!(report.event_counts.keys().any(|event| event.starts_with("suspension")), "{action}: {report}");
+        assert!(report.event_counts.contains_key("suspension (Silent)"), "{action}: {report}");
         assert_eq!(report.disconnect_count > 0, is_disconnecting, "{action}: {report}");
     }
 }

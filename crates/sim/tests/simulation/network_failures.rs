@@ -313,7 +313,9 @@ fn short_probes_do_not_hide_a_path_that_loses_full_segments() {
         simulation.wait_until("the sender uses smaller datagrams", 2 * SECOND, |cluster| {
             cluster.get_status(source).datagram_limit.max_bytes.is_some()
         });
-        let outcome = loaded.finish_run();
+        // The lower size alone must serve the leaf, so the path still loses full segments during the drain.
+        simulation.run_for(SECOND);
+        let outcome = loaded.finish_without_healing();
         outcome.assert_no_disconnect();
         outcome.assert_only_affected(&[leaf]);
     }

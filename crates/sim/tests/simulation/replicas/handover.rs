@@ -46,17 +46,17 @@ impl Backlog {
         self.cluster.simulation.wait_until("the hosts have exited", 30 * SECOND, has_exited)
     }
 
-    /// Asserts that all of `hosts` run, and that their holders wait for the handover. A majority also waits for the
+    /// Asserts that all of `hosts` run, and that each holder waits for the handover. A majority also waits for the
     /// recipient's acknowledgement of the stop, so the delivery alone does not show that.
     #[track_caller]
     fn list_handover_progress(&self, hosts: &[HostIndex]) -> Vec<u64> {
         let cluster = &self.cluster.simulation.cluster;
         let running_hosts = cluster.list_running_hosts();
         assert!(hosts.iter().all(|host| running_hosts.contains(host)), "only {running_hosts:?} of {hosts:?} run");
-        let nodes = hosts.iter().filter_map(|&host| cluster.get_node(host));
-        let progress = Vec::from_iter(nodes.filter_map(Node::get_handover_progress));
-        assert!(progress.len() >= cluster.parameters.settings.commit_copies, "only {} holders wait", progress.len());
-        progress
+        Vec::from_iter(self.cluster.holders.iter().map(|&host| {
+            let progress = cluster.get_node(host).and_then(Node::get_handover_progress);
+            progress.unwrap_or_else(|| panic!("d{host} does not wait for the handover"))
+        }))
     }
 
     /// Starts `hosts` once `stop` has ended all of them, and asserts the delivery.

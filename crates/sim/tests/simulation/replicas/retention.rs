@@ -21,7 +21,9 @@ fn daemons_that_share_their_items_are_removed_together() {
     for _ in 0..1000 {
         cluster.send_agreed_messages(2, 16_000);
         cluster.run_for(MILLISECOND);
-        peak_bytes = peak_bytes.max(cluster.get_counters(cluster.holders[0]).retained_bytes as usize);
+        for host in [cluster.ring[0], cluster.holders[0]] {
+            peak_bytes = peak_bytes.max(cluster.get_counters(host).retained_bytes as usize);
+        }
     }
     assert!((RETENTION_BYTES..RETENTION_BYTES + (8 << 20)).contains(&peak_bytes), "peak_bytes = {peak_bytes}");
     let disconnected_hosts = cluster.finish_run().list_disconnected_hosts();
