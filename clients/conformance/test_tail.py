@@ -6,9 +6,10 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Any
 
+import ordercast
 import pytest
 
-from support import Client, ClientError, Cluster
+from support import TIMEOUT, Client, ClientError, Cluster, Replica, wait_until
 
 # The ring must crash before it suspends the paused leaf, which would release the message.
 SETTINGS = "ring_size = 1\nreplica_count = 1\nsuspicion_timeout_ms = 500\nremoval_timeout_ms = 10500"
@@ -60,3 +61,30 @@ def test_unreleased_safe_message_follows_the_tail_marker(
         plain.receive()
     assert (caught.value.name, caught.value.reason) == ("disconnected", "no_quorum")
     assert reconnecting.receive()["cause"]["reason"] == "no_quorum"
+
+
+def test_dispatch_table_applies_no_update_of_a_tail(
+    start_cluster: Callable[..., Cluster], start_replica: Callable[..., Replica]
+) -> None:
+    """The replica cannot know which agreed updates precede one in the tail."""
+    cluster = start_cluster(5, SETTINGS)
+    member_index = find_ring_member(cluster)
+    paused_index, survivor_index, *_ = (index for index in range(5) if index != member_index)
+    socket_path, group = cluster.socket_paths[survivor_index], "dispatch/table"
+    replica = start_replica(socket_path, 1)
+    wait_until(replica.is_leader)
+    safe_sender, agreed_sender = ordercast.connect(socket_path), ordercast.connect(socket_path)
+    safe_sender.join(group)
+    safe_sender.flush()
+    with cluster.pause_daemons(paused_index):
+        safe_sender.send(group, b"set load-1 1 truck-safe", service=ordercast.Service.SAFE)
+        agreed_sender.send(group, b"set load-2 1 truck-agreed")
+        agreed_sender.send(group, b"print")
+        wait_until(lambda: replica.list_values("table"))
+        cluster.kill_daemon(member_index)
+        while not isinstance(safe_sender.receive(TIMEOUT), ordercast.TailMarker):
+            pass
+        wait_until(lambda: len(replica.list_values("synchronized")) == 2)
+        with ordercast.connect(socket_path) as connection:
+            connection.send(group, b"print")
+        assert wait_until(lambda: replica.list_values("table")[1:]) == ['"load-2 1 truck-agreed"']

@@ -96,10 +96,11 @@ class Replica:
                 self.schedule_retry(event)
             case ordercast.Connected():
                 self.next_request_time = monotonic()
+            case ordercast.TailMarker():
+                self.stop_serving()
             case ordercast.ConnectionLost(cause=cause):
                 print(f"disconnected: {cause}", flush=True)
-                self.is_synchronized, self.transfer, self.next_request_time = False, None, None
-                self.replies.clear()
+                self.stop_serving()
                 self.connection.leave_election(GROUP)
             case ordercast.Elected(token=token):
                 print("elected", token, flush=True)
@@ -107,6 +108,11 @@ class Replica:
                 print("deposed", token, flush=True)
             case _:
                 print(event, file=sys.stderr)
+
+    def stop_serving(self) -> None:
+        """Updates can be missing from here on, so applying a later one could give another table."""
+        self.is_synchronized, self.transfer, self.next_request_time = False, None, None
+        self.replies.clear()
 
     def schedule_retry(self, cause: object) -> None:
         """The process must not exit, because it can have the only copy of the table."""

@@ -86,11 +86,11 @@ impl Replica {
             ReconnectingEvent::Connected { .. } => self.next_request_at = Some(Instant::now()),
             ReconnectingEvent::ConnectionLost { cause, .. } => {
                 println!("disconnected: {cause}");
-                (self.is_synchronized, self.transfer, self.next_request_at) = (false, None, None);
-                self.replies.clear();
+                self.stop_serving();
                 self.connection.leave_election(GROUP)?;
             }
             ReconnectingEvent::Received(Event::Message(message)) => self.handle_message(&message)?,
+            ReconnectingEvent::Received(Event::TailMarker) => self.stop_serving(),
             ReconnectingEvent::Received(Event::View(_)) => {}
             ReconnectingEvent::Received(refusal @ Event::JoinRefused { .. }) => self.schedule_retry(refusal),
             ReconnectingEvent::Elected { token, .. } => println!("elected {token}"),
@@ -98,6 +98,14 @@ impl Replica {
             event => eprintln!("{event:?}"),
         }
         Ok(())
+    }
+
+    /// Updates can be missing from here on, so applying a later one could give another table.
+    fn stop_serving(&mut self) {
+        self.is_synchronized = false;
+        self.transfer = None;
+        self.next_request_at = None;
+        self.replies.clear();
     }
 
     /// The process must not exit, because it can have the only copy of the table.
