@@ -20,6 +20,8 @@ No lease exceeds `max_lease_ms`, and no term starts for that long after a foundi
 | Allow the lowest value of any daemon | Safe, but one outdated file deposes every leader |
 | **Allow what a quorum allows, and wait for the highest value among the first quorum** | The two quorums share a host. No daemon is refused, and a reload changes the value |
 
+The first version took that highest value only from the hosts of the current list. During a founding with two lists, the shared host can be in the previous list alone, so now every admitted daemon counts.
+
 Renewals are checked too, at the candidate's daemon, so a term cannot outlive a decrease. A host whose file is lowered while such a term runs can still found with too short a wait. As with `suspicion_timeout`, the order of the steps is therefore documented.
 
 **When the wait starts.** The first guess was the founding. But a ring of one can exist for seconds while the previous generation still orders renewals. So the leader measures the wait only under a quorum lease.

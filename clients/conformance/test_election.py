@@ -407,22 +407,51 @@ def test_token_of_a_claim_does_not_depend_on_the_candidate(start_cluster):
     assert payload == struct.pack("<QI", token + 64, 500)
 
 
+def build_clock_environment(directory, clock_offset_s):
+    """Returns the environment of a daemon whose wall clock is wrong by `clock_offset_s`."""
+    library, offset_path = directory / "clock_offset.so", directory / "offsets"
+    source_path = Path(__file__).parents[2] / "crates/cli/tests/process/clock_offset.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source_path], check=True)
+    offset_path.write_bytes(struct.pack("qq", clock_offset_s, 0))
+    return {"LD_PRELOAD": library, "CLOCK_OFFSET_FILE": offset_path}
+
+
 @pytest.mark.parametrize("clock_offset_s", [10**8, -(10**8)])
 @pytest.mark.parametrize("daemon_index", [0, 1])
 def test_one_wrong_clock_changes_no_token(start_cluster, tmp_path, daemon_index, clock_offset_s):
     """That daemon is the founder and the candidate's, or neither. Then all hosts reboot with correct clocks."""
     cluster = start_cluster(3)
-    library, offset_path = tmp_path / "clock_offset.so", tmp_path / "offsets"
-    source_path = Path(__file__).parents[2] / "crates/cli/tests/process/clock_offset.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source_path], check=True)
-    offset_path.write_bytes(struct.pack("qq", clock_offset_s, 0))
     tokens = [elect_candidate(cluster.socket_paths[0])]
-    for environment in ({"LD_PRELOAD": library, "CLOCK_OFFSET_FILE": offset_path}, None):
+    for environment in (build_clock_environment(tmp_path, clock_offset_s), None):
         cluster.environments[daemon_index] = environment
         cluster.reboot_daemons(0, 1, 2)
         cluster.wait_until_formed()
         tokens.append(elect_candidate(cluster.socket_paths[0]))
     assert tokens[0] < tokens[1] < tokens[2] < time.time_ns() // 1000 + 10_000
+
+
+@pytest.mark.parametrize(("clock_offset_s", "behind", "ahead"), [(3600, "d0", "d1"), (-3600, "d1", "d0")])
+def test_bare_majority_with_a_wrong_clock_reports_it_and_waits(start_cluster, tmp_path, clock_offset_s, behind, ahead):
+    cluster = start_cluster(3)
+    socket_path = cluster.socket_paths[0]
+    first_token = elect_candidate(socket_path)
+    cluster.environments[1] = build_clock_environment(tmp_path, clock_offset_s)
+    cluster.kill_daemon(2)
+    cluster.reboot_daemons(0, 1)
+    with ordercast.ReconnectingConnection(socket_path) as candidate:
+        candidate.join_election("dispatch", lease=LEASE)
+
+        def has_report():
+            assert type(candidate.receive(0.1)) is not ordercast.Elected
+            command = [cluster.executable, "status", "--socket", socket_path]
+            status = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+            return f"the wall clock of {behind} is behind that of {ahead}" in status
+
+        wait_until(has_report)
+        cluster.reboot_daemons(2)
+        events = iter(lambda: candidate.receive(TIMEOUT), None)
+        token = next(event.token for event in events if type(event) is ordercast.Elected)
+    assert first_token < token < time.time_ns() // 1000 + 10_000
 
 
 def test_daemons_remember_a_token_that_is_ahead_of_their_clocks(start_cluster, connect_client):

@@ -199,6 +199,9 @@ fn describe_event(event: &Event) -> String {
         }
         Event::Refusal(refusal) => refusal.to_string(),
         Event::MulticastFallback => "multicast datagrams do not arrive, so the ring uses unicast".to_owned(),
+        Event::ClockSkew { behind, ahead, wait_s } => {
+            format!("elections wait for up to {wait_s} s, because the wall clock of {behind} is behind that of {ahead}")
+        }
         Event::SlowRing { lease_ms } => format!("the ring is too slow to renew its quorum lease of {lease_ms} ms"),
     }
 }

@@ -114,6 +114,12 @@ pub(crate) enum ClusterItem {
     },
     /// Asks for a [`RecordType::ClockReading`](crate::format::record::RecordType::ClockReading).
     ClockQuery,
+    /// Causes [`Event::ClockSkew`](crate::Event::ClockSkew).
+    ClockSkew {
+        behind: String,
+        ahead: String,
+        wait_s: u64,
+    },
     /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
     /// [`Item::checksum`] over the daemon's earlier items.
     PositionSum(u64),

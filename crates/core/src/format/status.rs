@@ -401,4 +401,11 @@ pub enum Event {
     UpstreamDivergence,
     /// A record, an entry or an item on this daemon differs from its checksum. This daemon leaves its generation.
     ChecksumMismatch,
+    /// No term starts for up to `wait_s`, because the wall clocks of two hosts differ, and too few hosts are active to
+    /// outvote either. Reported once per minute while a candidate waits.
+    ClockSkew {
+        behind: String,
+        ahead: String,
+        wait_s: u64,
+    },
 }

@@ -39,6 +39,8 @@ impl History {
         // A mismatch or a refusal recurs for as long as the peer runs, and must not displace the other events.
         if matches!(event, Event::ConfigMismatch { .. } | Event::Refusal(_)) {
             self.recent_events.retain(|(_, earlier)| *earlier != event);
+        } else if matches!(event, Event::ClockSkew { .. }) {
+            self.recent_events.retain(|(_, earlier)| !matches!(earlier, Event::ClockSkew { .. }));
         }
         if self.recent_events.len() == MAX_RECENT_EVENT_COUNT {
             self.recent_events.pop_front();
@@ -105,6 +107,12 @@ fn log_event(event: &Event) {
         }
         Event::MulticastFallback => {
             warn!("multicast does not arrive, so the ring uses unicast; check multicast routing and IGMP snooping");
+        }
+        Event::ClockSkew { behind, ahead, wait_s } => {
+            error!(
+                behind,
+                ahead, wait_s, "elections wait because wall clocks differ; correct them or start more hosts"
+            );
         }
         Event::SlowRing { lease_ms } => {
             error!(lease_ms, "the ring is too slow to renew its quorum lease; raise suspicion_timeout_ms");

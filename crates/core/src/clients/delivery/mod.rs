@@ -410,6 +410,9 @@ impl Delivery {
                 clients.origin.push_record(RecordType::ClockReading, &[&wall_clock_us.to_le_bytes()]);
                 context.wake_now();
             }
+            ClusterItem::ClockSkew { behind, ahead, wait_s } => {
+                context.output.report_event(Event::ClockSkew { behind, ahead, wait_s });
+            }
             ClusterItem::LongerLease { connection_id, body } => {
                 if let Some(client) = clients.find_connection(connection_id).and_then(|connection| connection.client) {
                     write_event(MESSAGE_FRAME, self.position, &body, &mut self.frame_buffer);

@@ -7,6 +7,8 @@
 //! generation, and its token exceeds the clock of this generation.
 
 mod leases;
+#[cfg(test)]
+mod tests;
 mod tokens;
 
 use std::cmp::Reverse;
@@ -46,7 +48,7 @@ impl Sequencer {
         let absent_lease = self.safe.elections.leases.find_absent_lease(group).filter(|&lease| lease > claim.lease);
         let delay = match absent_lease {
             Some(lease) => Some(MIN_LEASE.max(lease / CLAIM_COUNT_PER_LEASE)),
-            None => (!self.check_token(claim.token)).then_some(MIN_LEASE),
+            None => self.find_token_delay(claim.token),
         };
         if let Some(delay) = delay {
             let mut member = Vec::new();
@@ -83,7 +85,8 @@ impl Sequencer {
     /// Derives the cluster's limit from the `max_lease` of each daemon.
     ///
     /// The first quorum of a later generation shares a host with the quorum that allows a lease, so its longest
-    /// `max_lease` covers every earlier term, even if the hosts differ and remember nothing.
+    /// `max_lease` covers every earlier term, even if the hosts differ and remember nothing. That host need not be a
+    /// voter, because it can be in `previous_hosts` alone.
     pub(in crate::sequencer) fn update_max_lease(&mut self) {
         let get_max_lease = |slot| self.get_daemon(slot).identity.max_lease;
         let mut slots = Vec::from_iter(self.all_daemons.iterate_slots());
@@ -91,8 +94,7 @@ impl Sequencer {
         let Some(index) = self.find_quorum_index(slots.iter().copied()) else { return };
         let (max_lease, previous_lease) = (get_max_lease(slots[index]), self.safe.elections.max_lease);
         if previous_lease.is_zero() {
-            let voter = slots.iter().copied().find(|&slot| self.is_voter(slot)).expect("a quorum has a voter");
-            self.safe.elections.leases.add_absent_lease(None, get_max_lease(voter));
+            self.safe.elections.leases.add_absent_lease(None, get_max_lease(slots[0]));
         }
         if max_lease != previous_lease {
             self.safe.elections.max_lease = max_lease;
