@@ -442,7 +442,8 @@ def test_bare_majority_with_a_wrong_clock_reports_it_and_waits(start_cluster, tm
         candidate.join_election("dispatch", lease=LEASE)
 
         def has_report():
-            assert type(candidate.receive(0.1)) is not ordercast.Elected
+            with suppress(TimeoutError):
+                assert type(candidate.receive(0.1)) is not ordercast.Elected
             command = [cluster.executable, "status", "--socket", socket_path]
             status = subprocess.run(command, capture_output=True, text=True, check=False).stdout
             return f"the wall clock of {behind} is behind that of {ahead}" in status
