@@ -1,11 +1,14 @@
-# 1633: a daemon with a slow CPU was removed although it was running (open)
+# 1633: the simulator removed a daemon with a slow CPU
 
-**Found by** the simulator's seed 99305012, one of 20,000 new seeds on 59143d1. It also fails on eb12b56, and was not tried with real daemons.
+**Found by** the simulator's seed 99305012, one of 20,000 new seeds on 59143d1.
 
-**Symptom.** A restarted daemon needed 4 ms for each iteration of its loop, and `removal_timeout` was 1.4 s. It was suspended as `large_datagrams_lost`, and removed 1.4 s later. Its client got `daemon_removed`.
+**Symptom.** A restarted leaf needed 4 ms for each iteration of its loop. It was suspended as `large_datagrams_lost`, and removed after a `removal_timeout` of 1.4 s.
 
-**Cause.** Not traced. Its acknowledgements made no progress for that time, with a general loss of only 0.1%.
+**Cause,** from a trace of its datagrams. It could read about 1,000 per second, and over 90% of those were the ring's multicast entries. They filled its receive buffer of 4 MiB, so its stream waited behind them or was dropped.
+The simulator delivered a multicast to every host. A real daemon joins the group only as a ring member, so the product never had this bug.
 
-**Why it stays.** No fix was tried.
+**Fix.** The simulator delivers a multicast only to ring members.
 
-**Test.** `seeds::seed_with_a_slow_cpu_removes_no_daemon` is an expected failure.
+**Wrong guess.** The reason suggested that a slow CPU is taken for a path's limit. Its datagrams really were lost, but at any size. `large_datagrams_lost` is inferred from a gap, so the fix of [1056](bug-1056-path-loses-full-datagrams.md) does not act on it.
+
+**Tests.** `slow_links::multicast_entries_do_not_reach_a_leaf_with_a_slow_cpu`. The seed passes too, but changes of the protocol have altered its course.

@@ -34,3 +34,5 @@ With the first version, and the timeouts scaled so that the link acts as one of 
 **Limit.** At 0.5 Mbit/s, 2 of 12 runs with a queue of 16 KiB still ended with a notice, and none of 24 with a larger one. A move to another upstream still restarts the upload.
 
 **Script runs.** On cfd4a48 it held in 3 of 3 runs each by default (2.5 s), with a queue of 64 kB, and at 2 Mbit/s (5 s), and in its one run at 1 Mbit/s (10.7 s). The link carried 1.2 to 1.4 MB.
+
+**Superseded.** The rules for tails, probes and repetitions gave way to the marks of [994](bug-994-slow-uplink-with-small-messages-or-stop.md#one-window-for-all-unanswered-datagrams).

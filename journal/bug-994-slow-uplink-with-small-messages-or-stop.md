@@ -18,7 +18,7 @@ It was the rest of [802](bug-802-slow-uplink-removes-leaf.md).
 
 **Script runs.** Both cases held in 3 of 3 runs, after 18 and 12 s.
 
-## Still open: links under about 0.5 Mbit/s
+## Links under about 0.5 Mbit/s
 
 A sweep sent 2 MB through a leaf's link, beside 20 safe messages per second. Each cell has 24 runs, with queues of 16, 128 and 512 kB, and counts those with a notice.
 
@@ -38,4 +38,56 @@ With messages of 1 MB and a queue of 16 kB, with or without followers, each of s
 **Failed attempts** for that uplink, in six combinations: at most one retransmission and one probe per 100 ms on a slow link, one heartbeat per 75 ms, probes of one byte, and a first window of 8 KiB toward a suspended leaf. The leaf was disconnected in each.
 By reading, a fix needs a smaller first window on every link, which would slow each healthy leaf's first burst, or a bound on all of a leaf's unanswered datagrams.
 
-**Expected failures.** `burst_passes_an_uplink_of_125_kbit_s` and `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue`, in `slow_links`.
+## One window for all unanswered datagrams
+
+The sender could not tell what was still in the queue, because only data was acknowledged. Each rule above was a guess at that, for one kind of datagram.
+
+Each channel datagram now has a *mark*, the total size sent in units of 128 bytes, and returns the peer's last mark. That adds 4 bytes to the header. Everything up to a returned mark has left the queue, whether it has arrived or not.
+
+| Rule | Replaces |
+| --- | --- |
+| The congestion window bounds the bytes after the returned mark, and a leaf carries that count across moves | The least window after a move |
+| While the window is full, datagrams without data follow each other at an eighth of that state's age | The failed limits on probes and heartbeats above |
+| On a queueing or slow path, a tail or a retransmission is repeated only once its mark has returned, and a probe has no data | The probes of one byte and of 2 KiB, the limit of two segments for a tail, the kept backoff, and the repetition interval of 50 ms |
+| The first report of a slow link sets the least window | Halving, which took one round trip of up to 4 s for each step |
+
+A sweep sent 600 kB beside 20 safe messages per second, with queues of 16 and 128 kB, two message sizes, and with and without followers. Each cell counts the runs of 8 with a notice, and gives the time of the others as a multiple of the link's minimum.
+
+| Version | Uplink, 125 kbit/s | Downlink, 1 Mbit/s | Downlink, 250 kbit/s | Downlink, 125 kbit/s |
+| --- | --- | --- | --- | --- |
+| The window on the uplink alone | 1; 1.5 to 1.8 | 0; 1.4 to 2.6 | 1; 2.5 to over 4 | 6; over 4 |
+| On all channels, with the rule for repetitions | 2; 1.4 to 1.7 | 0; 1.3 to 1.5 | 0; 1.7 to 2.0 | 6; 3.7 or more |
+| With the least window, and the next rule | 0; 1.4 to 1.9 | 0; 1.2 to 1.4 | 0; 1.7 to 1.9 | 4; 2.7 or more |
+
+The uplink's last notices came from one move during a large message. The upload then needed over `removal_timeout` to pass its earlier maximum, and only that had counted as progress.
+An upload now counts if it began within `removal_timeout` of the last maximum, so endless restarts still end in a notice.
+
+The upload of 2 MB at 125 kbit/s then passed, but with six moves, which is above its test's limit. The interval between the moves of a transferring leaf now quadruples instead of doubling.
+
+**Wrong guess.** That version passed the simulator's tests, but with real daemons the leaf was still removed in 3 of 4 runs. Their shaper passes an offloaded batch at once, and then nothing for 4 s.
+With `BatchRateLimit` at 125 kbit/s and a queue of 128 kB, 200 kB of small messages then ended in a notice in every seed. Three changes followed, and only the last one made them pass, in 1.8 times the link's minimum. It was not tried alone.
+
+| Change | Cause |
+| --- | --- |
+| A request for another upstream names the attachment that the leaf still hears, and ends no later one | Requests that had waited in the queue caused six moves within 0.8 s |
+| On a slow link, the upload of small requests counts as progress too | After a move, the leaf needed 5 s to repeat records whose confirmations it had not received |
+| A late round trip with a full window renews the state of a slow link | The receiver saw no spacing in small bursts, so that state expired, and the next upstream got a window of 64 KiB |
+
+With messages of 100 kB, one of four such runs was unfinished after four times that minimum.
+
+Real daemons still failed in 5 of 5 runs. The shaper's backlog showed two further causes.
+
+- A client's messages leave in batches of two segments, which each pass at once. The upstream then saw no spacing, and the leaf's window grew while its queue was 5 s long. A suspended leaf now also takes an acknowledgement for a slow link if it is 200 ms overdue.
+- The first window of 64 KiB passed at once, and the next had 96 KiB. Together they blocked the link for 11 s. An uplink's first window now has 32 KiB, which costs a healthy leaf's first burst of over 32 KiB about two round trips.
+
+The last 2 failures in 6 runs came from measuring the upload against the unconfirmed records, which omits repeated ones that are confirmed meanwhile. A slow link's upload is now the channel's acknowledged offset.
+
+**Kept.** A demoted replica still assumes a slow link ([1621](bug-1621-follower-with-slow-uplink.md)). Its backups are on other channels, and that test failed without the rule.
+
+**Not built.** Requests for another upstream are outside the window. They have a fixed rate of about 3 kB/s, and must pass while the upstream is silent.
+
+**Limit.** A leaf whose window has grown before its link becomes slow can still fill a queue that lasts longer than `removal_timeout`, and then gives a notice. A downlink of 125 kbit/s can still end in a notice. The safe messages take about 40% of it in that sweep, and each move adds the 100 heartbeats per second of a new upstream, which cause the next move.
+
+**Script runs.** With real daemons at 125 kbit/s, all 100 messages of 2,000 bytes arrived in 8 of 8 runs, after 25 to 31 s.
+
+**Tests.** `burst_passes_an_uplink_of_125_kbit_s` and `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue` were the expected failures. `burst_passes_an_uplink_shaper_of_125_kbit_s_that_passes_whole_batches` is new. The transcript `unanswered_datagrams.txt` shows the window.

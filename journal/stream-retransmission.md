@@ -61,3 +61,5 @@ That test passes without the condition of a first sample.
 With an `mtu` above 16 KiB, a queueing path that loses only datagrams above that size is still not noticed, probably because the least congestion window keeps the segments below it.
 
 With 29 or 44 leaves, the overload leaves a backlog of 10 s or more, and nearly every run suspends some healthy leaves as lagging. That was so before with 44, and 29 was not run then. None of these runs lost a message or a connection.
+
+**Superseded.** The repetition interval and the short probes gave way to the marks of [994](bug-994-slow-uplink-with-small-messages-or-stop.md#one-window-for-all-unanswered-datagrams).

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ordercast_core::status::State;
+use ordercast_core::status::{Role, State};
 use ordercast_core::{Time, describe_datagram};
 use ordercast_wire::event::ViewCause;
 
@@ -52,7 +52,11 @@ impl Cluster {
         }
     }
 
-    fn handle_arrival(&mut self, Arrival { destination, datagram, .. }: Arrival) {
+    fn handle_arrival(&mut self, Arrival { destination, is_multicast, datagram, .. }: Arrival) {
+        // Only a ring member joins the multicast group.
+        if is_multicast && self.get_node(destination).is_none_or(|node| node.get_role() != Role::RingMember) {
+            return;
+        }
         if let Some(process) = &mut self.hosts[destination].process
             && process.push_datagram(&datagram)
         {

@@ -16,7 +16,7 @@ const PORT: u16 = 4803;
 /// The limits of a [`Batch`].
 const MAX_BATCH_BYTES: usize = 64_000;
 const MAX_BATCH_GAP: Duration = Duration::from_micros(3);
-/// The address that reaches every host but the sender.
+/// The address that reaches every ring member but the sender.
 pub const MULTICAST_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(239, 0, 0, 1)), PORT);
 
 pub fn get_host_address(host: HostIndex) -> SocketAddr {

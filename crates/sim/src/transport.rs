@@ -42,6 +42,7 @@ pub(crate) struct Arrival {
     /// Keeps arrivals with the same time in the order of their sends.
     index: u64,
     pub destination: HostIndex,
+    pub is_multicast: bool,
     pub datagram: Rc<Datagram>,
 }
 
@@ -159,7 +160,7 @@ impl Transport {
                 trace!(self.trace_level, Datagrams, now, "d{source} -> d{destination} LOST {}", describe());
             }
             for time in times.into_iter().flatten() {
-                self.push_arrival(time, destination, datagram.clone());
+                self.push_arrival(time, &route, datagram.clone());
             }
         }
     }
@@ -177,12 +178,13 @@ impl Transport {
         }
     }
 
-    fn push_arrival(&mut self, time: Time, destination: HostIndex, datagram: Rc<Datagram>) {
+    fn push_arrival(&mut self, time: Time, route: &Route, datagram: Rc<Datagram>) {
+        let Route { destination, is_multicast, .. } = *route;
         let copy = self.corruption.as_ref().and_then(|each| each.build_corrupt_copy(destination, &datagram));
         let datagram = copy.inspect(|_| self.corruption = None).unwrap_or(datagram);
         self.arrival_count += 1;
         self.digest = (self.digest.rotate_left(5) ^ time.0 ^ datagram.bytes.len() as u64).wrapping_mul(0x100_0000_01b3);
-        self.arrivals.push(Arrival { time, index: self.arrival_count, destination, datagram });
+        self.arrivals.push(Arrival { time, index: self.arrival_count, destination, is_multicast, datagram });
     }
 
     pub fn get_next_arrival_time(&self) -> Time {
@@ -208,7 +210,7 @@ impl Transport {
             let route = Route { source, destination, byte_count: datagram.bytes.len(), kind, is_multicast: false };
             if let [Some(time), _] = self.network.draw_arrivals(now, &route) {
                 let time = Time(time.0 + self.rng.u64(..2_000_000));
-                self.push_arrival(time, destination, datagram);
+                self.push_arrival(time, &route, datagram);
             }
         }
     }

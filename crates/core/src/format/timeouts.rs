@@ -211,8 +211,6 @@ impl Timeouts {
     pub const QUEUED_REQUEST_DELAY: Timeout = Timeout::from_millis(25);
     /// Between the probes of one of many senders to a peer that does not answer.
     pub const MAX_PROBE_INTERVAL: Timeout = Timeout::from_millis(500);
-    /// Between two retransmissions of the same bytes on a queueing path.
-    pub const MAX_REPETITION_INTERVAL: Timeout = Timeout::from_millis(50);
     /// A queue probe that is this late limits all retransmissions of its daemon to the least window.
     pub const LONG_QUEUE_DELAY: Timeout = Timeout::from_millis(200);
     /// One that is less late than this enlarges the window. It ends once no probe has renewed it for its lifetime.

@@ -1,9 +1,7 @@
 //! How a replica answers the requests of other daemons for an admission, or for another upstream.
 
-use std::net::SocketAddr;
-
 use super::{Replica, Stage, Upstream};
-use crate::format::datagram::{Control, Identity};
+use crate::format::datagram::{Control, Identity, ReattachRequest};
 use crate::ring::RingConditions;
 use crate::transport::context::Context;
 
@@ -35,14 +33,8 @@ impl Replica {
 
     /// Handles a [`Control::Reattach`]. This replica takes the daemon itself if `is_preferred`, and otherwise draws one
     /// of the upstreams.
-    pub fn handle_reattach(
-        &mut self,
-        context: &mut Context,
-        (address, incarnation): (SocketAddr, u64),
-        position: u64,
-        is_preferred: bool,
-        is_transferring: bool,
-    ) {
+    pub fn handle_reattach(&mut self, context: &mut Context, request: ReattachRequest, is_preferred: bool) {
+        let ReattachRequest { incarnation, address, position, is_transferring, .. } = request;
         let is_working = self.is_working(context);
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return };
         let sequencer = &upstream.replicated.sequencer;
@@ -50,6 +42,9 @@ impl Replica {
             Some(slot) => {
                 if sequencer.has_quorum && is_working && !upstream.streams.is_lease_lapsed {
                     context.send_control(address, &Control::Admitted { incarnation });
+                }
+                if request.attachment_number.is_some_and(|number| number < sequencer.get_attachment(slot).number) {
+                    return;
                 }
                 let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);
                 let next_upstream =

@@ -58,14 +58,12 @@ fn a_seed_determines_the_run() {
 
 /// Bug 1632.
 #[test]
-#[should_panic(expected = "P4.6: nobody delivered")]
 fn seed_with_a_slow_member_orders_the_last_send_of_a_closed_connection() {
     run_seeds([99_301_462]);
 }
 
 /// Bug 1633.
 #[test]
-#[should_panic(expected = "P10.2")]
 fn seed_with_a_slow_cpu_removes_no_daemon() {
     run_seeds([99_305_012]);
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ordercast_core::status::{Event, ReformationReason, Role, SuspensionReason};
 use ordercast_sim::{
-    Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, Parameters, Simulation, Trigger,
-    WorkloadParameters, parse_host_name,
+    Cluster, Fault, Filter, HostIndex, HostSet, Impairment, LinkCapacity, LinkRule, MULTICAST_ADDRESS, Parameters,
+    Simulation, Trigger, WorkloadParameters, parse_host_name,
 };
 use ordercast_wire::request::Service;
 
@@ -476,9 +476,8 @@ fn burst_passes_a_downlink_of_250_kbit_s() {
     assert_burst_passes_limit(2, limit, true, 200 * SECOND);
 }
 
-/// Bug 994. The link needs about 80 s. Depending on the seed, the leaf stays suspended or its client is disconnected.
+/// Bug 994. The link needs about 80 s.
 #[test]
-#[should_panic(expected = "kilobits_per_second: 250, queue_bytes: 16000")]
 fn large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue() {
     let limit = Impairment::RateLimit { kilobits_per_second: 250, queue_bytes: 16_000 };
     [2, 3, 7, 11].into_iter().for_each(|seed| assert_burst_passes_limit(seed, limit, true, 240 * SECOND));
@@ -486,7 +485,6 @@ fn large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue() {
 
 /// Bug 994.
 #[test]
-#[should_panic(expected = "the leaf's client was disconnected")]
 fn burst_passes_an_uplink_of_125_kbit_s() {
     let limit = Impairment::RateLimit { kilobits_per_second: 125, queue_bytes: 128_000 };
     assert_burst_passes_limit(0, limit, false, 400 * SECOND);
@@ -650,5 +648,64 @@ fn leaf_with_a_backlog_finds_the_only_follower_that_it_reaches() {
         simulation.run_for(SECOND);
         assert!(simulation.cluster.is_open(recipient), "seed = {seed}");
         simulation.finish_run();
+    }
+}
+
+/// Bug 1632. Jitter makes the learner request the tails of batches that are still arriving.
+#[test]
+fn jitter_on_a_long_path_does_not_slow_a_transfer() {
+    for seed in 0..4 {
+        let mut parameters = Parameters { seed, ..build_ring_parameters(5, 3) };
+        (parameters.network.delay, parameters.network.jitter) = (10 * MILLISECOND, MILLISECOND);
+        parameters.settings.max_datagram_bytes = 8900;
+        let mut simulation = Simulation::form_cluster(disable_followers(parameters));
+        simulation.run_for(2 * SECOND);
+        // The snapshot includes the 4 MB that a paused leaf has not acknowledged.
+        let cluster = &mut simulation.cluster;
+        let (ring, leaf) = (cluster.list_ring_members(), cluster.list_hosts_with_role(Role::Leaf)[0]);
+        let sender = cluster.connect_client(ring[0], "sender").unwrap();
+        cluster.inject_fault(Fault::Pause(vec![leaf]));
+        (0..40).for_each(|_| assert!(cluster.send_message(sender, Service::Safe, &["g0"], 100_000)));
+        simulation.run_for(2 * SECOND);
+        simulation.cluster.inject_fault(Fault::Crash(vec![ring[1]]));
+        simulation.run_until_trigger(Trigger::Datagram("TransferDown"), 2 * SECOND).expect("a transfer starts");
+        simulation.wait_until("the ring is complete", SECOND, |cluster| cluster.get_status(ring[0]).ring.len() == 3);
+    }
+}
+
+/// Bug 1633. The entries alone would be more than the leaf can read.
+#[test]
+fn multicast_entries_do_not_reach_a_leaf_with_a_slow_cpu() {
+    let mut parameters = disable_followers(Parameters { read_budget: 4, ..build_ring_parameters(4, 3) });
+    parameters.tuning.multicast_address = Some(MULTICAST_ADDRESS);
+    let mut simulation = Simulation::form_cluster(parameters);
+    let cluster = &mut simulation.cluster;
+    let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
+    let sender = cluster.connect_client(member, "sender").unwrap();
+    cluster.inject_fault(Fault::SlowCpu(vec![leaf], 4 * MILLISECOND));
+    for _ in 0..300 {
+        assert!(simulation.cluster.send_message(sender, Service::Agreed, &["g0"], 50_000));
+        simulation.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(simulation.cluster.get_node(member).unwrap().get_counters().suspension_count, 0);
+}
+
+/// Bug 994. The shaper passes the first window at once, and then nothing for 4 s.
+#[test]
+fn burst_passes_an_uplink_shaper_of_125_kbit_s_that_passes_whole_batches() {
+    for seed in 0..2 {
+        let mut simulation = Simulation::form_cluster(Parameters { seed, ..build_ring_parameters(5, 3) });
+        simulation.run_for(2 * SECOND);
+        let cluster = &mut simulation.cluster;
+        let (member, leaf) = (cluster.list_ring_members()[0], cluster.list_hosts_with_role(Role::Leaf)[0]);
+        let [safe_sender, sender] = [member, leaf].map(|host| cluster.connect_client(host, "client").unwrap());
+        let limit = Impairment::BatchRateLimit { kilobits_per_second: 125, queue_bytes: 128_000 };
+        cluster.inject_fault(Fault::Links(vec![LinkRule::impair_outbound(&[leaf], Filter::All, limit)]));
+        (0..100).for_each(|_| assert!(cluster.send_message(sender, Service::Agreed, &["empty"], 2000)));
+        for _ in 0..800 {
+            assert!(simulation.cluster.send_message(safe_sender, Service::Safe, &["g0"], 200));
+            simulation.run_for(50 * MILLISECOND);
+        }
+        assert!(simulation.cluster.is_open(sender) && simulation.cluster.is_flushed(sender), "seed = {seed}");
     }
 }

@@ -180,7 +180,14 @@ impl Origin {
     }
 
     /// Returns `None` unless the peer of `uplink` has acknowledged a part of the oldest request, and that is large.
-    pub fn measure_upload(&self, uplink: &Channel) -> Option<UploadProgress> {
+    /// On a slow link, all bytes count: after a move, it can take seconds to repeat the records that are already ordered.
+    pub fn measure_upload(&self, now: Time, uplink: &Channel) -> Option<UploadProgress> {
+        if now < uplink.sender.slow_until {
+            return Some(UploadProgress {
+                first_seq: self.first_seq,
+                received_bytes: uplink.sender.acked_offset as usize,
+            });
+        }
         if !uplink.sender.has_large_request {
             return None;
         }

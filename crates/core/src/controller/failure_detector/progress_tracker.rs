@@ -12,8 +12,8 @@ use crate::transport::context::Context;
 
 /// In stall timeouts: how long a daemon that advances, but does not catch up, keeps one upstream.
 const SLOW_ATTACHMENT_TIMEOUT_COUNT: u32 = 12;
-/// During a transfer, that time doubles with each move, at most this often.
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// During a transfer, that time quadruples with each move, at most this often.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 /// A value of the sequencer, and since when it has been that.
 struct Observation {
@@ -157,7 +157,7 @@ impl ProgressTracker {
             && if is_first { position_age > timeout } else { ack_age > timeout && !is_transferring };
         // Each move that has not helped makes it likelier that the slow link is the daemon's own.
         let backoff_exponent = if is_transferring { progress.move_count.min(MAX_BACKOFF_EXPONENT) } else { 0 };
-        let is_slow = attachment_age > (SLOW_ATTACHMENT_TIMEOUT_COUNT << backoff_exponent) * timeout;
+        let is_slow = attachment_age > SLOW_ATTACHMENT_TIMEOUT_COUNT * 4u32.pow(backoff_exponent) * timeout;
         // A move just after an advance discards little.
         is_stalled || (is_slow && position_age < timeout)
     }

@@ -17,8 +17,11 @@ pub(crate) struct RecordStallDetector {
     stalled_since: Option<Time>,
     /// The last progress with the present upstream, and when it was made.
     upload: Option<(UploadProgress, Time)>,
-    /// The most with any upstream. Each starts at the first byte, so less could repeat indefinitely.
-    max_upload: Option<UploadProgress>,
+    /// The most with any upstream, and when it was made.
+    max_upload: Option<(UploadProgress, Time)>,
+    /// Whether the present upload began over `removal_timeout` after that. Each upstream starts at the first byte, so less
+    /// than `max_upload` could otherwise count indefinitely.
+    is_repeating: bool,
 }
 
 impl RecordStallDetector {
@@ -29,12 +32,22 @@ impl RecordStallDetector {
         }
     }
 
-    pub fn record_upload(&mut self, now: Time, progress: Option<UploadProgress>) {
-        if progress != self.upload.map(|(progress, _)| progress) {
-            self.upload = progress.map(|progress| (progress, now));
+    pub fn record_upload(&mut self, context: &Context, progress: Option<UploadProgress>) {
+        let previous_progress = self.upload.map(|(progress, _)| progress);
+        if progress == previous_progress {
+            return;
         }
-        if progress > self.max_upload {
-            (self.max_upload, self.stalled_since) = (progress, None);
+        self.upload = progress.map(|progress| (progress, context.now));
+        if progress > self.max_upload.map(|(progress, _)| progress) {
+            self.max_upload = self.upload;
+            self.is_repeating = false;
+        } else if progress < previous_progress {
+            self.is_repeating =
+                self.max_upload.is_some_and(|(_, time)| context.now - time > context.get_absence_limit());
+            return;
+        }
+        if !self.is_repeating {
+            self.stalled_since = None;
         }
     }
 

@@ -103,6 +103,24 @@ pub(crate) struct SearchState {
     pub is_founding: bool,
 }
 
+/// From a leaf that is suspended, or has lost contact with its upstream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ReattachRequest {
+    pub generation: u64,
+    pub incarnation: u64,
+    pub address: SocketAddr,
+    /// That of the leaf's last item.
+    pub position: u64,
+    /// The number of the leaf's attachment, if it still hears that upstream. The request then ends no later attachment,
+    /// because it can have waited in the leaf's uplink since before that began.
+    pub attachment_number: Option<u64>,
+    pub is_forwarded: bool,
+    /// Whether earlier requests have not helped, so that any replica that hears the leaf is to take it.
+    pub is_repeated: bool,
+    /// Whether the leaf's data is queued at a slow link, or for its clients. A move would repeat that data.
+    pub is_transferring: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Control {
     /// Asks for a generation. A founding vote also allows the receiver to count the sender when it founds one.
@@ -143,18 +161,7 @@ pub(crate) enum Control {
         incarnation: u64,
         is_refused: bool,
     },
-    /// From a leaf that has lost contact with its upstream. `position` is that of its last item.
-    Reattach {
-        generation: u64,
-        incarnation: u64,
-        address: SocketAddr,
-        position: u64,
-        is_forwarded: bool,
-        /// Whether earlier requests have not helped, so that any replica that hears the leaf is to take it.
-        is_repeated: bool,
-        /// Whether the leaf's data is queued at a slow link, or for its clients. A move would repeat that data.
-        is_transferring: bool,
-    },
+    Reattach(ReattachRequest),
     /// The receiver's incarnation is no longer in the generation.
     Removed {
         incarnation: u64,

@@ -43,7 +43,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::PathProbe { .. } | Control::Candidacy { .. } | Control::Rival(_) => "Probe",
         Control::Redirect(_) | Control::Offer { .. } => "Offer",
         Control::Join { .. } | Control::JoinReply { .. } => "Join",
-        Control::Reattach { .. } | Control::Admitted { .. } => "Reattach",
+        Control::Reattach(_) | Control::Admitted { .. } => "Reattach",
         Control::Removed { .. } | Control::Stopping(_) | Control::ActiveGeneration(_) => "Removed",
         Control::Origin(OriginMessage::Query { .. } | OriginMessage::OverLimit { .. }) => "StreamUp",
         Control::Origin(OriginMessage::Page(_)) => "StreamDown",

@@ -12,7 +12,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
 use crate::format::rollback::Watermark;
-pub(crate) use control::{Control, Identity, ProbeOptions, RingMessage, SearchState};
+pub(crate) use control::{Control, Identity, ProbeOptions, ReattachRequest, RingMessage, SearchState};
 pub use describe::{DATAGRAM_KINDS, describe_datagram, get_datagram_kind};
 pub use limit::DatagramLimit;
 pub(crate) use limit::ProbeTag;
@@ -91,6 +91,9 @@ pub(crate) struct ChannelHeader {
     pub received_offset: U64,
     /// How many of those bytes it has yet to process.
     pub unconsumed_bytes: U32,
+    /// A wrapping measure of all that the sender has sent, and the last such value that it has received.
+    pub mark: U16,
+    pub returned_mark: U16,
     /// From an upstream, the round of its quorum lease. From a leaf, the last such value that it has received.
     pub lease_round: U16,
     /// From an upstream: the time until its next batch if it paces them, and otherwise zero.

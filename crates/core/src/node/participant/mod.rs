@@ -12,7 +12,7 @@ use crate::clients::submission::Clients;
 use crate::clients::uplink_meter::UplinkMeter;
 use crate::controller::failure_detector::RecordStallDetector;
 use crate::controller::placement::CheckMessage;
-use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed};
+use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed, ReattachRequest};
 use crate::format::host_list::HostList;
 use crate::format::rollback::Watermark;
 use crate::format::status::{Event, ReformationReason};
@@ -249,7 +249,7 @@ impl Participant {
         };
         // No stream has measured a replica's link, and the copies of its backlog can have caused the suspension.
         if was_uplink_local && header.watermark.is_suspended != 0 && clients.pending_bytes >= MIN_BACKLOG_BYTES {
-            uplink.sender.assume_slow_link(context);
+            uplink.sender.record_slow_link(context);
         }
         self.is_rolled_back |= uplink.acknowledges_unsent_data(header);
         if self.is_rolled_back {
@@ -344,7 +344,7 @@ impl Participant {
             }
             (
                 Control::GenerationQuery { generation, incarnation, position }
-                | Control::Reattach { generation, incarnation, position, is_forwarded: false, .. },
+                | Control::Reattach(ReattachRequest { generation, incarnation, position, is_forwarded: false, .. }),
                 _,
             ) if generation != self.generation && self.delivery.can_announce_generation() && !self.is_rolled_back => {
                 let reply = GenerationReply {
@@ -380,42 +380,16 @@ impl Participant {
                 // On a large ring an admission takes several rotations, and a new attempt would evict this one.
                 (self.is_refused, self.progress_at) = (self.is_refused || is_refused, context.now);
             }
-            (
-                Control::Reattach {
-                    generation,
-                    incarnation,
-                    address,
-                    position,
-                    is_forwarded,
-                    is_repeated,
-                    is_transferring,
-                },
-                member,
-            ) if generation == self.generation => {
+            (Control::Reattach(request), member) if request.generation == self.generation => {
                 // Only a request that arrives directly shows a working link.
                 let sequencer = member.map(|member| &member.upstream.replicated.sequencer);
                 let is_member = sequencer.is_some();
-                let is_preferred =
-                    !is_forwarded && (is_repeated || sequencer.is_some_and(Sequencer::are_members_upstreams));
+                let is_preferred = !request.is_forwarded
+                    && (request.is_repeated || sequencer.is_some_and(Sequencer::are_members_upstreams));
                 if is_member || (is_preferred && self.replica.is_working(context)) {
-                    self.replica.handle_reattach(
-                        context,
-                        (address, incarnation),
-                        position,
-                        is_preferred,
-                        is_transferring,
-                    );
-                } else if let Some(member) = self.find_member_address().filter(|_| !is_forwarded) {
-                    let request = Control::Reattach {
-                        generation,
-                        incarnation,
-                        address,
-                        position,
-                        is_forwarded: true,
-                        is_repeated,
-                        is_transferring,
-                    };
-                    context.send_control(member, &request);
+                    self.replica.handle_reattach(context, request, is_preferred);
+                } else if let Some(member) = self.find_member_address().filter(|_| !request.is_forwarded) {
+                    context.send_control(member, &Control::Reattach(ReattachRequest { is_forwarded: true, ..request }));
                 }
             }
             _ => {}
@@ -535,7 +509,7 @@ impl Participant {
             }
             uplink.send_data(context);
             uplink.poll_timers(context);
-            self.record_stall.record_upload(context.now, clients.origin.measure_upload(uplink));
+            self.record_stall.record_upload(context, clients.origin.measure_upload(context.now, uplink));
         }
         let is_served = self.has_quorum()
             && !self.is_uplink_local
@@ -630,7 +604,8 @@ impl Participant {
         });
         let is_suspended = self.is_suspended();
         let is_transferring = self.uplink.as_ref().is_some_and(|uplink| uplink.is_transferring_slowly(context));
-        let is_uploading = self.record_stall.is_upload_advancing(context);
+        let has_large_request = self.uplink.as_ref().is_some_and(|uplink| uplink.sender.has_large_request);
+        let is_uploading = has_large_request && self.record_stall.is_upload_advancing(context);
         // An upstream holds its acknowledgement while a batch is arriving, and a move would repeat seconds of a slow upload.
         let silence_limit =
             if is_transferring && is_uploading { Timeouts::MAX_SILENCE_LIMIT } else { Timeouts::UPSTREAM_SILENCE };
@@ -658,15 +633,16 @@ impl Participant {
                 && is_transferring
                 && context.now - self.heard_at < context.get_duration(Timeouts::MAX_SILENCE_LIMIT);
             let Identity { incarnation, address, .. } = self.identity;
-            let request = Control::Reattach {
+            let request = Control::Reattach(ReattachRequest {
                 generation,
                 incarnation,
                 address,
                 position: self.delivery.position,
+                attachment_number: self.uplink.as_ref().filter(|_| context.now < silent_at).map(|uplink| uplink.number),
                 is_forwarded: false,
                 is_repeated,
                 is_transferring: is_shaped || ((is_transferring || is_behind || has_burst) && context.now < silent_at),
-            };
+            });
             context.broadcast_control(&member.into_iter().chain(host).chain(follower).collect::<Vec<_>>(), &request);
         }
     }

@@ -1,7 +1,7 @@
 //! A reliable, flow-controlled byte stream in each direction between two daemons.
 //!
 //! The receiver requests missing ranges as soon as reordering cannot explain them. The sender's timer only covers the
-//! loss of a whole batch or of its acknowledgement.
+//! loss of a whole batch or of its acknowledgement. The congestion window bounds all datagrams that the peer has not answered.
 
 mod message;
 mod receiver;
@@ -9,6 +9,7 @@ mod sender;
 mod slow_link;
 #[cfg(test)]
 mod tests;
+mod unanswered_bytes;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -64,6 +65,8 @@ pub(crate) struct Channel {
     pub receiver: Receiver,
     /// The kind of the datagrams that this end sends.
     kind: Kind,
+    /// The last received [`ChannelHeader::mark`].
+    peer_mark: u16,
     slow_link: SlowLinkDetector,
     /// Until when the link from the peer counts as slow. Only a stream sets it.
     inbound_slow_until: Time,
@@ -95,6 +98,7 @@ impl Channel {
             sender: Sender::new(window_bytes, kind),
             receiver: Receiver::default(),
             kind,
+            peer_mark: 0,
             slow_link: SlowLinkDetector::default(),
             inbound_slow_until: Time(0),
             slow_link_report_at: Time(0),
@@ -141,7 +145,13 @@ impl Channel {
         body: &[u8],
     ) -> Result<(), Malformed> {
         let now = context.now;
+        // An upstream sees no spacing in small batches that each pass a shaper at once.
+        let is_suspended_leaf = self.kind == Kind::StreamUp && header.watermark.is_suspended != 0;
+        let is_uplink_slow =
+            is_suspended_leaf && self.sender.is_draining_long_queue(context, header.received_offset.get());
         self.sender.handle_ack(context, header.received_offset.get(), header.unconsumed_bytes.get().into())?;
+        self.sender.record_answer(header.returned_mark.get());
+        self.peer_mark = header.mark.get();
         self.heard_at = Some(now);
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
@@ -170,15 +180,16 @@ impl Channel {
         if is_new_stream_data {
             self.detect_slow_link(context, header, data.len());
         }
-        if header.body == ChannelBody::SlowLinkRanges {
-            self.sender.slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
+        if header.body == ChannelBody::SlowLinkRanges || is_uplink_slow {
+            self.sender.record_slow_link(context);
         }
         match header.body {
             ChannelBody::Data if data.is_empty() => {}
             ChannelBody::Acknowledged => {}
             ChannelBody::SlowLinkRanges if body.is_empty() => {}
-            ChannelBody::Data => self.schedule_ack(now),
-            ChannelBody::Heartbeat => self.ack_at = now,
+            ChannelBody::Data if data.len() > 1 => self.schedule_ack(now),
+            // A single byte is a probe.
+            ChannelBody::Data | ChannelBody::Heartbeat => self.ack_at = now,
             ChannelBody::MissingRanges | ChannelBody::ReorderedRanges | ChannelBody::SlowLinkRanges => {
                 let ranges = <[MissingRange]>::ref_from_bytes(body).map_err(|_| Malformed)?;
                 self.sender.loss_reported_at = Some(now);
@@ -223,14 +234,16 @@ impl Channel {
         if budget_bytes == 0 {
             return;
         }
-        let segment_bytes = get_segment_bytes(context);
-        for range in self.sender.select_retransmissions(context, ranges, is_reordered, segment_bytes) {
+        for range in self.sender.select_retransmissions(context, ranges, is_reordered) {
             let byte_count = (range.end - range.start).min(budget_bytes);
             if byte_count > 0 {
                 context.counters.channel_retransmission_count +=
                     self.send_range(context, range.start..range.start + byte_count);
                 context.record_retransmission(byte_count);
                 budget_bytes -= byte_count;
+                if range.start == self.sender.acked_offset {
+                    self.sender.mark_retransmission();
+                }
             }
         }
         self.check_path(context);
@@ -272,6 +285,7 @@ impl Channel {
     pub fn send_data(&mut self, context: &mut Context) {
         if let Some(range) = self.sender.take_unsent_range(context) {
             self.send_range(context, range);
+            self.sender.mark_data();
         }
     }
 
@@ -289,23 +303,22 @@ impl Channel {
     /// Sends the acknowledgements, requests and retransmissions that are due.
     #[inline]
     pub fn poll_timers(&mut self, context: &mut Context) {
-        if context.check_deadline(self.get_deadline()) {
+        if context.check_deadline(self.get_deadline(context)) {
             self.handle_timeout(context);
-            context.wake_at(self.get_deadline());
+            context.wake_at(self.get_deadline(context));
         }
     }
 
     #[inline]
-    fn get_deadline(&self) -> Time {
+    fn get_deadline(&self, context: &Context) -> Time {
         // The rest of a batch usually follows within microseconds, and one acknowledgement then covers all of it.
         let ack_at = if self.receiver.is_awaiting_batch() { Time::NEVER } else { self.ack_at };
-        ack_at.min(self.sender.timeout_at).min(self.receiver.get_deadline())
+        ack_at.min(self.sender.timeout_at).min(self.receiver.get_deadline()).max(self.sender.get_send_time(context))
     }
 
     fn handle_timeout(&mut self, context: &mut Context) {
         let is_link_slow = context.now < self.inbound_slow_until;
-        let marks_tail = self.kind == Kind::StreamDown || is_link_slow;
-        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip, marks_tail);
+        let missing_ranges = self.receiver.take_missing_ranges(context, &self.sender.round_trip);
         if !missing_ranges.is_empty() {
             let has_reordering = std::mem::take(&mut self.receiver.has_reordering);
             let body_kind = match () {
@@ -343,22 +356,20 @@ impl Channel {
     fn send_range(&mut self, context: &mut Context, range: Range<u64>) -> u64 {
         let segment_bytes = get_segment_bytes(context);
         let mut header = self.build_header(ChannelBody::Data);
-        let mut offset = range.start;
-        let bytes = self.sender.get_bytes(range);
-        let segments = bytes.chunks(segment_bytes);
-        let segment_count = segments.len() as u64;
-        self.begin_batch(context, bytes.len());
-        for segment in segments {
+        self.begin_batch(context, (range.end - range.start) as usize);
+        for offset in range.clone().step_by(segment_bytes) {
+            let end_offset = range.end.min(offset + segment_bytes as u64);
             header.offset = offset.into();
             header.sent_bytes = ((self.sender.sent_offset - offset) as u32).into();
-            context.output.push_datagram(header.as_bytes(), segment);
-            offset += segment.len() as u64;
+            header.mark = self.count_datagram(context.now, (end_offset - offset) as usize).into();
+            context.output.push_datagram(header.as_bytes(), self.sender.get_bytes(offset..end_offset));
         }
-        segment_count
+        (range.end - range.start).div_ceil(segment_bytes as u64)
     }
 
     fn send_without_data(&mut self, context: &mut Context, body_kind: ChannelBody, body: &[u8]) {
-        let header = self.build_header(body_kind);
+        let mut header = self.build_header(body_kind);
+        header.mark = self.count_datagram(context.now, body.len()).into();
         self.begin_batch(context, 0);
         context.output.push_datagram(header.as_bytes(), body);
     }
@@ -368,8 +379,15 @@ impl Channel {
         let mut header = self.build_header(ChannelBody::Acknowledged);
         header.offset = self.sender.acked_offset.into();
         header.sent_bytes = ((self.sender.sent_offset - self.sender.acked_offset) as u32).into();
+        header.mark = self.count_datagram(context.now, 0).into();
         self.begin_batch(context, 0);
         context.output.push_datagram(header.as_bytes(), &[]);
+    }
+
+    /// Returns the mark of the next datagram.
+    #[inline]
+    fn count_datagram(&mut self, now: Time, body_bytes: usize) -> u16 {
+        self.sender.record_datagram(now, size_of::<ChannelHeader>() + body_bytes)
     }
 
     fn begin_batch(&self, context: &mut Context, byte_count: usize) {
@@ -391,6 +409,8 @@ impl Channel {
             number: self.number.into(),
             offset: self.sender.sent_offset.into(),
             sent_bytes: 0.into(),
+            mark: 0.into(),
+            returned_mark: self.peer_mark.into(),
             lease_round: self.lease_round.into(),
             received_offset: self.receiver.received_offset.into(),
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),

@@ -185,14 +185,9 @@ impl Receiver {
         }
     }
 
-    /// Returns the gaps to request now, and restarts the timers. With `marks_tail`, a gap after the last received byte has
+    /// Returns the gaps to request now, and restarts the timers. A gap after the last received byte has
     /// [`TAIL_FLAG`].
-    pub(super) fn take_missing_ranges(
-        &mut self,
-        context: &Context,
-        round_trip: &DelayEstimator,
-        marks_tail: bool,
-    ) -> Vec<MissingRange> {
+    pub(super) fn take_missing_ranges(&mut self, context: &Context, round_trip: &DelayEstimator) -> Vec<MissingRange> {
         let now = context.now;
         if now < self.get_deadline() {
             return Vec::new();
@@ -205,7 +200,7 @@ impl Receiver {
             self.get_highest_offset().max(self.requested_offset)
         };
         let gap_starts = [self.received_offset].into_iter().chain(self.ranges.iter().map(|range| range.end));
-        let is_tail = marks_tail && end > start.max(self.get_highest_offset());
+        let is_tail = end > start.max(self.get_highest_offset());
         let gap_ends = self.ranges.iter().map(|range| range.start).chain([if is_tail { end | TAIL_FLAG } else { end }]);
         let missing_ranges: Vec<_> = (gap_starts.zip(gap_ends))
             .map(|(gap_start, gap_end)| MissingRange { start: gap_start.max(start).into(), end: gap_end.into() })

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ordercast_wire::buffer::ByteQueue;
 
 use super::receiver::{Receiver, TAIL_FLAG};
+use super::unanswered_bytes::UnansweredBytes;
 use crate::Time;
 use crate::base::delay_estimator::DelayEstimator;
 use crate::format::datagram::{Kind, Malformed, MissingRange};
@@ -17,6 +18,8 @@ const MIN_CONGESTION_WINDOW_BYTES: u64 = 16 << 10;
 /// The least window on a slow link, whose queue can be smaller than the usual one.
 const MIN_SLOW_LINK_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 << 10;
+/// A shaper can pass the first window at once, so a leaf's link must carry that and the next within `removal_timeout`.
+const INITIAL_UPLINK_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_CONGESTION_WINDOW_BYTES: u64 = 1 << 20;
 /// The limit while the path has a long queue. A deep queue drops nothing, but delays others.
 const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
@@ -25,21 +28,12 @@ const QUEUEING_CONGESTION_WINDOW_BYTES: u64 = 256 << 10;
 const CONGESTED_GROWTH_DIVISOR: u64 = 32;
 /// A smaller opening stays unused, because each tiny segment's acknowledgement would cause another tiny segment.
 const MIN_WINDOW_OPENING_BYTES: u64 = 2 << 10;
-/// Probes repeat faster than a long queue drains. With a large MTU, full segments alone could keep a slow link full.
-const MAX_QUEUEING_PROBE_BYTES: u64 = 2 << 10;
-/// A leaf repeats a longer tail of a large request only once the last byte has overtaken it, which shows a loss. See
-/// `journal/bug-802-slow-uplink-removes-leaf.md`.
-const MAX_REPEATED_TAIL_SEGMENT_COUNT: u64 = 2;
 
 const _: () = {
     assert!(super::MAX_UNACKED_BYTES < MIN_CONGESTION_WINDOW_BYTES, "a full window must cause an acknowledgement");
     assert!(MIN_WINDOW_OPENING_BYTES <= MIN_SLOW_LINK_WINDOW_BYTES, "an empty window must admit data");
     assert!(MAX_CONGESTION_WINDOW_BYTES <= super::receiver::MAX_AHEAD_BYTES, "the receiver must accept a full window");
 };
-
-fn is_long_tail(range: &Range<u64>, segment_bytes: usize) -> bool {
-    range.end - range.start > MAX_REPEATED_TAIL_SEGMENT_COUNT * segment_bytes as u64
-}
 
 /// Offsets satisfy `consumed_offset <= acked_offset <= sent_offset <= get_end_offset()`.
 pub(crate) struct Sender {
@@ -64,6 +58,11 @@ pub(crate) struct Sender {
     pub acked_offset: u64,
     pub sent_offset: u64,
     congestion_window_bytes: u64,
+    /// The congestion window bounds these, and also the bytes from `acked_offset` to `sent_offset`.
+    unanswered: UnansweredBytes,
+    /// The marks that follow the last new data, and the last retransmission of the first gap.
+    data_mark: u64,
+    retransmission_mark: u64,
     /// `sent_offset` when the congestion window was last halved. The loss of earlier bytes does not halve it again.
     recovery_offset: u64,
     /// When that happened.
@@ -83,19 +82,14 @@ pub(crate) struct Sender {
     pub(super) peer_ack_delay: Duration,
     pub timeout_at: Time,
     timeout_count: u32,
-    /// With [`Self::is_queue_limited`], `sent_offset` at the last timeout. An acknowledgement of less shows that the data was only
-    /// slow, and keeps the backoff.
-    probed_offset: Option<u64>,
     /// When the peer last requested missing ranges.
     pub loss_reported_at: Option<Time>,
     /// When such a request last reported no reordering.
     pub lost_at: Option<Time>,
-    /// From `acked_offset` at the last retransmission to the highest offset that has been retransmitted.
-    retransmitted_offsets: Range<u64>,
+    /// The end of the highest range that has been retransmitted.
+    retransmitted_offset: u64,
     /// The consecutive requests whose first gap had been retransmitted before.
     repetition_count: u32,
-    /// When the first gap was last retransmitted.
-    retransmitted_at: Time,
     /// When `acked_offset` last advanced, or data was sent while none was in flight.
     advanced_at: Time,
 }
@@ -114,7 +108,13 @@ impl Sender {
             consumed_offset: 0,
             acked_offset: 0,
             sent_offset: 0,
-            congestion_window_bytes: INITIAL_CONGESTION_WINDOW_BYTES,
+            congestion_window_bytes: match kind {
+                Kind::StreamUp => INITIAL_UPLINK_WINDOW_BYTES,
+                _ => INITIAL_CONGESTION_WINDOW_BYTES,
+            },
+            unanswered: UnansweredBytes::default(),
+            data_mark: 0,
+            retransmission_mark: 0,
             recovery_offset: 0,
             congested_at: None,
             is_queueing: false,
@@ -126,39 +126,85 @@ impl Sender {
             peer_ack_delay: Duration::ZERO,
             timeout_at: Time::NEVER,
             timeout_count: 0,
-            probed_offset: None,
             loss_reported_at: None,
             lost_at: None,
-            retransmitted_offsets: 0..0,
+            retransmitted_offset: 0,
             repetition_count: 0,
-            retransmitted_at: Time(0),
             advanced_at: Time(0),
         }
     }
 
-    /// Whether to keep the link's queue short, and to repeat only data that is known to be lost.
+    /// Whether to keep the link's queue short.
     fn is_queue_limited(&self, now: Time) -> bool {
         self.has_large_request || now < self.slow_until
     }
 
-    /// Starts with the least congestion window if a large part of that of `previous` can still be in the link's queue.
+    /// Whether missing data is likelier to be in a queue than lost. It is then repeated only once its mark has returned.
+    fn has_queue(&self, now: Time) -> bool {
+        self.is_queueing || self.is_queue_limited(now)
+    }
+
+    /// The datagrams of `previous` can still be in the link's queue.
     pub(super) fn inherit_link_state(&mut self, context: &Context, previous: &Self) {
-        let now = context.now;
+        self.unanswered = previous.unanswered;
         self.slow_until = previous.slow_until;
-        let min_bytes = self.get_min_window_bytes(now);
-        if previous.is_queue_limited(now) && previous.sent_offset - previous.acked_offset >= min_bytes / 2 {
-            self.congestion_window_bytes = min_bytes;
-            // The new upstream can report the slow link only once that queue has drained.
-            if now < self.slow_until {
-                self.slow_until = now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
-            }
+        if previous.is_queue_limited(context.now) {
+            self.congestion_window_bytes = previous.congestion_window_bytes;
+        }
+        // The new upstream can report the slow link only once that queue has drained.
+        if context.now < self.slow_until && self.unanswered.get_count() >= MIN_SLOW_LINK_WINDOW_BYTES / 2 {
+            self.slow_until = context.now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
         }
     }
 
-    /// Acts as after the peer's report of a slow link, and starts with the least congestion window.
-    pub fn assume_slow_link(&mut self, context: &Context) {
+    /// Returns the datagram's mark.
+    #[inline]
+    pub(super) fn record_datagram(&mut self, now: Time, datagram_bytes: usize) -> u16 {
+        self.unanswered.record_datagram(now, datagram_bytes, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES)
+    }
+
+    /// Follows the datagrams of [`Self::take_unsent_range`].
+    #[inline]
+    pub(super) fn mark_data(&mut self) {
+        self.data_mark = self.unanswered.get_next_mark();
+    }
+
+    /// Follows the retransmission of the first gap.
+    pub(super) fn mark_retransmission(&mut self) {
+        self.retransmission_mark = self.unanswered.get_next_mark();
+    }
+
+    #[inline]
+    pub(super) fn record_answer(&mut self, returned_mark: u16) {
+        self.unanswered.record_answer(returned_mark, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES);
+    }
+
+    /// The part of the congestion window that no unanswered datagram occupies.
+    #[inline]
+    fn get_budget_bytes(&self) -> u64 {
+        self.congestion_window_bytes.saturating_sub(self.unanswered.get_count())
+    }
+
+    /// Until then the channel sends nothing, unless its window opens.
+    #[inline]
+    pub(super) fn get_send_time(&self, context: &Context) -> Time {
+        self.unanswered.get_send_time(|| context.get_duration(Timeouts::MAX_PROBE_INTERVAL))
+    }
+
+    /// Whether `received_offset` acknowledges further data while an answer is long overdue.
+    pub(super) fn is_draining_long_queue(&self, context: &Context, received_offset: u64) -> bool {
+        let max_delay = self.round_trip.get_min() + context.get_duration(Timeouts::LONG_QUEUE_DELAY);
+        let waiting_since =
+            self.timed_batch.as_ref().map_or(self.advanced_at, |(_, sent_at)| self.advanced_at.min(*sent_at));
+        received_offset > self.acked_offset && context.now - waiting_since > max_delay
+    }
+
+    /// The first report starts with the least congestion window, because halving takes one round trip of a long queue.
+    pub fn record_slow_link(&mut self, context: &Context) {
+        if context.now >= self.slow_until {
+            self.congestion_window_bytes = MIN_SLOW_LINK_WINDOW_BYTES;
+        }
         self.slow_until = context.now + context.get_duration(Timeouts::SLOW_LINK_LIFETIME);
-        self.congestion_window_bytes = self.get_min_window_bytes(context.now);
     }
 
     #[inline]
@@ -192,7 +238,15 @@ impl Sender {
     pub fn get_sendable_bytes(&self) -> u64 {
         let unsent_bytes = self.get_end_offset() - self.sent_offset;
         let free_bytes = (self.acked_offset + self.congestion_window_bytes).saturating_sub(self.sent_offset);
-        if free_bytes < MIN_WINDOW_OPENING_BYTES || self.is_link_full { 0 } else { unsent_bytes.min(free_bytes) }
+        let free_bytes = free_bytes.min(self.get_budget_bytes());
+        if self.is_link_full {
+            0
+        } else if free_bytes < MIN_WINDOW_OPENING_BYTES {
+            // One byte starts the timer, and its acknowledgement opens a window that other datagrams have filled.
+            unsent_bytes.min((self.acked_offset == self.sent_offset).into())
+        } else {
+            unsent_bytes.min(free_bytes)
+        }
     }
 
     /// Since when the peer has neither acknowledged data in flight nor requested it again.
@@ -203,7 +257,7 @@ impl Sender {
     /// Whether data is in flight that has been sent or probed often enough to suggest a limit of the path.
     pub(super) fn is_path_suspect(&self) -> bool {
         let is_repeated =
-            self.acked_offset < self.retransmitted_offsets.end && self.repetition_count >= SUSPECT_TRANSMISSION_COUNT;
+            self.acked_offset < self.retransmitted_offset && self.repetition_count >= SUSPECT_TRANSMISSION_COUNT;
         is_repeated || (self.acked_offset < self.sent_offset && self.timeout_count >= 2 * SUSPECT_TRANSMISSION_COUNT)
     }
 
@@ -264,15 +318,16 @@ impl Sender {
                 self.round_trip.get_min() + self.peer_ack_delay + context.get_duration(Timeouts::NORMAL_LAG);
             if self.is_queue_limited(context.now) && context.now - sent_at > max_delay && was_window_full {
                 self.halve_congestion_window(context.now);
+                // The receiver sees no spacing in a small window that a shaper passes at once.
+                if context.now < self.slow_until {
+                    self.record_slow_link(context);
+                }
             }
             self.is_queueing =
                 context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
-        self.probed_offset.take_if(|offset| *offset <= self.acked_offset);
-        if self.probed_offset.is_none() {
-            self.timeout_count = 0;
-        }
+        self.timeout_count = 0;
         self.restart_timer(context);
         Ok(())
     }
@@ -294,8 +349,9 @@ impl Sender {
         let mut max_interval = context.get_max_retry_interval();
         // The probes of hundreds of leaves would keep an overloaded upstream from recovering. One that works again sends
         // heartbeats, whose answers show it what is missing.
-        if self.is_one_of_many {
-            let backoff = self.round_trip.get_mean().max((context.now - self.advanced_at) / 4);
+        if self.is_one_of_many || self.has_queue(context.now) {
+            let stall_time = (context.now - self.advanced_at) * u32::from(self.is_one_of_many);
+            let backoff = self.round_trip.get_mean().max(stall_time / 4);
             max_interval = backoff.clamp(max_interval, context.get_duration(Timeouts::MAX_PROBE_INTERVAL));
         }
         self.timeout_at = if self.acked_offset < self.sent_offset {
@@ -311,34 +367,25 @@ impl Sender {
     }
 
     /// After a timeout, returns the last segment in flight, whose arrival makes the peer request any other.
-    /// The range is empty if only a window update is outstanding.
+    /// The range is empty if only a window update is outstanding, or the segment could join a queue.
     pub(super) fn take_probe(&mut self, context: &Context, segment_bytes: usize) -> Option<Range<u64>> {
         if context.now < self.timeout_at {
             return None;
         }
         // The batch stays timed. A late acknowledgement is more common than a loss, and must raise the timeout.
         self.timeout_count += 1;
-        self.probed_offset = self.is_queue_limited(context.now).then_some(self.sent_offset);
         self.restart_timer(context);
-        let probe_bytes = match () {
-            _ if self.is_queue_limited(context.now)
-                && is_long_tail(&(self.acked_offset..self.sent_offset), segment_bytes) =>
-            {
-                1
-            }
-            _ if self.is_queueing => MAX_QUEUEING_PROBE_BYTES.min(segment_bytes as u64),
-            _ => segment_bytes as u64,
-        };
+        let has_space = !self.has_queue(context.now) && self.get_budget_bytes() >= MIN_WINDOW_OPENING_BYTES;
+        let probe_bytes = if has_space { segment_bytes as u64 } else { 0 };
         Some(self.sent_offset.saturating_sub(probe_bytes).max(self.acked_offset)..self.sent_offset)
     }
 
-    /// Limits `ranges` to the bytes in flight and to one congestion window.
+    /// Limits `ranges` to the bytes that can be lost, and to the congestion window.
     pub(super) fn select_retransmissions(
         &mut self,
         context: &Context,
         ranges: &[MissingRange],
         is_reordered: bool,
-        segment_bytes: usize,
     ) -> Vec<Range<u64>> {
         // A full queue can drop part of every timed batch, so that only the delay of the request shows it.
         // Under random loss no batch gives a sample, so a prompt request for its bytes must clear `is_queueing`.
@@ -355,13 +402,17 @@ impl Sender {
                 self.is_queueing = false;
             }
         }
-        // With `TAIL_FLAG`, a range includes the bytes that were sent after the request.
-        let end_mask = if self.is_queue_limited(context.now) { u64::MAX } else { !TAIL_FLAG };
         let mut selected: Vec<_> = ranges
             .iter()
-            .map(|range| range.start.get().max(self.acked_offset)..(range.end.get() & end_mask).min(self.sent_offset))
+            .map(|range| range.start.get().max(self.acked_offset)..(range.end.get() & !TAIL_FLAG).min(self.sent_offset))
             .filter(|range| !range.is_empty())
             .collect();
+        // No later datagram has overtaken this tail, so jitter explains it too. That must not halve the window.
+        let is_tail_in_transit = ranges.last().is_some_and(|range| range.end.get() >= TAIL_FLAG)
+            && !self.unanswered.is_answered(self.data_mark);
+        let max_scattered_bytes = self.congestion_window_bytes / 4;
+        let has_queue = self.has_queue(context.now);
+        selected.pop_if(|tail| is_tail_in_transit && (has_queue || tail.end - tail.start > max_scattered_bytes));
         if !is_reordered {
             self.lost_at = Some(context.now);
         }
@@ -370,29 +421,19 @@ impl Sender {
         // A slow link's short queue drops single segments, and their requests prevent every round-trip sample.
         let has_slow_link_gap =
             context.now < self.slow_until && ranges.first().is_some_and(|range| range.end.get() < TAIL_FLAG);
-        let max_lost_bytes = if has_slow_link_gap { 0 } else { self.congestion_window_bytes / 4 };
+        let max_lost_bytes = if has_slow_link_gap { 0 } else { max_scattered_bytes };
         if !is_reordered && lost_bytes.sum::<u64>() > max_lost_bytes {
             (self.recovery_offset, self.congested_at) = (self.sent_offset, Some(context.now));
             self.halve_congestion_window(context.now);
         }
-        let has_tail = ranges.last().is_some_and(|range| range.end.get() & end_mask >= TAIL_FLAG);
-        let tail =
-            selected.pop_if(|range| has_tail && range.end == self.sent_offset && is_long_tail(range, segment_bytes));
-        if tail.is_some() && selected.is_empty() {
-            self.timed_batch = timed_batch;
+        if has_queue && !self.unanswered.is_answered(self.retransmission_mark) {
+            selected.iter_mut().for_each(|range| range.start = range.start.max(self.retransmitted_offset));
+            selected.retain(|range| !range.is_empty());
         }
-        if let Some(first) = selected.first().filter(|first| first.start == self.acked_offset) {
-            let is_repetition = first.start < self.retransmitted_offsets.end;
-            self.repetition_count = if is_repetition { self.repetition_count.saturating_add(1) } else { 0 };
+        if selected.is_empty() {
+            self.timed_batch = timed_batch.filter(|(batch, _)| batch.start >= self.retransmitted_offset);
         }
-        match selected.first() {
-            Some(first) if first.start < self.retransmitted_offsets.end => {
-                self.limit_repetitions(context, &mut selected, segment_bytes)
-            }
-            Some(first) if first.start == self.acked_offset => self.retransmitted_at = context.now,
-            _ => {}
-        }
-        let mut budget_bytes = self.congestion_window_bytes;
+        let mut budget_bytes = self.get_budget_bytes();
         selected.retain_mut(|range| {
             if budget_bytes < MIN_WINDOW_OPENING_BYTES {
                 return false;
@@ -401,42 +442,24 @@ impl Sender {
             budget_bytes -= range.end - range.start;
             true
         });
-        if let Some(end_offset) = selected.iter().map(|range| range.end).max() {
-            self.retransmitted_offsets = self.acked_offset..end_offset.max(self.retransmitted_offsets.end);
+        if selected.first().is_some_and(|first| first.start == self.acked_offset) {
+            self.record_repetition(context);
         }
-        // The last byte follows the tail through any queue, so a gap before it is a loss.
-        selected.extend(tail.map(|tail| tail.end - 1..tail.end));
+        self.retransmitted_offset = selected.iter().map(|range| range.end).fold(self.retransmitted_offset, u64::max);
         selected
     }
 
-    /// On a queueing path, removes from `ranges` what was retransmitted before, because that may be still under way.
-    /// See `journal/stream-retransmission.md`.
-    fn limit_repetitions(&mut self, context: &Context, ranges: &mut Vec<Range<u64>>, segment_bytes: usize) {
-        if !self.is_queueing {
-            self.retransmitted_at = context.now;
+    /// A queue that drops the retransmissions of the first gap too needs a smaller window. See
+    /// `journal/stream-retransmission.md`.
+    fn record_repetition(&mut self, context: &Context) {
+        if self.acked_offset >= self.retransmitted_offset {
+            self.repetition_count = 0;
             return;
         }
+        self.repetition_count = self.repetition_count.saturating_add(1);
         let stall_time = context.now - self.advanced_at;
-        let interval =
-            self.round_trip.get_mean().max(stall_time / 2).min(context.get_duration(Timeouts::MAX_REPETITION_INTERVAL));
-        // On a slow uplink, the earlier retransmission is still arriving while the acknowledgements advance.
-        let is_due = context.now - self.retransmitted_at >= interval
-            && (!self.is_queue_limited(context.now) || stall_time >= interval);
-        let has_advanced = self.acked_offset > self.retransmitted_offsets.start;
-        if is_due {
-            self.retransmitted_at = context.now;
-        }
-        if is_due && has_advanced {
-            return;
-        }
-        let Range { start, end } = ranges[0];
-        ranges.retain(|range| range.start >= self.retransmitted_offsets.end);
-        if is_due {
-            // One segment restores progress. A shorter one would hide a path that loses every full segment.
-            ranges.insert(0, start..end.min(start + MIN_CONGESTION_WINDOW_BYTES.min(segment_bytes as u64)));
-            if stall_time > 2 * (self.round_trip.get_min() + context.get_max_retry_interval()) {
-                self.halve_congestion_window(context.now);
-            }
+        if self.is_queueing && stall_time > 2 * (self.round_trip.get_min() + context.get_max_retry_interval()) {
+            self.halve_congestion_window(context.now);
         }
     }
 

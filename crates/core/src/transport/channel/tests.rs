@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use zerocopy::FromBytes;
 
 use super::Channel;
+use super::receiver::TAIL_FLAG;
 use crate::Time;
 use crate::format::datagram::{ChannelBody, ChannelHeader, Datagram, Kind, MissingRange};
 use crate::transcript::{Environment, Interpreter, check_transcripts, get_address};
@@ -155,7 +156,10 @@ fn describe_datagram(bytes: &[u8]) -> String {
         ChannelBody::Acknowledged => format!("Acknowledged ..{offset}"),
         kind => {
             let ranges = <[MissingRange]>::ref_from_bytes(body).unwrap();
-            format!("{kind:?} {:?}", Vec::from_iter(ranges.iter().map(|range| range.start.get()..range.end.get())))
+            format!(
+                "{kind:?} {:?}",
+                Vec::from_iter(ranges.iter().map(|range| range.start.get()..range.end.get() & !TAIL_FLAG))
+            )
         }
     };
     let consumed_offset = received_offset - u64::from(header.unconsumed_bytes.get());
