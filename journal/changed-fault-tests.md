@@ -1,0 +1,96 @@
+# Fault tests that changed after 3ef1fb0
+
+**Problem.** When a fault test fails, the system is fixed, and the test keeps its limits, timing, workload and seed. A wrong test is replaced with one as strict, and a test is removed only with its behavior.
+The fixes of 0.3.0 replaced the stop, the inherited leases and the placement of roles, so many expectations had to change. A test that is edited with the code that it tests can lose a check unnoticed.
+
+**Method.** A separate review, by a model that wrote none of the changes, read the diff of all tests, the simulator, the checkers and the mutations. A script compared the body of every test function at both commits, because the authors' lists could omit some.
+A result is *as strict*, *required* by the design of a fix, *restored* after it had been weakened, or *weaker*. Tests that only lost `should_panic` or `xfail`, or followed a changed signature, are not listed.
+
+## Stops and backlogs
+
+| Test at 3ef1fb0 | Change | Replacement | Result |
+| --- | --- | --- | --- |
+| `graceful_stop::stop_during_a_partition_reports_whether_its_sends_were_ordered` | The case without sends expects `no_quorum` instead of `daemon_stopped` | Same name | Required: the old expectation was bug 1324 |
+| `graceful_stop::majority_hands_the_ring_to_a_daemon_that_pauses_after_the_first_removal` | The pause begins at the notices, since no daemon exits before the handover | `..._pauses_after_the_barrier` | As strict |
+| `open_bugs::daemon_that_fails_after_its_removal_request_does_not_give_daemon_stopped` | Name only | `graceful_stop::daemon_that_fails_before_its_barrier_...` | As strict |
+| `ring_handover::restart_of_a_majority_keeps_the_generation_beside_leaf_only_hosts` | One `leaf_only` host is promoted even if the others restart at once | Same name | Required: one record removes the majority |
+| `ring_handover::members_of_a_stopping_majority_do_not_wait_for_a_late_request` | Removed with the halving of the ring | `graceful_stop::majority_keeps_the_quorum_until_its_last_client_has_the_backlog` | Required |
+| Five tests of `replicas::handover` | Every stopping host had to wait for the handover. Then any `commit_copies` of them sufficed | Same names | **Restored:** each holder waits, and every stopping host runs |
+| `backlog_file::backlogs_whose_copies_exceed_the_budget_outlast_the_daemon` (expected failure) | An incomplete stream must end with `slow_reader` | `reader_whose_copy_exceeds_the_budget_is_told_of_the_discard` | Required |
+| `backlog_file::stop_waits_longer_for_a_client_that_reads_if_its_file_does_not_fit`, `stop_waits_for_60_s_after_each_read_...` | 60 s instead of up to 600 s. A reader of 4 messages/s no longer completes | `reader_without_a_file_has_60_s_and_is_then_told_of_the_discard` | Required |
+| `backlog_file::running_daemon_creates_no_backlog_file` | Every notice passes a file | `running_daemon_passes_a_file_and_counts_it_until_...` | Required |
+| `backlog_file::backlog_of_any_size_outlasts_the_daemon`, and the users of `end_idle_readers` | The file must exist after 0 s instead of 10 s | Same names | As strict |
+| `receiving::stop_waits_for_a_reader_while_it_reads_and_has_a_bound` | An idle reader has 60 s instead of 10 s, and gets `slow_reader` | Same name | Required |
+| `stops::daemon_that_the_quorum_needs_waits_for_its_readers_before_it_leaves` | A budget of 24 MiB, so that no file fits. The reader now waits longer than `removal_timeout` | Same name | As strict |
+| `test_stop_waits_for_a_client_that_receives_what_its_flush_has_read` | The daemon need not run after 13 s. The slow reads were dropped too | `test_client_that_receives_during_a_stop_gets_its_backlog` | **Restored:** 25 KB/s for 13 s |
+| `test_backlog_file_arrives_if_another_thread_keeps_the_spare_descriptor[False]` (expected failure) | Expects `slow_reader` | `test_lost_backlog_file_leaves_the_notice_slow_reader` | Required |
+| `test_backlog_outlasts_a_stopped_daemon_if_the_spare_descriptor_is_unusable` | One more case | `test_notice_states_whether_the_backlog_has_arrived_...` | As strict |
+| The external script of bug 2003 | The burst runs in a thread, because the daemon now exits at 2.3 s, before it | The same faults, limits and verdict | As strict only with a burst before the exit, see below |
+
+## Links, placement and retention
+
+| Test at 3ef1fb0 | Change | Replacement | Result |
+| --- | --- | --- | --- |
+| Four tests of `network_failures` and one of `stalled_recovery` that lose datagrams above 1,200 bytes | The filter is 543 bytes, since the cluster now lowers its size | Same names. `datagram_limits` has the former fault | As strict |
+| `network_changes::daemon_that_orders_nothing_behind_a_black_hole_reports_that_and_recovers` | A path of 576 bytes instead of 1,400 | Same name. `daemons_behind_a_black_hole_send_smaller_packets` has the former fault | As strict |
+| `network_failures::short_probes_do_not_hide_a_path_that_loses_full_segments` | Waits for a lower size instead of another upstream, which did not show that the leaf is served | Same name | **Restored:** the drain runs under the fault |
+| `open_bugs::throttled_daemon_that_is_cut_off_gives_its_notice_within_twice_removal_timeout` | 15 s instead of 20 s, and a lower bound | `throttled_daemons::..._after_removal_timeout` | As strict |
+| Every simulation with multicast | Only ring members receive it | Same tests | The simulator was wrong: the daemon joins the group only as a member |
+| The transcript `channel/full_window.txt` | A first window of 32 KiB instead of 64 | Same file | As strict |
+| Every simulation that uses `start_cluster` | The setup also waits until the ring is spread | Same tests | Required, but see the seeds below |
+| `replicas::resubmission::descriptor_replaces_the_fragments_that_are_in_the_log` | Three labels keep the late hosts out of the ring | Same name | As strict |
+| `replicas::payload_loss::pause_majority` | Pauses followers too, until no majority runs | Same tests | As strict |
+| `replicas::retention::daemons_that_share_their_items_are_removed_together` | Measured a holder instead of the leader | Same name | **Restored:** the upper bound applies to both |
+| `replicas::backups::full_holder_is_not_counted_as_a_backup` | Another recipient, and the full holder's `FeedUp` is blocked | Same name | Required, see below |
+| Four external scripts that crash a group of holders | They compute the groups by address order | Same faults and verdicts | As strict, by reading |
+
+## Identity
+
+| Test at 3ef1fb0 | Change | Replacement | Result |
+| --- | --- | --- | --- |
+| `fingerprint::unresolved_names_that_the_cluster_lacks_count_against_the_applicant` | 2 resolved of 5 entries give `Unknown` | Same name | Required: bug 1401 |
+| The two `config::tests::file_that_is_cut_off_...`, and the case of an empty file | Every length of three files | `file_that_is_cut_off_before_the_end_of_hosts_is_refused` | As strict |
+| Five tests of `hosts::tests` about a retired entry | The start is refused, where it selected that entry. This reverses 1323, 1610 and 1612 for a host without `name` | `retired_entry_is_not_selected_while_an_added_one_could_match`, `host_name_selects_no_entry_if_a_majority_is_renamed` | Required: bug 1523 |
+| `early_start::start_under_a_retired_name_waits_a_limited_time_for_an_added_host` | Removed with that wait | None | Required: bug 1523 |
+| `slow_catch_up::lagging_leaf_reports_the_current_count_of_active_daemons` (expected failure) | No states while it lags, and the true count afterwards | `lagging_leaf_reports_no_states_until_they_are_current` | Required: bug 1325 |
+| The client tests with a pair of daemons | Each pair has its own key | Same tests | As strict. They had failed through a [new limit](bug-2004-stale-generation-file-after-a-move.md) |
+
+## Elections, `close` and the dispatch table
+
+| Test at 3ef1fb0 | Change | Replacement | Result |
+| --- | --- | --- | --- |
+| Every conformance test | `max_lease_ms` is 500, or the test's lease | Same tests | As strict, see below |
+| Ten tests of `test_client.py` | Their teardown accepts an unconfirmed `close` | Same names | As strict |
+| `test_successor_waits_for_foreign_lease_until_its_holder_leaves` | The token must not follow a plain member's | Same name | Required: bug 306 |
+| `test_received_token_outlasts_a_leave_and_a_restart_of_the_cluster` | Removed: a candidate's memory no longer raises a token | `test_token_of_a_claim_does_not_depend_on_the_candidate` | Required: bug 306 |
+| `test_daemons_remember_the_token_of_a_candidate_whose_clock_is_ahead` | The token is planted in the file. Another election's token need no longer be lower | `test_daemons_remember_a_token_that_is_ahead_of_their_clocks` | Required: one token for the cluster |
+| `test_token_rises_although_every_founder_has_restarted`, `test_token_file_is_written_again_...` | The earlier token is planted or is a real term's | Same names | Required |
+| `test_claim_delays_no_later_request_and_ends_with_the_membership` | Recognizes a claim by its lease | Same name | As strict |
+| `test_lease_of_an_evicted_member_is_repeated_until_it_expires` | Observes a real candidate instead of the bytes | `test_shorter_lease_waits_for_the_lease_of_an_evicted_member` | As strict |
+| Two `test_lease_outlasts_...`, `test_lease_of_a_later_daemon_...`, `test_candidate_with_a_shorter_lease_waits_for_a_paused_leader`, and three unit tests of the tables | Removed with the inherited tables | `test_shorter_lease_waits_for_a_leader_of_an_earlier_generation`, `test_limit_is_that_of_a_majority_and_every_founding_covers_it`, `full_table_covers_every_absent_lease` | Required: bug 308 |
+| `test_leases_of_other_elections_delay_no_claim_in_the_next_generation` | 200 elections and a real candidate | `test_elections_of_an_earlier_generation_delay_no_claim_beyond_max_lease` | Required: bug 1370 |
+| Two tests of clients without the capability `claims`, and `test_recovery_counts_a_replica_that_only_sends_requests` | Removed with the code for programs of 1f108d6 | None | Required |
+| The random schedules of `election::tests`, and `successor_of_a_paused_leader_..._despite_clock_skew` | No skew, so each seed draws another schedule | Same names, without that suffix | Required: the libraries read no wall clock |
+| `test_reply_waits_until_a_second_replica_has_the_update`, `test_suspended_replica_gets_an_update_that_the_crashed_leader_confirmed_alone` | A leader no longer replies alone | `test_reply_waits_until_a_majority_has_the_update`, `test_leader_does_not_reply_alone` | Required: bug 307 |
+
+## The simulator and the checkers
+
+| Check | Change | Result |
+| --- | --- | --- |
+| `crates/checker` and `crates/audit` | A tail marker ends the gap-free prefix. Both check that only safe messages follow, in order | Required: bug 109. There is no other new exemption |
+| P7.1 in the simulator | The marker ended this check for every daemon | **Restored** for the survivors of a ring loss. 300 seeds with 34,088 deliveries in tails pass, and the check fails if it includes lost hosts |
+| P5.1 in the simulator | The age limit uses the `suspicion_timeout` in use instead of the file's | As strict: they differ only during a reload |
+| `seeds` | The quick set is one parallel test of the same 400 seeds | As strict |
+| Mutations | None is deleted. Four follow the moved rule with other text | As strict, by reading |
+| `host_model::tests::faults_affect_only_their_targets` (new) | Accepted any reason for the suspension | **Restored** |
+| `host_model::tests::weak_uplinks_limit_the_rate_and_cause_backpressure` (new) | A load that no data path can carry, without the drain and the history check | A test of the model, and not of the product |
+| [Random operations](random-operations.md) (new) | After failed seeds, they no longer restart the last host that lacks a raised timeout, or a host whose list is not yet admitted. They accept a refused `stop --cluster` under a severe fault | The test was wrong: each refusal is documented |
+
+## What is weaker
+
+- **Fixed seeds.** A changed protocol or setup gives a seed another course, so the seeds that once failed need not reach their bugs any more. The seed of 1632 stopped failing before its fix. It and that of 1633 have scripted tests now. The other seeds were not examined.
+- **The full holder.** Each replica now enforces its own `retention_bytes`. Without the added fault, the test's holder with 50,000 bytes removes the paused recipient, which 3ef1fb0 kept. That follows from the fix of [2002](bug-2002-retention-removes-idle-daemon.md): one replica with a low limit suffices for a removal.
+- **The script of 2003.** Its burst at 3 s now follows the exit, so that run tests only a restart. Both versions fail on 3ef1fb0. The new one holds in three runs of three, and once each with a burst at 1, 2.2 and 2.3 s. `graceful_stop::connections_end_before_the_ring_is_handed_over` has the original window.
+
+**Wrong guess.** The conformance tests' `max_lease_ms` of 500 was suspected of hiding checks behind the wait after a founding. That wait applies only to a shorter lease, so the tests keep their timing.
+With the default of 5 s, 67 of 71 selected election and dispatch table tests pass. The other four state the limit of 500 in their text.
