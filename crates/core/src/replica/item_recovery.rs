@@ -7,12 +7,12 @@
 use std::net::SocketAddr;
 
 use ordercast_wire::frame::peek_frame;
-use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::clients::delivery::Delivery;
 use crate::format::datagram::{Control, Malformed};
 use crate::format::item::Item;
+use crate::format::messages::item_recovery::{ItemChunk, ItemCursor, ItemRequest};
 use crate::format::timeouts::Timeouts;
 use crate::replica::ReplicatedState;
 use crate::replication::stream::PayloadSource;
@@ -23,30 +23,6 @@ const REPLICAS_PER_ROUND: usize = 16;
 const MAX_CHUNK_BYTES: usize = 8 << 10;
 /// The missing payloads that one request makes a replica fetch.
 const MAX_FETCH_COUNT: usize = 1024;
-
-/// A byte in the concatenated frames of a daemon's items after `position`. Every replica has the same frames.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ItemCursor {
-    pub incarnation: u64,
-    pub position: u64,
-    offset: usize,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct ItemRequest {
-    pub cursor: ItemCursor,
-    /// The epoch that has committed the item at the cursor's `position`.
-    pub item_epoch: u32,
-    /// The epoch of the daemon's log, if it is a ring member.
-    pub member_epoch: Option<u32>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct ItemChunk {
-    cursor: ItemCursor,
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
-}
 
 fn iterate_missing_items(replicated: &ReplicatedState, cursor: ItemCursor) -> Option<impl Iterator<Item = &Item>> {
     let sequencer = &replicated.sequencer;

@@ -25,10 +25,11 @@ use crate::format::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kin
 use crate::format::descriptor::PayloadId;
 use crate::format::host_list::HostList;
 use crate::format::item::Item;
+use crate::format::messages::item_recovery::ItemRequest;
 use crate::format::record::ControlRecord;
 use crate::format::status::ReformationReason;
 use crate::format::timeouts::Timeouts;
-use crate::replica::item_recovery::{ItemRequest, read_chunk};
+use crate::replica::item_recovery::read_chunk;
 use crate::replication::payload::PayloadExchange;
 use crate::replication::stream::ItemStore;
 use crate::ring::reformation::{Broadcast, Reformation, Witness};

@@ -6,7 +6,6 @@ mod safe_payloads;
 mod state_views;
 mod stream_end;
 mod traffic;
-mod witnessed_hosts;
 
 use std::net::SocketAddr;
 
@@ -31,6 +30,7 @@ use crate::format::routing::{Route, iterate_frames};
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
 use crate::format::version::decode_versioned;
+use crate::format::witnessed_hosts::WitnessedHosts;
 use crate::node::settings_change::SettingsExchange;
 use crate::ring::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::sequencer::{DepartureUpdate, LargeGroups, Readiness};
@@ -41,7 +41,6 @@ use bulk_share::BulkShare;
 use groups::Groups;
 use safe_payloads::{SafePayloads, write_event};
 pub(crate) use traffic::Traffic;
-pub(crate) use witnessed_hosts::WitnessedHosts;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,
 /// so a lower value spends most of a backlog's time on wake-ups. See `journal/large-fan-out.md`.

@@ -7,25 +7,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
-use serde::{Deserialize, Serialize};
 
-use super::Applicant;
 use crate::Time;
 use crate::format::datagram::Control;
+use crate::format::messages::admission::{Applicant, Claim};
 use crate::format::status::RefusalReason;
 use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
-
-/// The process `process_id` applies with the name or the address of the incarnation `holder`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub holder: u64,
-    pub process_id: u64,
-    pub name: String,
-    pub address: SocketAddr,
-    pub reason: RefusalReason,
-}
 
 pub(super) enum Verdict {
     Admit,

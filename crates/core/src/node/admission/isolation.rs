@@ -3,8 +3,8 @@
 //! A second process with its address may be receiving its datagrams, including every [`Claim`](super::Claim), and may
 //! have replaced it. The probe is then a claim against that process, whose denial marks the address as shared.
 
-use super::Applicant;
 use crate::Time;
+use crate::format::messages::admission::Applicant;
 use crate::format::timeouts::Timeouts;
 use crate::node::discovery::send_probe;
 use crate::node::participant::Participant;

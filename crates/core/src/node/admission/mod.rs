@@ -12,21 +12,21 @@ mod settings_check;
 
 use std::net::SocketAddr;
 
-pub(crate) use duplicates::Claim;
 use duplicates::{Duplicates, Verdict};
-use fingerprint::{Fingerprint, HostSample, Membership};
+use fingerprint::{Fingerprint, Membership};
 use isolation::IsolationProbe;
 use refusals::Refusals;
 pub(crate) use rivals::RivalMessage;
 use rivals::Rivals;
-use serde::{Deserialize, Serialize};
 use settings_check::{check_settings, report_access_mismatch, report_refusal};
 
-use crate::clients::delivery::WitnessedHosts;
-use crate::format::datagram::{Control, Identity, ProbeOptions, RingMessage, SearchState, Suffix};
+use crate::format::datagram::{Control, Identity, ProbeOptions, RingMessage, Suffix};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
+use crate::format::messages::admission::{Applicant, Claim, RefusalReply};
+use crate::format::messages::host_sample::HostSample;
 use crate::format::status::{Refusal, RefusalReason};
+use crate::format::witnessed_hosts::WitnessedHosts;
 use crate::node::discovery::{send_probe, send_probe_with_options};
 use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::participant::Participant;
@@ -36,40 +36,6 @@ use crate::{Config, Host, Settings};
 
 /// The hosts that each call of [`Admission::request_probes`] selects.
 const REQUESTED_PROBE_COUNT: usize = 3;
-
-/// What a process states in each probe and join.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Applicant {
-    pub name: String,
-    /// Random, and constant across the incarnations of one process.
-    pub process_id: u64,
-    pub hosts_digest: u64,
-    hosts: HostSample,
-    /// Present while `previous_hosts` has other names than `hosts`. [`ProbeOptions`] carries it.
-    #[serde(skip)]
-    pub previous_hosts_digest: Option<u64>,
-    /// The generation that last admitted the process.
-    last_generation: Option<u64>,
-    /// Whether it was refused as a duplicate since then.
-    is_duplicate: bool,
-    /// Whether the last quorum that it has seen used the names in its `hosts`, and it has not loaded others since.
-    pub is_list_confirmed: bool,
-    pub proposal: SettingsProposal,
-}
-
-/// Answers a probe or a join of the process `process_id`. The other fields describe the sender.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RefusalReply {
-    process_id: u64,
-    pub reason: RefusalReason,
-    pub name: String,
-    pub hosts_digest: u64,
-    settings: Settings,
-    /// Absent if the sender belongs to a running cluster.
-    pub search_state: Suffix<Option<SearchState>>,
-    /// Whether the setting that differs is `access`.
-    requires_access_rules: Suffix<bool>,
-}
 
 /// Lasts as long as the process.
 #[derive(Default)]
@@ -379,6 +345,7 @@ impl Lifecycle {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::datagram::SearchState;
     use crate::format::timeouts::Timeouts;
     use crate::node::discovery::Discovery;
     use crate::transcript::{Environment, get_address};

@@ -17,9 +17,10 @@ use hashbrown::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
-use super::fingerprint::{HostSample, Membership};
+use super::fingerprint::Membership;
 use crate::Time;
 use crate::format::datagram::Control;
+use crate::format::messages::host_sample::HostSample;
 use crate::format::timeouts::Timeouts;
 use crate::node::discovery::send_probe;
 use crate::node::lifecycle::Phase;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::Applicant;
+use crate::format::messages::admission::Applicant;
 use crate::format::status::{Event, RefusalReason};
 use crate::node::lifecycle::Phase;
 use crate::transport::context::Context;

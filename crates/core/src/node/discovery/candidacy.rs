@@ -8,7 +8,7 @@ use super::{Discovery, get_probe_interval, is_recent, send_probe};
 use crate::Time;
 use crate::format::datagram::Control;
 use crate::format::host_list::HostList;
-use crate::node::admission::Applicant;
+use crate::format::messages::admission::Applicant;
 use crate::transport::context::Context;
 
 /// Rounds without a founder before a daemon may count the hosts.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use super::{Discovery, SURVEY_ROUND_COUNT, get_probe_interval, list_addresses, send_probe};
 use crate::base::daemon_set::DaemonSet;
+use crate::format::messages::admission::Applicant;
 use crate::format::timeouts::Timeouts;
-use crate::node::admission::Applicant;
 use crate::transport::context::Context;
 
 #[derive(Default)]

@@ -14,10 +14,10 @@ use crate::controller::failure_detector::RecordStallDetector;
 use crate::controller::placement::CheckMessage;
 use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed, ReattachRequest};
 use crate::format::host_list::HostList;
+use crate::format::messages::admission::{Applicant, GenerationReply};
 use crate::format::rollback::Watermark;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
-use crate::node::admission::Applicant;
 use crate::node::discovery::send_probe;
 use crate::replica::Replica;
 use crate::replica::item_recovery::{ItemRecovery, has_next_item};
@@ -25,7 +25,6 @@ use crate::sequencer::Sequencer;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use crate::transport::founder_load::scale_request_interval;
-pub(crate) use replacement_survey::GenerationReply;
 use replacement_survey::ReplacementSurvey;
 
 /// Hosts that are asked for another contact, in each interval in which the present one is silent.

@@ -5,34 +5,16 @@
 //! One reply proves the same if its host has been witnessed in this generation, and later in the other one.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::clients::delivery::{Delivery, WitnessedHosts};
+use crate::clients::delivery::Delivery;
 use crate::format::datagram::Control;
+use crate::format::messages::admission::GenerationReply;
 use crate::format::timeouts::Timeouts;
-use crate::node::admission::Applicant;
 use crate::transport::context::Context;
 
 /// The hosts that get a query in each [`Timeouts::REATTACHMENT_REQUEST_INTERVAL`].
 const MAX_QUERY_COUNT: usize = 128;
-
-/// Answers a [`Control::GenerationQuery`] or a [`Control::Reattach`], and repeats its `incarnation` and `position`.
-/// `sender` is in `generation`, which has had a quorum.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct GenerationReply {
-    pub incarnation: u64,
-    pub position: u64,
-    pub sender: Applicant,
-    pub generation: u64,
-    /// The time since the host asked for its admission there, without its pauses.
-    pub age: Duration,
-    /// The same by [`Context::get_lease_time`].
-    pub max_age: Duration,
-    pub witnessed_hosts: WitnessedHosts,
-}
 
 #[derive(Default)]
 pub(crate) struct ReplacementSurvey {
