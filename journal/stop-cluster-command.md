@@ -12,6 +12,14 @@ The command also opens an ordinary connection, and joins `$daemons`. Its `daemon
 | Allow whoever can connect, or an access rule | Every application can connect, and a file without rules allows everything |
 | Fail if a listed host is absent | A host that is down would prevent the stop. The command names it instead |
 
+**Access rules.** The first version only warned if the rules denied its join. With one of five daemons cut off, it then exited with 0, while that daemon kept running and its accepted send was lost.
+The command now first sends the query `allow_daemon_group`, which has the same uid check and exempts one connection for that one join. Any other refusal of the join fails the command.
+
+| Option | Why it was rejected on paper |
+| --- | --- |
+| Fail if the rules deny the join | A correct stop would fail under most rules |
+| Let root and the daemon's user always join `$daemons` | Applications run under those uids too, and would receive that group's messages against the rules |
+
 **Limits.** It needs a quorum. It waits for the exit of its own daemon only: another one can still wait 60 s for a client without a backlog file.
 
-**Tests.** `cluster_stop_delivers_the_sends_of_a_daemon_that_learns_of_it_late` pauses a sender's daemon for 3 s, which exceeds the wait for further signals. Three more process tests cover absent and failed daemons, a lost quorum and another user.
+**Tests.** `cluster_stop_delivers_the_sends_of_a_daemon_that_learns_of_it_late` pauses a sender's daemon for 3 s, which exceeds the wait for further signals. More process tests cover absent and failed daemons, access rules, a lost quorum and another user.

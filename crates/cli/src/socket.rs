@@ -38,6 +38,10 @@ impl SocketArgs {
     define_query!(query_clients, Clients, Vec<ClientStatus>);
     define_query!(query_metrics, Metrics, Box<Metrics>);
 
+    pub fn allow_daemon_group(&self, connection_id: u64) -> anyhow::Result<()> {
+        admin::query_daemon(&self.socket, &Query::AllowDaemonGroup { connection_id }, QUERY_TIMEOUT).map(drop)
+    }
+
     pub fn request_cluster_stop(&self) -> anyhow::Result<()> {
         admin::query_daemon(&self.socket, &Query::StopCluster, QUERY_TIMEOUT).map(drop)
     }

@@ -28,6 +28,7 @@ pub fn run_stop(StopArgs { daemon, .. }: StopArgs) -> anyhow::Result<()> {
     ensure!(state == State::Active, "the daemon's state is {}, expected active", VariantName(state));
     // The notice of this connection states the outcome, and its views name the daemons that fail meanwhile.
     let mut connection = Connection::connect(&daemon.socket)?;
+    daemon.allow_daemon_group(connection.get_connection_id())?;
     join_group(&mut connection, DAEMON_GROUP)?;
     daemon.request_cluster_stop()?;
     if !report.absent_hosts.is_empty() {
@@ -58,7 +59,7 @@ fn wait_for_notice(connection: &mut Connection) -> anyhow::Result<Vec<String>> {
                     .extend(view.changed.iter().filter_map(|member| member.name.strip_prefix('@')).map(String::from));
             }
             Ok(Event::JoinRefused { reason, .. }) => {
-                write_diagnostic(format!("ordercast: cannot join {DAEMON_GROUP} to report failed daemons: {reason}"));
+                bail!("cannot join {DAEMON_GROUP} to report failed daemons: {reason}")
             }
             Ok(_) => {}
             Err(Error::Disconnected(NoticeReason::DaemonStopped)) => return Ok(failed_names),

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use ordercast::limits::DAEMON_GROUP;
 use ordercast::{ConnectOptions, Connection, Error, Event, NoticeReason, Service, Transport};
 use ordercast_daemon::admin::{Query, State, query_daemon};
 
@@ -86,6 +87,39 @@ fn cluster_stop_names_the_absent_hosts_and_fails_for_a_daemon_that_is_removed() 
 }
 
 #[test]
+fn cluster_stop_reports_its_outcome_under_rules_that_deny_everything() {
+    let mut cluster = TestCluster::start(3, &["access=[]", "removal_timeout_ms=5000"]);
+    cluster.pause_daemons(&[2]).unwrap();
+    let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
+    outcome.expect_failure(&["removed as failed", "may be lost: daemon-3"]);
+    (0..2).for_each(|index| assert!(cluster.wait_for_exit(index, TIMEOUT).unwrap().success()));
+
+    let cluster = TestCluster::start(3, &["access=[]"]);
+    let outcome = run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"");
+    assert_eq!(outcome.stderr, "");
+    outcome.expect_success();
+}
+
+#[test]
+fn exemption_for_the_daemon_group_covers_one_join_of_one_connection() {
+    let cluster = TestCluster::start(1, &["access=[]"]);
+    let socket_path = cluster.get_socket_path(0);
+    let [mut exempt, mut other] = [(); 2].map(|()| Connection::connect(&socket_path).unwrap());
+    let allow_group = |connection_id| query_daemon(&socket_path, &Query::AllowDaemonGroup { connection_id }, TIMEOUT);
+    assert_contains(&allow_group(0).unwrap_err().to_string(), &["connection_id 0"]);
+    allow_group(exempt.get_connection_id()).unwrap();
+    let join_group = |connection: &mut Connection, group| {
+        connection.join(group).unwrap();
+        connection.receive(Some(TIMEOUT)).unwrap()
+    };
+    assert!(matches!(join_group(&mut other, DAEMON_GROUP), Event::JoinRefused { .. }));
+    assert!(matches!(join_group(&mut exempt, "g"), Event::JoinRefused { .. }));
+    assert!(matches!(join_group(&mut exempt, DAEMON_GROUP), Event::View(_)));
+    exempt.send(Service::Safe, &[DAEMON_GROUP], b"text").unwrap();
+    assert!(matches!(exempt.receive(Some(TIMEOUT)), Err(Error::SendDenied { .. })));
+}
+
+#[test]
 fn cluster_stop_needs_its_option_and_a_quorum() {
     let mut cluster = TestCluster::start(3, &[]);
     assert_eq!(run_command(&mut cluster.build_command(0, &["stop"]), b"").status.code(), Some(2));
@@ -116,6 +150,11 @@ fn cluster_stop_is_refused_for_another_user() {
     let _daemon = Process::start(command.arg(cluster.get_config_path(0)).env("LD_PRELOAD", library_path));
     cluster.run_command(0, &["wait"], b"");
     run_command(&mut cluster.build_command(0, &["stop", "--cluster"]), b"").expect_failure(&["neither root nor"]);
+    let connection = Connection::connect(cluster.get_socket_path(0)).unwrap();
+    for query in [Query::StopCluster, Query::AllowDaemonGroup { connection_id: connection.get_connection_id() }] {
+        let error = query_daemon(&cluster.get_socket_path(0), &query, TIMEOUT).unwrap_err();
+        assert_contains(&error.to_string(), &["neither root nor"]);
+    }
     cluster.run_command(0, &["send", "--safe", "g"], b"text");
 }
 

@@ -52,6 +52,10 @@ pub enum Query {
     Survey(Topic),
     /// Submits the request to stop every daemon. Refused unless the client runs as the daemon's user or as root.
     StopCluster,
+    /// Lets one connection join `$daemons` under any access rules. Refused for the same clients as `StopCluster`.
+    AllowDaemonGroup {
+        connection_id: u64,
+    },
     /// Replaces the shaper's rules. Refused unless the configuration has a `[shaper]` table.
     SetShaperRules(Vec<ShaperRule>),
 }

@@ -87,6 +87,8 @@ pub struct Connection {
     pub sent_count: u64,
     pub input: Input,
     pub access: AccessState,
+    /// Whether the access rules do not apply to a join of `$daemons`.
+    pub is_daemon_group_allowed: bool,
     pub request_charge: RequestCharge,
     /// Whether other requests waited outside the send buffer, or shares applied, when the connection began.
     pub is_opened_in_backlog: bool,
@@ -138,6 +140,7 @@ impl Connection {
             sent_count: 0,
             input: Input::Socket(Default::default()),
             access: AccessState::default(),
+            is_daemon_group_allowed: false,
             request_charge: RequestCharge::default(),
             is_opened_in_backlog: false,
             phase: Phase::Handshake,

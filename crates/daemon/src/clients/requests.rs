@@ -1,8 +1,10 @@
 //! The submission of registered clients' requests to the node.
 
+use anyhow::Context;
 use ordercast_core::{ClientKey, JoinError, Node};
 use ordercast_wire::event::NoticeReason;
 use ordercast_wire::lease::{LeaseMessage, RESERVED_TOKEN_COUNT};
+use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::{Content, Request, Service};
 use ordercast_wire::session::{ClientFrame, JoinRefusal, get_frame_cost_bytes};
 
@@ -190,9 +192,18 @@ impl Clients {
         }
     }
 
+    /// Exempts the session `connection_id` from the access rules for a join of `$daemons`.
+    pub fn allow_daemon_group(&mut self, connection_id: u64) -> anyhow::Result<()> {
+        let key = self.sessions.values().find(|&&key| self.connections[key].connection_id == connection_id);
+        let key = *key.with_context(|| format!("no client of this daemon has connection_id {connection_id}"))?;
+        self.connections[key].is_daemon_group_allowed = true;
+        Ok(())
+    }
+
     /// Handles the next frame, and returns its cost.
     fn submit_request(&mut self, key: ClientKey, node: &mut Node) -> Result<usize, InputError> {
-        let Connection { input, access, stream, credit, sent_count, .. } = &mut self.connections[key];
+        let Connection { input, access, stream, credit, sent_count, is_daemon_group_allowed, .. } =
+            &mut self.connections[key];
         let frame = input.take_frame(&mut self.request_frame)?;
         let permissions = access.take_permissions(frame.len(), self.access_policy.as_mut(), stream);
         let request = match ClientFrame::decode(frame)? {
@@ -203,7 +214,9 @@ impl Clients {
             }
         };
         let cost_bytes = request.get_cost_bytes();
-        if let Some(group) = permissions.and_then(|permissions| permissions.find_denied_group(request)) {
+        if let Some(group) = permissions.and_then(|permissions| permissions.find_denied_group(request))
+            && !(*is_daemon_group_allowed && matches!(request, Request::Join(DAEMON_GROUP)))
+        {
             let group = group.to_owned();
             match request {
                 Request::Send(_) => self.deny_send(key, group, cost_bytes)?,

@@ -52,6 +52,11 @@ impl EventLoop {
                 tracing::info!(uid, "a client has requested the stop of the cluster");
                 Reply::Done
             }
+            Query::AllowDaemonGroup { connection_id } => {
+                self.clients.require_owner(query)?;
+                self.clients.allow_daemon_group(connection_id)?;
+                Reply::Done
+            }
             Query::SetShaperRules(rules) => {
                 self.network.set_shaper_rules(&rules)?;
                 Reply::Done
