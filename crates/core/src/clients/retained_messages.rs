@@ -6,14 +6,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::digest::flip_last_bit;
 use crate::format::descriptor::PayloadId;
+use crate::format::messages::origin::{Backlog, NeededPage, OriginMessage};
 use crate::format::timeouts::Timeouts;
-use crate::replica::origin_exchange::{NeededPage, OriginMessage};
 use crate::replication::payload::PayloadStore;
 use crate::transport::context::Context;
 
@@ -36,15 +35,6 @@ struct RetainedMessage {
     is_corrupt: bool,
     /// Whether `payload` is the allocation of this daemon's [`PayloadStore`].
     is_shared: bool,
-}
-
-/// The payloads of one origin that a suspended daemon needs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Backlog {
-    pub recipient: Slot,
-    /// That of the last of their items.
-    pub position: u64,
-    pub byte_count: u64,
 }
 
 /// Sums the backlogs of each recipient, which are added in the order of their positions.

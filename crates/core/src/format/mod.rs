@@ -12,6 +12,7 @@ pub(crate) mod messages;
 pub mod metrics;
 pub(crate) mod output;
 pub(crate) mod record;
+pub(crate) mod ring_config;
 pub(crate) mod rollback;
 pub(crate) mod routing;
 pub mod status;

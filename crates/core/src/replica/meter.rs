@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::ReplicatedState;
+use crate::format::messages::token::Load;
 use crate::format::metrics::{BackpressureReason, Stage};
-use crate::ring::Load;
 use crate::transport::context::Context;
 use crate::transport::samplers::{BackpressureSampler, QueueSampler};
 

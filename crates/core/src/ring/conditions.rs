@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Load;
 use crate::Time;
+use crate::format::messages::token::Load;
 use crate::format::timeouts::Timeouts;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
@@ -27,7 +27,7 @@ pub(crate) struct RingConditions {
     pub ping_round_trip: Duration,
     /// The delay of this upstream's own path to the ring: half a rotation, or the peak delay of its feed.
     pub own_path_delay: Duration,
-    /// See [`Token::is_ring_busy`](super::Token::is_ring_busy).
+    /// See `Token::is_ring_busy`.
     pub is_ring_busy: bool,
     pub has_learners: bool,
 }

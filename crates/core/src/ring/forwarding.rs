@@ -8,39 +8,16 @@ use std::collections::BTreeMap;
 
 use ordercast_wire::buffer::ByteQueue;
 use ordercast_wire::frame::peek_frame;
-use serde::{Deserialize, Serialize};
 
-use super::{Circulation, Ring, Token};
+use super::{Circulation, Ring};
 use crate::format::datagram::RingMessage;
+use crate::format::messages::log::{ForwardedRecords, RecordPrefix};
+use crate::format::messages::token::Token;
 use crate::format::record::{MAX_RECORD_BYTES, is_record_corrupt};
 use crate::transport::context::Context;
 
 /// Further records wait for the member's own visit. This bounds the size of a message.
 const MAX_FORWARDED_BYTES: usize = 32 << 10;
-
-/// Identifies the first records that one member has forwarded in this epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecordPrefix {
-    record_count: u64,
-    /// A member that is restored from a snapshot can forward other records under the same numbers.
-    checksum: u32,
-}
-
-impl RecordPrefix {
-    fn append_record(&mut self, record: &[u8]) {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
-        hasher.update(record);
-        *self = Self { record_count: self.record_count.wrapping_add(1), checksum: hasher.finalize() };
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ForwardedRecords {
-    /// How many of the sender's forwarded records precede these.
-    preceding_count: u64,
-    #[serde(with = "serde_bytes")]
-    records: Vec<u8>,
-}
 
 #[derive(Default)]
 pub(crate) struct Forwarding {

@@ -7,9 +7,7 @@ use ordercast_wire::buffer::write_at;
 
 use crate::Time;
 use crate::format::datagram::Malformed;
-
-/// A bit for each fragment of an entry.
-pub(crate) type FragmentSet = u128;
+use crate::format::messages::log::FragmentSet;
 
 /// Entries further beyond `aru` are ignored and repaired later.
 const MAX_AHEAD_ENTRY_COUNT: u64 = 1 << 15;

@@ -1,10 +1,8 @@
 //! The replicated log of one generation: its epochs, its entries and the token that numbers them.
 
 mod acknowledgements;
-mod changes;
 mod circulation;
 mod conditions;
-mod config;
 mod forwarding;
 mod log;
 mod multicast;
@@ -26,20 +24,18 @@ use crate::Time;
 use crate::base::delay_estimator::DelayEstimator;
 use crate::controller::failure_detector::RecentRounds;
 use crate::format::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
+use crate::format::messages::log::FragmentSet;
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::transport::channel::CHECKED_FRAME_OVERHEAD_BYTES;
 use crate::transport::context::Context;
 use acknowledgements::Acknowledgements;
-pub(crate) use changes::{ChangeKind, ChangeRequests};
 pub(crate) use circulation::Circulation;
 pub(crate) use conditions::RingConditions;
-pub(crate) use config::{Peer, RingConfig};
-pub(crate) use forwarding::{ForwardedRecords, Forwarding};
-use log::{Fragment, FragmentSet, Log};
+pub(crate) use forwarding::Forwarding;
+use log::{Fragment, Log};
 use multicast::MulticastCheck;
-pub(crate) use repair::MissingFragments;
 use repair::Repair;
 use stalls::MemberStalls;
-pub(crate) use token::{LeaseState, Load, Summary, Token};
 
 /// A [`FragmentSet`] covers an entry of this size under any [`DatagramLimit`](crate::DatagramLimit).
 const MAX_ENTRY_BYTES: usize = 60_000;

@@ -5,12 +5,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use super::{FragmentSet, Peer, Ring, get_fragment_bytes};
+use super::{Ring, get_fragment_bytes};
 use crate::Time;
 use crate::base::delay_estimator::{DelayEstimator, RequestMargin};
 use crate::format::datagram::RingMessage;
+use crate::format::messages::log::{FragmentSet, MissingFragments};
+use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 use crate::transport::path_monitor::SUSPECT_TRANSMISSION_COUNT;
@@ -26,17 +26,6 @@ const LEARNER_REQUEST_BYTES_PER_HOLDER: usize = 192 << 10;
 const RETRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(20);
 /// After this many requests without a fragment, the entry's holders count as unable to send it.
 const FAILING_REQUEST_COUNT: u32 = 10;
-
-/// The request for one entry.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct MissingFragments {
-    seq: u64,
-    fragments: FragmentSet,
-    /// The size to which `fragments` refers. A holder with a lower limit sends the whole entry.
-    fragment_bytes: u16,
-    /// Whether the requests have had no answer for [`SUSPECT_TRANSMISSION_COUNT`] times.
-    is_path_suspect: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Repair {

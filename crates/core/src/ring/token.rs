@@ -1,51 +1,11 @@
-//! The token and the commit rule.
+//! The commit rule, and the limits that follow from the reports in the token.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-
-use super::ChangeRequests;
-use super::forwarding::RecordPrefix;
 use super::window::BASE_WINDOW_BYTES;
-use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::messages::token::{Load, Token};
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Token {
-    /// Counts passes within the epoch, from 1. It identifies duplicates.
-    pub hop: u64,
-    /// The last assigned sequence number.
-    pub seq: u64,
-    pub commit_seq: u64,
-    /// The `aru` of the latest holders, oldest first. It starts empty in each epoch.
-    pub arus: SmallVec<[u64; 8]>,
-    /// By member index, the forwarded records that have been ordered.
-    pub ordered_prefixes: BTreeMap<u16, RecordPrefix>,
-    /// Entry bytes of the last rotation.
-    pub rotation_bytes: usize,
-    /// The records that waited at all members at their last visits. A member's share of the window follows its part.
-    pub backlog_bytes: usize,
-    /// The leaves to which the members also send their entries. The leader sets this.
-    pub learners: Vec<Slot>,
-    /// The members keep the entries after this one, to repair the gaps of `learners`. The leader sets this.
-    pub pinned_seq: Option<u64>,
-    /// From this rotation's holders so far.
-    pub change_requests: ChangeRequests,
-    /// Consecutive holders that found every entry committed and had nothing to do.
-    pub idle_hop_count: usize,
-    /// How long the leader held the token before this rotation.
-    pub hold: Duration,
-    /// Set for the rest of the epoch once multicast has failed.
-    pub is_multicast_disabled: bool,
-    /// The reports of this rotation's holders so far.
-    pub partial_summary: Option<Summary>,
-    /// The reports of all members in the previous rotation.
-    pub summary: Option<Summary>,
-    pub lease: LeaseState,
-}
 
 impl Token {
     /// Whether the waiting records fill half of the smallest window.
@@ -63,107 +23,12 @@ impl Token {
     }
 }
 
-/// The quorum lease, as the leader has written it for this rotation, and the members' additions. See `replica::lease`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LeaseState {
-    /// Of the lease on a quorum, and of the one on every host.
-    pub remaining_time: Duration,
-    pub all_hosts_remaining_time: Duration,
-    /// Identifies the host list of that quorum, and the timeout of its lease.
-    pub lease_digest: u64,
-    /// Whether the lease ends early, because the ring could run on non-voters alone.
-    pub is_reduced: bool,
-    /// Whether the quorum depends on new voters.
-    pub is_waiting: bool,
-    pub round: u64,
-    /// The daemons that have echoed `round` or the one before it.
-    pub echoes: DaemonSet,
-    /// In the first rotation of a round: the final `echoes` of the previous one, and the age of the oldest round in them.
-    pub previous_echoes: Option<(DaemonSet, Duration)>,
-    /// The lowest position of the holders' sequencers. A slot identifies only a daemon that was admitted by then.
-    pub position: u64,
-    /// The longest time that a holder's clock may have omitted since its previous visit.
-    pub omitted_time: Duration,
-}
-
-/// How well a member and its leaves keep up. It controls the admission of client records.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// Active daemons that the member serves, itself included.
-    pub daemon_count: u16,
-    /// Those whose oldest unacknowledged item is older than is normal.
-    pub lagging_count: u16,
-    /// The sum of the daemons' longest recent acknowledgement delays.
-    pub total_peak_delay_us: u32,
-    /// Whether a single backlog has reached its limit.
-    pub is_backlog_full: bool,
-    /// Whether a daemon is busy with deliveries to its clients. Only bulk records wait for it.
-    pub is_delivery_behind: bool,
-    /// The upstreams that have recently admitted records of dense groups.
-    pub dense_upstream_count: u16,
-    /// Whether the upstreams limit their records themselves, so that the ring need not.
-    pub has_intake: bool,
-}
-
 impl Load {
-    pub fn merge(self, other: Load) -> Load {
-        Load {
-            daemon_count: self.daemon_count.saturating_add(other.daemon_count),
-            lagging_count: self.lagging_count.saturating_add(other.lagging_count),
-            total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
-            is_backlog_full: self.is_backlog_full || other.is_backlog_full,
-            is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
-            dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
-            has_intake: self.has_intake || other.has_intake,
-        }
-    }
-
-    pub fn get_mean_peak_delay(self) -> Duration {
-        Duration::from_micros((self.total_peak_delay_us / u32::from(self.daemon_count.max(1))).into())
-    }
-
     /// The silence that suggests a failure. When the daemons that do answer are slow, as on overloaded hosts, silence
     /// means less, and each false suspension would add load. See `journal/failure-detection.md`.
     pub fn get_silence_limit(self, context: &Context) -> Duration {
         let [min, max] =
             [Timeouts::MIN_SILENCE_LIMIT, Timeouts::MAX_SILENCE_LIMIT].map(|each| context.get_duration(each));
         (4 * self.get_mean_peak_delay()).clamp(min, max)
-    }
-
-    /// One lagging daemon has probably paused, and must not delay the others. Many mean overload.
-    pub fn is_overloaded(self) -> bool {
-        self.is_backlog_full || self.are_many_lagging()
-    }
-
-    pub fn are_many_lagging(self) -> bool {
-        self.lagging_count > (self.daemon_count / 8).max(1)
-    }
-}
-
-/// One member's report, or the combination of several.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    /// A member's progress is its `aru`, or its last applied entry while it is behind in applying them.
-    /// The pair ends with the index of the member.
-    pub min_progress: (u64, u16),
-    pub max_progress_seq: u64,
-    /// See [`Ring::max_member_delay`](super::Ring::max_member_delay).
-    pub max_delay_us: u32,
-    pub min_receive_buffer_bytes: usize,
-    /// The sum of the hops' delays without queueing: the part of a rotation that no reduction of load can remove.
-    pub path_delay_us: u32,
-    pub load: Load,
-}
-
-impl Summary {
-    pub fn merge(self, other: Summary) -> Summary {
-        Summary {
-            min_progress: self.min_progress.min(other.min_progress),
-            max_progress_seq: self.max_progress_seq.max(other.max_progress_seq),
-            max_delay_us: self.max_delay_us.max(other.max_delay_us),
-            min_receive_buffer_bytes: self.min_receive_buffer_bytes.min(other.min_receive_buffer_bytes),
-            path_delay_us: self.path_delay_us.saturating_add(other.path_delay_us),
-            load: self.load.merge(other.load),
-        }
     }
 }

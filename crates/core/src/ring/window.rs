@@ -1,7 +1,7 @@
 //! Flow control on the ring: how many bytes of client records a token holder may add. See `journal/flow-control.md`.
 
-use super::Token;
 use crate::Time;
+use crate::format::messages::token::Token;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 

@@ -51,7 +51,6 @@ pub(crate) use integrity::divergence::Divergence;
 #[cfg(test)]
 pub(crate) use membership::access_requirement::AccessRequirement;
 use membership::confirmation_rounds::ConfirmationRounds;
-pub(crate) use membership::confirmation_rounds::RoundQuery;
 use membership::continuity::Continuity;
 use membership::daemons::Removal;
 pub(crate) use membership::daemons::{Daemon, MAX_BACKOFF_FAILURE_COUNT};

@@ -7,10 +7,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Time;
 use crate::format::datagram::Control;
+use crate::format::messages::probes::QueueProbe;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
@@ -19,15 +18,6 @@ const MIN_PROBED_BYTES: u64 = 512 << 10;
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
 /// A window that grows beyond this ends.
 const MAX_WINDOW_BYTES: u64 = 1 << 20;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct QueueProbe {
-    is_reply: bool,
-    /// [`RetransmissionLimit::sent_bytes`] when it was sent.
-    sent_bytes: u64,
-    /// When the reply would arrive without any queue, in nanoseconds on the sender's clock.
-    due_at_ns: u64,
-}
 
 #[derive(Clone, Copy)]
 struct Window {

@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Time;
 use crate::format::datagram::{Control, Identity};
+use crate::format::messages::probes::{Lateness, LatenessReport, Ping};
+use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
-use crate::ring::{Peer, Ring};
+use crate::ring::Ring;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
@@ -32,23 +32,6 @@ const MAX_CREDIT: u64 = 20;
 /// A lossy link can spare small datagrams, so a ping fills one. Jumbo frames would cost too much bandwidth.
 const MAX_PING_BYTES: usize = 1500;
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Ping {
-    pub is_reply: bool,
-    number: u64,
-    #[serde(with = "serde_bytes")]
-    padding: Vec<u8>,
-}
-
-/// The inputs of a replica's score.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lateness {
-    /// The mean time by which a ping exceeds the shortest round trip.
-    pub delay_us: u32,
-    /// The pings without a reply within the timeout.
-    pub loss_permille: u16,
-}
-
 #[derive(Clone, Copy, Debug)]
 struct Sample {
     /// The rounds that a stall of this daemon has skipped share the ping that follows them.
@@ -63,17 +46,6 @@ struct PeerSamples {
     min_round_trip: Option<Duration>,
     /// At most [`WINDOW_ROUND_COUNT`], oldest first.
     samples: VecDeque<Sample>,
-}
-
-/// What a replica reports to the leader.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LatenessReport {
-    /// Of the best peer, without its worst rounds. Chance does not make this high.
-    pub sustained: Lateness,
-    /// Of the median peer, in all rounds. The other replicas are compared with this.
-    pub typical: Lateness,
-    /// What the replica has recently sent, in bytes per millisecond.
-    pub send_rate: u32,
 }
 
 fn get_ping_bytes(context: &Context) -> usize {

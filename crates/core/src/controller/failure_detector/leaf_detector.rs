@@ -15,13 +15,16 @@ use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{Control, DeliveryState, Identity};
 use crate::format::dynamic_settings::TimeoutRaise;
+use crate::format::messages::change_requests::ChangeRequests;
+use crate::format::messages::probes::RoundQuery;
+use crate::format::messages::token::Load;
 use crate::format::record::{ControlRecord, StopReport};
 use crate::format::timeouts::Timeouts;
 use crate::replica::ReplicatedState;
 use crate::replication::payload::PayloadStore;
 use crate::replication::stream::{DaemonStream, Streams};
-use crate::ring::{ChangeRequests, Load, RingConditions};
-use crate::sequencer::{RoundQuery, Sequencer};
+use crate::ring::RingConditions;
+use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 use crate::transport::founder_load::MAX_UNCONFIRMED_COUNT;
 

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
+use crate::format::messages::change_requests::ChangeKind;
 use crate::format::record::StateChange;
 use crate::format::status::{RemovalReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::DaemonStream;
-use crate::ring::{ChangeKind, RingConditions};
+use crate::ring::RingConditions;
 use crate::sequencer::{MAX_BACKOFF_FAILURE_COUNT, Sequencer};
 use crate::transport::context::Context;
 

@@ -13,7 +13,7 @@ mod slow_replica;
 mod stalled_member;
 mod state_change_batcher;
 
-pub(crate) use lateness::{LatenessMeter, LatenessReport, Ping, RecentRounds};
+pub(crate) use lateness::{LatenessMeter, RecentRounds};
 pub(crate) use leaf_detector::LeafFailureDetector;
 pub(crate) use progress_tracker::ProgressTracker;
 pub(crate) use record_stall::RecordStallDetector;

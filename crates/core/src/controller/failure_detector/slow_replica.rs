@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::lateness::{Lateness, LatenessReport};
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::format::messages::probes::{Lateness, LatenessReport};
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;

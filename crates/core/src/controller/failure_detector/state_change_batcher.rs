@@ -7,9 +7,10 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
 use crate::format::record::{ControlRecord, StateChange};
 use crate::format::timeouts::Timeouts;
-use crate::ring::{ChangeKind, ChangeRequests, RingConditions};
+use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 

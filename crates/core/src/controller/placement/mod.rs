@@ -9,4 +9,3 @@ mod ring_spread;
 
 pub(crate) use follower_selection::compute_replica_count;
 pub(crate) use planner::{Planner, select_spare_host};
-pub(crate) use promotion_checks::CheckMessage;

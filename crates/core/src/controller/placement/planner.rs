@@ -14,11 +14,12 @@ use crate::base::daemon_set::Slot;
 use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::record::{ControlRecord, StateChange};
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::{DemotionReason, ReformationReason};
 use crate::format::timeouts::Timeouts;
 use crate::replica::{Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
 use crate::ring::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
-use crate::ring::{Circulation, Peer, Ring, RingConfig};
+use crate::ring::{Circulation, Ring};
 use crate::sequencer::{Daemon, Sequencer, SpreadState};
 use crate::transport::context::Context;
 

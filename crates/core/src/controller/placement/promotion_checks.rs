@@ -4,42 +4,15 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Time;
 use crate::format::datagram::Control;
+use crate::format::messages::probes::CheckMessage;
+use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
-use crate::ring::Peer;
 use crate::transport::context::Context;
 
 /// The probes grow with the square of the ring's size, so a candidate for a larger ring only answers the leader.
 const MAX_PEER_COUNT: usize = 32;
-
-/// `number` identifies one check of one candidate.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum CheckMessage {
-    /// From the leader to the candidate with `incarnation`, which answers it and probes `peers`.
-    Query {
-        number: u64,
-        incarnation: u64,
-        peers: Vec<SocketAddr>,
-    },
-    Probe {
-        number: u64,
-        leader: SocketAddr,
-        peer: SocketAddr,
-    },
-    Echo {
-        number: u64,
-        leader: SocketAddr,
-        peer: SocketAddr,
-    },
-    /// From the candidate to the leader. `peer` has sent an echo, and is `None` in the answer to a query.
-    Answer {
-        number: u64,
-        peer: Option<SocketAddr>,
-    },
-}
 
 impl CheckMessage {
     /// Replies as a candidate or as one of its peers. `own_incarnation` is that of this daemon.

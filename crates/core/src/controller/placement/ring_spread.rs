@@ -7,7 +7,7 @@ use crate::Settings;
 use crate::base::address_spread::{TargetRanks, compute_margin, interleave_parts};
 use crate::base::daemon_set::Slot;
 use crate::base::failure_domains::{count_by_domain, interleave_domains};
-use crate::ring::Peer;
+use crate::format::ring_config::Peer;
 use crate::sequencer::{HostOrder, Sequencer};
 
 pub(super) fn get_label(sequencer: &Sequencer, peer: Peer) -> &str {

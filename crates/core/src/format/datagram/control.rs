@@ -8,19 +8,17 @@ use serde::{Deserialize, Serialize};
 use super::{DatagramLimit, ProbeTag, Suffix};
 use crate::Settings;
 use crate::base::daemon_set::DaemonSet;
-use crate::controller::failure_detector::{LatenessReport, Ping};
-use crate::controller::placement::CheckMessage;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
-use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply};
+use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply, RivalMessage};
 use crate::format::messages::item_recovery::{ItemChunk, ItemRequest};
+use crate::format::messages::log::{ForwardedRecords, MissingFragments};
+use crate::format::messages::origin::OriginMessage;
+use crate::format::messages::probes::{CheckMessage, LatenessReport, Ping, QueueProbe, RoundQuery};
+use crate::format::messages::reformation::{ReformationMessage, WitnessRequest};
+use crate::format::messages::token::Token;
 use crate::format::record::StopReport;
+use crate::format::ring_config::RingConfig;
 use crate::format::tail::TailVote;
-use crate::node::admission::RivalMessage;
-use crate::replica::origin_exchange::OriginMessage;
-use crate::ring::reformation::{ReformationMessage, WitnessRequest};
-use crate::ring::{ForwardedRecords, MissingFragments, RingConfig, Token};
-use crate::sequencer::RoundQuery;
-use crate::transport::retransmission_limit::QueueProbe;
 
 /// What a daemon states about itself when it asks for admission.
 #[derive(Clone, Debug, Serialize, Deserialize)]

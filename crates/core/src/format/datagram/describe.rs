@@ -1,9 +1,9 @@
 //! Names and descriptions of datagrams, for the simulator's faults and traces.
 
 use super::{Control, Datagram, Kind, Malformed, RingMessage};
+use crate::format::messages::origin::OriginMessage;
+use crate::format::messages::reformation::ReformationMessage;
 use crate::format::version::{VersionRange, decode_versioned};
-use crate::replica::origin_exchange::OriginMessage;
-use crate::ring::reformation::ReformationMessage;
 
 /// What [`get_datagram_kind`] returns in a cluster whose daemons have equal settings.
 #[rustfmt::skip]

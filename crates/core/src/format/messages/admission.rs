@@ -70,3 +70,23 @@ pub(crate) struct GenerationReply {
     pub max_age: Duration,
     pub witnessed_hosts: WitnessedHosts,
 }
+
+/// A total order of generations. As at a cold start, the longer host list has precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Rank {
+    pub host_count: usize,
+    pub hosts_digest: u64,
+    pub generation: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RivalMessage {
+    /// Has the sender's rank.
+    Probe(Rank),
+    /// Has the sender's rank, and every entry of its `hosts`.
+    Reply(Rank, HostSample),
+    /// Has the receiver's rank.
+    Supersede(Rank),
+    /// From a superseded leaf to its upstream.
+    EndGeneration(u64),
+}

@@ -1,5 +1,11 @@
 //! The bodies of the messages between daemons, by protocol. Their handlers are in later layers.
 
 pub(crate) mod admission;
+pub(crate) mod change_requests;
 pub(crate) mod host_sample;
 pub(crate) mod item_recovery;
+pub(crate) mod log;
+pub(crate) mod origin;
+pub(crate) mod probes;
+pub(crate) mod reformation;
+pub(crate) mod token;

@@ -16,7 +16,6 @@ use duplicates::{Duplicates, Verdict};
 use fingerprint::{Fingerprint, Membership};
 use isolation::IsolationProbe;
 use refusals::Refusals;
-pub(crate) use rivals::RivalMessage;
 use rivals::Rivals;
 use settings_check::{check_settings, report_access_mismatch, report_refusal};
 
@@ -25,12 +24,12 @@ use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
 use crate::format::messages::admission::{Applicant, Claim, RefusalReply};
 use crate::format::messages::host_sample::HostSample;
+use crate::format::messages::reformation::ReformationMessage;
 use crate::format::status::{Refusal, RefusalReason};
 use crate::format::witnessed_hosts::WitnessedHosts;
 use crate::node::discovery::{send_probe, send_probe_with_options};
 use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::participant::Participant;
-use crate::ring::reformation::ReformationMessage;
 use crate::transport::context::Context;
 use crate::{Config, Host, Settings};
 

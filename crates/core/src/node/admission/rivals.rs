@@ -14,12 +14,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hashbrown::HashSet;
-use serde::{Deserialize, Serialize};
 
 use super::Admission;
 use super::fingerprint::Membership;
 use crate::Time;
 use crate::format::datagram::Control;
+use crate::format::messages::admission::{Rank, RivalMessage};
 use crate::format::messages::host_sample::HostSample;
 use crate::format::timeouts::Timeouts;
 use crate::node::discovery::send_probe;
@@ -30,26 +30,6 @@ use crate::transport::context::Context;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a `Supersede` applies. It outlasts two lost exchanges.
 const SUPERSEDED_DURATION: Duration = Duration::from_millis(3500);
-
-/// A total order of generations. As at a cold start, the longer host list has precedence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Rank {
-    host_count: usize,
-    hosts_digest: u64,
-    generation: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum RivalMessage {
-    /// Has the sender's rank.
-    Probe(Rank),
-    /// Has the sender's rank, and every entry of its `hosts`.
-    Reply(Rank, HostSample),
-    /// Has the receiver's rank.
-    Supersede(Rank),
-    /// From a superseded leaf to its upstream.
-    EndGeneration(u64),
-}
 
 #[derive(Clone, Copy)]
 struct Successor {

@@ -1,5 +1,6 @@
 //! One incarnation of a daemon, from its request for admission until it leaves the generation.
 
+mod origin_messages;
 mod replacement_survey;
 
 use std::collections::VecDeque;
@@ -11,10 +12,10 @@ use crate::clients::delivery::{Delivery, ItemError};
 use crate::clients::submission::Clients;
 use crate::clients::uplink_meter::UplinkMeter;
 use crate::controller::failure_detector::RecordStallDetector;
-use crate::controller::placement::CheckMessage;
 use crate::format::datagram::{ChannelHeader, Control, Identity, Kind, Malformed, ReattachRequest};
 use crate::format::host_list::HostList;
 use crate::format::messages::admission::{Applicant, GenerationReply};
+use crate::format::messages::probes::CheckMessage;
 use crate::format::rollback::Watermark;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;

@@ -7,8 +7,8 @@ use hashbrown::HashMap;
 
 use crate::Time;
 use crate::format::descriptor::{PayloadId, PayloadRef};
+use crate::format::messages::origin::Chunk;
 use crate::format::timeouts::Timeouts;
-use crate::replica::origin_exchange::Chunk;
 use crate::transport::context::Context;
 
 /// The size of the datagrams that one origin has been asked for, if they are full.

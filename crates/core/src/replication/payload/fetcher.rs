@@ -13,8 +13,8 @@ use super::search::{Candidate, Search};
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::descriptor::{PayloadId, PayloadRef};
+use crate::format::messages::origin::Chunk;
 use crate::format::timeouts::Timeouts;
-use crate::replica::origin_exchange::Chunk;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 

@@ -16,9 +16,9 @@ use super::window::IntakeWindow;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::delay_estimator::DelayEstimator;
+use crate::format::messages::token::Load;
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::Streams;
-use crate::ring::Load;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 

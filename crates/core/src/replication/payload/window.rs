@@ -4,8 +4,8 @@
 //! starting every intake would also release their backlogs in one burst, so an overload shrinks the window instead.
 
 use crate::Time;
+use crate::format::messages::token::Load;
 use crate::format::timeouts::Timeouts;
-use crate::ring::Load;
 use crate::transport::context::Context;
 
 /// The window without a reason for another size. It is what an upstream's usual load needs during a failure.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::format::datagram::Control;
-use crate::ring::RingConfig;
+use crate::format::ring_config::RingConfig;
 use crate::transport::context::Context;
 
 const BURST_BYTES: usize = 64 << 10;

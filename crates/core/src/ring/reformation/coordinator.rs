@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use super::Broadcast;
 use super::cut::{Cut, choose_cut, find_restored_members, is_majority, is_recovery_quorum, omit_sole_holders};
 use super::heartbeats::Heartbeats;
 use super::members::choose_members;
-use super::{Ballot, Broadcast, Promise, ReformationMessage};
 use crate::Time;
 use crate::format::datagram::RingMessage;
+use crate::format::messages::reformation::{Ballot, Promise, ReformationMessage};
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
 use crate::format::timeouts::Timeouts;
-use crate::ring::{Peer, Ring, RingConfig};
+use crate::ring::Ring;
 use crate::transport::context::Context;
 
 /// The coordinator's time to send to one member and to read its reply.

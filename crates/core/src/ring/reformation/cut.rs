@@ -4,8 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use super::Promise;
-use crate::ring::RingConfig;
+use crate::format::messages::reformation::Promise;
+use crate::format::ring_config::RingConfig;
 
 pub(super) fn is_majority(has_replied: &[bool]) -> bool {
     has_replied.iter().filter(|&&has_replied| has_replied).count() > has_replied.len() / 2

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use super::ReformationMessage;
 use crate::Time;
 use crate::format::datagram::RingMessage;
+use crate::format::messages::reformation::ReformationMessage;
 use crate::format::timeouts::Timeouts;
 use crate::ring::{Circulation, Ring};
 use crate::transport::context::Context;

@@ -1,11 +1,13 @@
 //! The choice of the next ring's members. No choice can break the order, which depends only on the cut.
 
 use super::cut::is_majority;
-use super::{Plan, Promise, get_min_member_count, needs_witness, restore_members};
+use super::{Plan, get_min_member_count, needs_witness, restore_members};
 use crate::Settings;
 use crate::controller::failure_detector::RecentRounds;
+use crate::format::messages::reformation::Promise;
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
-use crate::ring::{Peer, Ring, RingConfig};
+use crate::ring::Ring;
 
 /// A member explains a stall if its recent pings are late, and this many times as often as the median.
 const MEDIAN_FACTOR: u16 = 3;

@@ -10,14 +10,12 @@ mod redundancy;
 mod tests;
 mod witness;
 
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-
 use crate::Time;
 use crate::format::datagram::RingMessage;
+use crate::format::messages::reformation::{Ballot, Promise, ReformationMessage};
+use crate::format::ring_config::{RingConfig, WITNESS_INDEX};
 use crate::format::timeouts::Timeouts;
-use crate::ring::{Circulation, Ring, RingConfig};
+use crate::ring::{Circulation, Ring};
 use crate::transport::context::Context;
 pub(crate) use broadcast::Broadcast;
 use coordinator::Coordinator;
@@ -25,52 +23,10 @@ pub(crate) use coordinator::Plan;
 use heartbeats::Heartbeats;
 pub(crate) use redundancy::{MIN_FAULT_TOLERANT_COUNT, get_min_member_count, restore_members};
 use witness::WitnessLink;
-pub(crate) use witness::{WITNESS_INDEX, Witness, WitnessRequest, needs_witness};
+pub(crate) use witness::{Witness, needs_witness};
 
 /// Limits how much a series of failed attempts lengthens the time that the next coordinator gets.
 const MAX_BACKOFF_STEP_COUNT: u32 = 8;
-
-/// An attempt number, and the index of the coordinator.
-pub(crate) type Ballot = (u32, u16);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Promise {
-    pub aru: u64,
-    pub known_hop: u64,
-    pub accepted: Option<(Ballot, RingConfig)>,
-    pub is_successor_silent: bool,
-    /// See [`RecentRounds`](crate::controller::failure_detector::RecentRounds).
-    pub late_permille: u16,
-    /// Whether the entry after `aru` has been requested many times without an answer.
-    pub is_repair_failing: bool,
-    /// Whether the member knows of an entry after `aru`.
-    pub has_gap: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum ReformationMessage {
-    /// Asks, without binding anybody, whether the token has stopped for the receiver too.
-    PreVote(Ballot),
-    PreVoteGranted(Ballot),
-    Prepare(Ballot),
-    Promised(Ballot, Promise),
-    /// `holder_index` is a member that has every entry up to the proposal's cut.
-    Accept {
-        ballot: Ballot,
-        proposal: RingConfig,
-        holder_index: u16,
-    },
-    Accepted(Ballot),
-    /// The receiver has promised this higher ballot.
-    Rejected(Ballot),
-    /// The sender is running, and its token is overdue. It states the members' longest stall, for promoted ones.
-    Heartbeat(Duration),
-    /// Asks the witness to remember this hop of the token.
-    StoreHop(u64),
-    HopStored(u64),
-    /// The witness lacks a hop that it has confirmed, so it may have forgotten a vote too.
-    HopMissing,
-}
 
 /// One member's state for one epoch, as a voter and possibly as a coordinator.
 pub(crate) struct Reformation {

@@ -3,7 +3,7 @@
 //! Only silent members take a ring below this bound. Every other reason to remove a member is subject to it.
 
 use crate::Settings;
-use crate::ring::Peer;
+use crate::format::ring_config::Peer;
 
 /// The smallest ring that tolerates a failure.
 pub(crate) const MIN_FAULT_TOLERANT_COUNT: usize = 3;

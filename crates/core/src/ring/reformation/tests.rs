@@ -16,11 +16,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Ballot, Plan, Reformation, ReformationMessage};
+use super::{Plan, Reformation};
 use crate::Time;
 use crate::format::datagram::{Control, Datagram, RingMessage};
+use crate::format::messages::reformation::{Ballot, ReformationMessage};
+use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
-use crate::ring::{Circulation, Peer, Ring, RingConfig};
+use crate::ring::{Circulation, Ring};
 use crate::transcript::{Environment, Interpreter, check_transcripts, get_address};
 
 const MAX_EXPIRY_TIME: Duration = Duration::from_secs(5);

@@ -8,32 +8,17 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Ballot, Promise, ReformationMessage};
 use crate::format::datagram::{Control, RingMessage};
+use crate::format::messages::reformation::{Ballot, Promise, ReformationMessage, WitnessRequest};
+use crate::format::ring_config::{Peer, RingConfig, WITNESS_INDEX};
 use crate::format::timeouts::Timeouts;
-use crate::ring::{Peer, Ring, RingConfig};
+use crate::ring::Ring;
 use crate::transport::context::Context;
 use crate::{Settings, Time};
-
-/// The number of members of a ring with a witness, and thus the witness's index among the voters.
-pub(crate) const WITNESS_INDEX: usize = 2;
 
 /// Whether a ring of `member_count` is incomplete, and can have a witness.
 pub(crate) fn needs_witness(settings: &Settings, member_count: usize) -> bool {
     member_count == WITNESS_INDEX && settings.commit_copies >= member_count && settings.ring_size > member_count
-}
-
-/// A member's request to the witness with `incarnation`.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct WitnessRequest {
-    pub incarnation: u64,
-    pub epoch: u32,
-    pub member_index: u16,
-    /// The highest hop of this epoch that the witness has confirmed to that member.
-    pub confirmed_hop: u64,
-    pub message: ReformationMessage,
 }
 
 /// One member's end of its exchange with the witness, for one epoch.

@@ -4,7 +4,7 @@
 //! acknowledged it. Those daemons were in this generation after each earlier request. See `journal/bug-113-omitted-pause.md`.
 //!
 //! A daemon that is suspended for a missing payload cannot get the item. If the quorum depends on it, it answers a
-//! [`RoundQuery`] from its upstream instead.
+//! `RoundQuery` from its upstream instead.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,20 +12,13 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::item::ClusterItem;
 use crate::sequencer::Sequencer;
 
-/// Asks whether the daemon still has `incarnation`, after the start of the round at `position`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct RoundQuery {
-    pub incarnation: u64,
-    pub position: u64,
-}
-
 #[derive(Serialize, Deserialize)]
 struct RunningRound {
     /// The position of its item.
     position: u64,
     /// The origins that wait for its end.
     origins: DaemonSet,
-    /// The daemons that have answered a [`RoundQuery`].
+    /// The daemons that have answered a `RoundQuery`.
     replies: DaemonSet,
 }
 
@@ -82,7 +75,7 @@ impl Sequencer {
         self.confirmation_rounds.is_needed && self.needs_waiting_daemons()
     }
 
-    /// Returns the position of the running round, and those of `served` that must get a [`RoundQuery`] for it.
+    /// Returns the position of the running round, and those of `served` that must get a `RoundQuery` for it.
     pub fn find_missing_replies(&self, served: &DaemonSet) -> Option<(u64, DaemonSet)> {
         let round = self.confirmation_rounds.running.as_ref()?;
         let waiting = self.waiting_daemons.iterate_intersection(served);

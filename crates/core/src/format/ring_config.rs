@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::format::datagram::Identity;
 use crate::format::record::{ControlRecord, RingChange, build_entry};
 use crate::format::status::ReformationReason;
-use crate::ring::reformation::WITNESS_INDEX;
+
+/// The number of members of a ring with a witness, and thus the witness's index among the voters.
+pub(crate) const WITNESS_INDEX: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Peer {

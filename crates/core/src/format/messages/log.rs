@@ -1,0 +1,41 @@
+//! The messages that forward records to the log, and request its missing entries.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ForwardedRecords {
+    /// How many of the sender's forwarded records precede these.
+    pub preceding_count: u64,
+    #[serde(with = "serde_bytes")]
+    pub records: Vec<u8>,
+}
+
+/// Identifies the first records that one member has forwarded in this epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordPrefix {
+    pub record_count: u64,
+    /// A member that is restored from a snapshot can forward other records under the same numbers.
+    pub checksum: u32,
+}
+
+impl RecordPrefix {
+    pub fn append_record(&mut self, record: &[u8]) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.update(record);
+        *self = Self { record_count: self.record_count.wrapping_add(1), checksum: hasher.finalize() };
+    }
+}
+
+/// A bit for each fragment of an entry.
+pub(crate) type FragmentSet = u128;
+
+/// The request for one entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MissingFragments {
+    pub seq: u64,
+    pub fragments: FragmentSet,
+    /// The size to which `fragments` refers. A holder with a lower limit sends the whole entry.
+    pub fragment_bytes: u16,
+    /// Whether the requests have had no answer for `SUSPECT_TRANSMISSION_COUNT` times.
+    pub is_path_suspect: bool,
+}
