@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Presence, SUPPORTED_VERSIONS, Time, VersionRange};
+use crate::format::membership_cost::DEFAULT_GROUP_TABLE_BYTES;
+use crate::{SUPPORTED_VERSIONS, Time, VersionRange};
 
 /// Parameters that are equal on all daemons of a generation. A daemon that differs is not admitted, except in the
 /// [`DynamicSettings`](crate::DynamicSettings), for which it takes the generation's values.
@@ -88,7 +89,7 @@ impl Default for Tuning {
             send_buffer_bytes: 4 << 20,
             retention_bytes: 256 << 20,
             max_membership_count: 1_000_000,
-            max_group_table_bytes: crate::sequencer::DEFAULT_GROUP_TABLE_BYTES,
+            max_group_table_bytes: DEFAULT_GROUP_TABLE_BYTES,
             replica_count: None,
             max_lease: Duration::from_secs(5),
             is_leaf_only: false,
@@ -140,5 +141,22 @@ impl Config {
     /// Whether `hosts` or `previous_hosts` lists this daemon.
     pub fn has_own_entry(&self) -> bool {
         self.hosts.iter().chain(&self.previous_hosts).any(|host| host.name == self.name)
+    }
+}
+
+/// States that a daemon has been in no other generation since `position` of `generation`, except in one that `generation`
+/// has replaced. See `sequencer/membership/continuity.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Presence {
+    pub generation: u64,
+    pub position: u64,
+    /// After a stop, for how long other daemons still keep that generation without a quorum. They may only be
+    /// paused, so the next process supports no founding beside a silent host for this time.
+    pub founding_delay: Duration,
+}
+
+impl Presence {
+    pub(crate) fn new(generation: u64, position: u64) -> Self {
+        Self { generation, position, founding_delay: Duration::ZERO }
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::base::daemon_set::Slot;
-use crate::format::datagram::compute_digest;
+use crate::format::datagram::{Suffix, compute_digest};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HostList {
@@ -37,4 +37,14 @@ impl HostList {
     pub fn is_majority(&self, host_count: usize) -> bool {
         host_count > self.len() / 2
     }
+}
+
+/// The body of a `RecordType::HostList`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HostListRecord {
+    pub hosts: HostList,
+    /// Whether the cluster must not adopt the list yet. See `needs_added_hosts`.
+    pub is_deferred: Suffix<bool>,
+    /// Whether the origin has waited for `MAX_ADOPTION_DELAY`. That overrides the deferrals of later daemons.
+    pub is_overdue: Suffix<bool>,
 }

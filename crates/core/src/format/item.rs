@@ -17,10 +17,10 @@ use crate::format::datagram::Malformed;
 use crate::format::descriptor::PayloadRef;
 use crate::format::dynamic_settings::SettingsState;
 use crate::format::host_list::HostList;
+use crate::format::readiness::Readiness;
 use crate::format::routing::GroupName;
 use crate::format::status::{Event, ReformationReason};
 use crate::format::tail::{MembershipChange, TailCut};
-use crate::sequencer::Readiness;
 
 /// A group's index, the id of the last safe release, the group's name and its members. It precedes the first join on a daemon.
 pub(crate) const MEMBER_LIST_ITEM: u8 = 0x80;
@@ -127,7 +127,7 @@ pub(crate) enum ClusterItem {
     RoundStart,
     /// A quorum has acknowledged the `RoundStart` at this position. Only to the origins of the requests before that.
     RoundEnd(u64),
-    Departure(crate::sequencer::DepartureUpdate),
+    Departure(DepartureUpdate),
     /// A rival's lease message for one candidate alone. `body` is that of its message frame, after the position.
     LongerLease {
         connection_id: u64,
@@ -345,6 +345,17 @@ impl Item {
                 Content::Payload(payload) => payload.byte_count as usize,
             }
     }
+}
+
+/// Tells a daemon which client names it must withhold. A departure with only one step causes none.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DepartureUpdate {
+    /// These connections are still in groups. It precedes the confirmations of their disconnects.
+    Incomplete(Vec<u64>),
+    /// These have left their last group.
+    Complete(Vec<u64>),
+    /// Whether connections of an earlier incarnation are still in groups. The daemon does not know their names.
+    Predecessor { is_departing: bool },
 }
 
 #[cfg(test)]

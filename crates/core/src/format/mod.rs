@@ -1,5 +1,6 @@
 //! Everything that crosses a boundary: datagrams, records, items, the configuration, outputs and the status.
 
+pub(crate) mod checked_frame;
 pub(crate) mod config;
 pub(crate) mod datagram;
 pub(crate) mod descriptor;
@@ -7,10 +8,13 @@ pub(crate) mod dynamic_settings;
 pub(crate) mod group_table;
 pub(crate) mod host_list;
 pub(crate) mod item;
+pub(crate) mod lease_duration;
+pub(crate) mod membership_cost;
 pub(crate) mod message_checksum;
 pub(crate) mod messages;
 pub mod metrics;
 pub(crate) mod output;
+pub(crate) mod readiness;
 pub(crate) mod record;
 pub(crate) mod ring_config;
 pub(crate) mod rollback;

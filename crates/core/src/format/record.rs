@@ -13,13 +13,15 @@ use zerocopy::{FromBytes, IntoBytes, TryFromBytes};
 
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::digest::Digest;
+use crate::format::checked_frame::{CHECKED_FRAME_OVERHEAD_BYTES, write_checked_frame};
 use crate::format::datagram::{Identity, Malformed, append_encoded};
 use crate::format::dynamic_settings::TimeoutRaise;
 use crate::format::message_checksum::is_message_checksum_valid;
 use crate::format::rollback::Checksums;
 use crate::format::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
-use crate::transport::channel::{CHECKED_FRAME_OVERHEAD_BYTES, write_checked_frame};
 
+/// A disconnect record ends at this many connections.
+pub(crate) const MAX_DISCONNECT_COUNT: usize = 1024;
 /// A longer body is split into fragments, so that every record fits one entry.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 10;
 const MAX_ACKS_PER_RECORD: usize = 700;

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use crate::sequencer::MAX_BACKOFF_FAILURE_COUNT;
-
+/// The backoff before a resumption doubles with each failure up to this one.
+pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
 const DEFAULT_SUSPICION_TIMEOUT_US: u64 = 100_000;
 
 /// A multiple of `suspicion_timeout`.

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::clients::delivery::Delivery;
 use crate::clients::submission::Clients;
 use crate::format::datagram::{Suffix, append_encoded};
-use crate::format::host_list::HostList;
+use crate::format::host_list::{HostList, HostListRecord};
 use crate::format::item::QuorumState;
 use crate::format::record::RecordType;
 use crate::format::status::HostListMismatch;
@@ -19,16 +17,6 @@ use crate::{Config, Host, Time};
 /// may start them only after `ordercast wait`, whose default timeout is 60 s.
 const MAX_ADOPTION_DELAY: Duration = Duration::from_secs(10);
 const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-
-/// The body of a [`RecordType::HostList`].
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct HostListRecord {
-    pub hosts: HostList,
-    /// Whether the cluster must not adopt the list yet. See [`needs_added_hosts`].
-    pub is_deferred: Suffix<bool>,
-    /// Whether the origin has waited for [`MAX_ADOPTION_DELAY`]. That overrides the deferrals of later daemons.
-    pub is_overdue: Suffix<bool>,
-}
 
 /// Why [`Node::set_hosts`](crate::Node::set_hosts) refuses a list: it and a list in use can have disjoint majorities.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

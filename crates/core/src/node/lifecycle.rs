@@ -7,6 +7,7 @@ use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
 use crate::clients::submission::Clients;
+use crate::format::config::Presence;
 use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
 use crate::format::host_list::HostList;
 use crate::format::status::Event;
@@ -28,23 +29,6 @@ pub(crate) enum Phase {
     Searching(Box<Discovery>),
     Participating(Box<Participant>),
     Stopped,
-}
-
-/// States that a daemon has been in no other generation since `position` of `generation`, except in one that `generation`
-/// has replaced. See `sequencer/membership/continuity.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Presence {
-    pub generation: u64,
-    pub position: u64,
-    /// After a stop, for how long other daemons still keep that generation without a quorum. They may only be
-    /// paused, so the next process supports no founding beside a silent host for this time.
-    pub founding_delay: Duration,
-}
-
-impl Presence {
-    fn new(generation: u64, position: u64) -> Self {
-        Self { generation, position, founding_delay: Duration::ZERO }
-    }
 }
 
 pub(crate) struct Lifecycle {

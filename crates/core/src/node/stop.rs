@@ -11,10 +11,11 @@ use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
 use crate::clients::submission::Clients;
+use crate::format::config::Presence;
 use crate::format::datagram::Control;
 use crate::format::record::{StopPhase, StopReport};
 use crate::format::timeouts::Timeouts;
-use crate::node::lifecycle::{Lifecycle, Phase, Presence};
+use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
 

@@ -7,12 +7,13 @@ use ordercast_wire::frame::peek_frame;
 
 use super::upstream::Upstream;
 use crate::Time;
+use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{ChannelHeader, Kind, Malformed};
 use crate::format::ring_config::RingConfig;
 use crate::format::timeouts::Timeouts;
 use crate::replication::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
 use crate::ring::Ring;
-use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 /// A follower reads no further entry while it has this many that are not applied.

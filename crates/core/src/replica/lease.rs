@@ -12,19 +12,18 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use ordercast_wire::limits::MAX_DAEMON_COUNT;
 
 use super::echo_history::{EchoHistory, get_max_echo_gap};
 use super::{ReplicatedState, Upstream};
 use crate::base::daemon_set::{DaemonSet, Slot};
-use crate::format::dynamic_settings::SettingsProposal;
+use crate::format::lease_duration::{compute_lease_duration, get_max_lease_duration};
 use crate::format::messages::token::LeaseState;
 use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::ring::Ring;
 use crate::sequencer::{NonVotingMembers, Sequencer};
 use crate::transport::context::Context;
-use crate::{Config, Settings, Time};
+use crate::{Settings, Time};
 
 /// The lease must outlast a reformation, and three rotations of the token.
 fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
@@ -33,31 +32,6 @@ fn get_lease_duration(context: &Context, sequencer: &Sequencer) -> Duration {
         sequencer.get_settings().suspicion_timeout,
         sequencer.get_max_host_count(),
     )
-}
-
-pub(crate) fn get_max_lease_duration(context: &Context) -> Duration {
-    compute_lease_duration(&context.config.settings, context.config.settings.suspicion_timeout, MAX_DAEMON_COUNT)
-}
-
-impl Config {
-    /// Returns the longest lease under which any ring counts a daemon with this configuration for its quorum.
-    pub fn get_lease_limit(&self) -> Duration {
-        compute_lease_limit(self, SettingsProposal::from_config(self), 0)
-    }
-}
-
-/// `cluster_host_count` is the length of the generation's list, which can differ from those in `config`.
-pub(crate) fn compute_lease_limit(config: &Config, proposal: SettingsProposal, cluster_host_count: usize) -> Duration {
-    // With the default `ring_size`, no change of a list then changes the limit.
-    let min_host_count = Settings::default().ring_size;
-    let host_count = cluster_host_count.max(config.hosts.len()).max(config.previous_hosts.len()).max(min_host_count);
-    compute_lease_duration(&config.settings, proposal.max_suspicion_timeout, host_count)
-}
-
-fn compute_lease_duration(settings: &Settings, suspicion_timeout: Duration, host_count: usize) -> Duration {
-    let member_count = settings.ring_size.min(host_count);
-    Timeouts::BASE_LEASE.scale_to(suspicion_timeout)
-        + Timeouts::LEASE_STEP.scale_to(suspicion_timeout) * (member_count as u32 / 8)
 }
 
 /// Returns the time from a daemon's request for admission until it counts for quorum, on a ring that is not slow.
@@ -298,7 +272,8 @@ impl QuorumLease {
         let is_reduced =
             state.is_reduced || can_run_without_hosts(context, sequencer) || sequencer.ring.epoch != ring.config.epoch;
         let reduction = if is_reduced { get_lease_reduction(context, sequencer) } else { Duration::ZERO };
-        let is_valid = real_expires_at > real_now + reduction + state.omitted_time.min(get_max_lease_duration(context))
+        let is_valid = real_expires_at
+            > real_now + reduction + state.omitted_time.min(get_max_lease_duration(&context.config.settings))
             && state.lease_digest == sequencer.get_lease_digest();
         let lease_duration = get_lease_duration(context, sequencer) - reduction;
         let rotation_time = real_visited_at.map_or(Duration::ZERO, |visited_at| real_now - visited_at);
@@ -336,7 +311,7 @@ impl QuorumLease {
         epoch: u32,
         state: &LeaseState,
     ) -> LeaseState {
-        context.omitted += state.omitted_time.min(get_max_lease_duration(context));
+        context.omitted += state.omitted_time.min(get_max_lease_duration(&context.config.settings));
         let ReplicatedState { sequencer, new_voters, .. } = replicated;
         let (real_now, duration) = (context.get_lease_time(), get_lease_duration(context, sequencer));
         let rounds = self.rounds.get_or_insert_with(|| Rounds::new(real_now, epoch));

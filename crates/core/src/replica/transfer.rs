@@ -20,6 +20,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::delay_estimator::DelayEstimator;
 use crate::controller::failure_detector::ProgressTracker;
+use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::host_list::HostList;
 use crate::format::item::Item;
@@ -28,7 +29,7 @@ use crate::format::timeouts::Timeouts;
 use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::Ring;
 use crate::sequencer::Sequencer;
-use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 const STATE_CHUNK_BYTES: usize = 64 << 10;

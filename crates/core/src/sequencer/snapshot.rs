@@ -8,8 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::*;
 use crate::VersionRange;
 use crate::format::datagram::Identity;
+use crate::format::host_list::HostListRecord;
 use crate::format::version::decode_versioned;
-use crate::node::host_change::HostListRecord;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Sequencer")]

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::format::datagram::{Control, write_control};
+use crate::format::lease_duration::get_max_lease_duration;
 use crate::format::status::Counters;
 use crate::format::timeouts::{Timeout, Timeouts};
-use crate::replica::get_max_lease_duration;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{Config, InputDeferral, Output, Time};
@@ -49,7 +49,7 @@ impl Context<'_> {
 
     /// Ends every lease that has begun, as if the caller's clock had omitted a pause.
     pub fn expire_leases(&mut self) {
-        self.omitted += get_max_lease_duration(self);
+        self.omitted += get_max_lease_duration(&self.config.settings);
     }
 
     pub fn wake_at(&mut self, deadline: Time) {

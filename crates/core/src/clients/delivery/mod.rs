@@ -20,10 +20,11 @@ use crate::format::datagram::{DeliveryState, Malformed};
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::host_list::HostList;
 use crate::format::item::{
-    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, ItemFrame, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, ORDERED_ITEM,
-    QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
+    CLAIM_RELEASE_ITEM, CLUSTER_ITEM, ClusterItem, DepartureUpdate, ItemFrame, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM,
+    ORDERED_ITEM, QuorumState, RingState, SAFE_PAYLOAD_ITEM, SAFE_RELEASE_ITEM,
 };
 use crate::format::message_checksum::{compute_message_checksum, split_message_checksum};
+use crate::format::readiness::Readiness;
 use crate::format::record::{RecordType, StopPhase};
 use crate::format::rollback::Watermark;
 use crate::format::routing::{Route, iterate_frames};
@@ -33,7 +34,7 @@ use crate::format::version::decode_versioned;
 use crate::format::witnessed_hosts::WitnessedHosts;
 use crate::node::settings_change::SettingsExchange;
 use crate::ring::reformation::MIN_FAULT_TOLERANT_COUNT;
-use crate::sequencer::{DepartureUpdate, LargeGroups, Readiness};
+use crate::sequencer::LargeGroups;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 use crate::{CopyBacklog, Time};

@@ -19,9 +19,9 @@ use super::send_buffer_limit::SendBufferLimit;
 use super::work_window::{WorkWindow, estimate_work};
 use crate::clients::delivery::{Delivery, Traffic};
 use crate::clients::tail::Tail;
+use crate::format::membership_cost::DEFAULT_GROUP_TABLE_BYTES;
 use crate::format::message_checksum::compute_message_checksum;
-use crate::format::record::{RecordType, encode_disconnects};
-use crate::sequencer::DEFAULT_GROUP_TABLE_BYTES;
+use crate::format::record::{MAX_DISCONNECT_COUNT, RecordType, encode_disconnects};
 use crate::transport::context::Context;
 use crate::{ClientKey, Config, Output, Time};
 
@@ -46,8 +46,6 @@ pub enum JoinError {
 
 /// What a disconnect counts against the send buffer.
 const DISCONNECT_COST_BYTES: usize = 256;
-/// A disconnect record ends at this many connections.
-pub(crate) const MAX_DISCONNECT_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 struct RequestHeader {

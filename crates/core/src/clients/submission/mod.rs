@@ -9,6 +9,6 @@ mod pending_changes;
 mod send_buffer_limit;
 mod work_window;
 
-pub(crate) use clients::{Clients, MAX_DISCONNECT_COUNT};
+pub(crate) use clients::Clients;
 pub use clients::{ConnectError, JoinError};
 pub(crate) use origin::UploadProgress;

@@ -9,10 +9,10 @@ use std::time::Duration;
 use crate::format::messages::change_requests::ChangeKind;
 use crate::format::record::StateChange;
 use crate::format::status::{RemovalReason, SuspensionReason};
-use crate::format::timeouts::Timeouts;
+use crate::format::timeouts::{MAX_BACKOFF_FAILURE_COUNT, Timeouts};
 use crate::replication::stream::DaemonStream;
 use crate::ring::RingConditions;
-use crate::sequencer::{MAX_BACKOFF_FAILURE_COUNT, Sequencer};
+use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
 /// In silence limits: the lag beyond which a late leaf is suspended in any case. Backpressure starts far below it.

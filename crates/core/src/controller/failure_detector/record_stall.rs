@@ -6,8 +6,8 @@
 use crate::Time;
 use crate::clients::submission::UploadProgress;
 use crate::format::dynamic_settings::SettingsProposal;
+use crate::format::lease_duration::compute_lease_limit;
 use crate::format::timeouts::Timeouts;
-use crate::replica::compute_lease_limit;
 use crate::transport::context::Context;
 
 #[derive(Default)]

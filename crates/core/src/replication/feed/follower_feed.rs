@@ -11,6 +11,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::peak_delay::PeakDelay;
 use crate::controller::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
+use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
 use crate::format::messages::token::Load;
@@ -19,7 +20,7 @@ use crate::format::status::{DemotionReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
 use crate::ring::{Ring, RingConditions};
 use crate::sequencer::{Feed, Sequencer};
-use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 /// In silence limits: how long a follower may send no report, and how far it may lag.

@@ -16,11 +16,12 @@ use smallvec::SmallVec;
 use super::backups::MIN_BYPASS_DELAY;
 use crate::Time;
 use crate::base::daemon_set::Slot;
+use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{ChannelHeader, Kind, Malformed};
 use crate::format::descriptor::PayloadId;
 use crate::format::timeouts::Timeouts;
 use crate::sequencer::Sequencer;
-use crate::transport::channel::{Channel, decode_message, write_message};
+use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 /// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.

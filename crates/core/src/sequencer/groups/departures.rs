@@ -15,10 +15,9 @@ use ordercast_wire::limits::DAEMON_GROUP;
 use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::{DaemonSet, Slot};
-use crate::clients::submission::MAX_DISCONNECT_COUNT;
 use crate::format::datagram::Malformed;
-use crate::format::item::{ClusterItem, ORDERED_ITEM};
-use crate::format::record::decode_disconnects;
+use crate::format::item::{ClusterItem, DepartureUpdate, ORDERED_ITEM};
+use crate::format::record::{MAX_DISCONNECT_COUNT, decode_disconnects};
 use crate::sequencer::Sequencer;
 use crate::sequencer::groups::ConnectionKey;
 
@@ -42,17 +41,6 @@ pub(in crate::sequencer) struct Departures {
     queue: VecDeque<Departure>,
     /// The names of the removed daemons whose connections a group still lists, by their former slots.
     removed_names: BTreeMap<Slot, String>,
-}
-
-/// Tells a daemon which client names it must withhold. A departure with only one step causes none.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum DepartureUpdate {
-    /// These connections are still in groups. It precedes the confirmations of their disconnects.
-    Incomplete(Vec<u64>),
-    /// These have left their last group.
-    Complete(Vec<u64>),
-    /// Whether connections of an earlier incarnation are still in groups. The daemon does not know their names.
-    Predecessor { is_departing: bool },
 }
 
 impl Sequencer {

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hashbrown::HashSet;
 use ordercast_wire::event::{Member, Members, View, ViewCause};
-use ordercast_wire::limits::{MAX_CLIENT_NAME_BYTES, MAX_DAEMON_NAME_BYTES, MAX_GROUP_NAME_BYTES};
 use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 
@@ -22,26 +21,13 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::member_list::{MemberList, locate_members};
 use crate::format::datagram::Malformed;
 use crate::format::item::{ClusterItem, Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, MemberStateChange};
+use crate::format::membership_cost::{DEFAULT_GROUP_TABLE_BYTES, get_membership_cost};
 use crate::format::routing::{Route, parse_direct_name};
-
-/// The memory of a group with one member besides its names, just after the hash tables have grown: in the sequencer's
-/// table, and in that of the member's daemon.
-const MEMBERSHIP_OVERHEAD_BYTES: usize = 384 + 320;
-/// What a membership with the longest names counts against `max_group_table_bytes`.
-pub const MAX_MEMBERSHIP_COST_BYTES: u64 =
-    get_membership_cost(MAX_GROUP_NAME_BYTES, Member::FIXED_BYTES + MAX_CLIENT_NAME_BYTES + 1 + MAX_DAEMON_NAME_BYTES);
-/// The limit of a join record that states none.
-pub(crate) const DEFAULT_GROUP_TABLE_BYTES: u64 = 1_000_000 * MAX_MEMBERSHIP_COST_BYTES;
 
 /// Scanning this many members takes as long as removing a group with one member.
 const SCANNED_MEMBERS_PER_COST_UNIT: usize = 64;
 /// A process counts its connection ids up from a random value, so no other process has an id in a smaller gap.
 const MAX_ID_GAP: u64 = 1 << 32;
-
-/// A replica with the member among its clients has both tables. Each stores the member, and the group's name twice.
-const fn get_membership_cost(name_bytes: usize, member_bytes: usize) -> u64 {
-    (MEMBERSHIP_OVERHEAD_BYTES + 4 * name_bytes + 2 * member_bytes) as u64
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Group {

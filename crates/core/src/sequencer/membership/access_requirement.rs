@@ -9,31 +9,8 @@
 //!
 //! Invariant: once a majority has had rules, the generation admits no daemon without them, however many hosts are down.
 
-use serde::{Deserialize, Serialize};
-
+use crate::format::readiness::AccessRequirement;
 use crate::sequencer::Sequencer;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum AccessRequirement {
-    /// Too few hosts are admitted to tell.
-    #[default]
-    Undecided,
-    Optional,
-    /// The daemons that were admitted without rules stay, because the operator is adding rules one host at a time.
-    Introduced,
-    /// The daemons that were admitted without rules stop.
-    Required,
-}
-
-impl AccessRequirement {
-    pub fn refuses_daemons_without_rules(self) -> bool {
-        matches!(self, Self::Introduced | Self::Required)
-    }
-
-    pub fn stops_daemons_without_rules(self) -> bool {
-        self == Self::Required
-    }
-}
 
 impl Sequencer {
     pub fn get_access_requirement(&self) -> AccessRequirement {

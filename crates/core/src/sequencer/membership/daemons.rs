@@ -6,15 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::Identity;
+use crate::format::host_list::HostListRecord;
 use crate::format::item::{AdmissionState, ClusterItem};
 use crate::format::record::{Attachment, StateChange};
 use crate::format::rollback::Watermark;
 use crate::format::status::{Event, RemovalReason, SuspensionReason};
-use crate::node::host_change::HostListRecord;
+use crate::format::timeouts::MAX_BACKOFF_FAILURE_COUNT;
 use crate::sequencer::{Change, Feed, Sequencer};
-
-/// The backoff before a resumption doubles with each failure up to this one.
-pub(crate) const MAX_BACKOFF_FAILURE_COUNT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::sequencer) struct Removal {

@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Host;
 use crate::base::daemon_set::{DaemonSet, Slot};
-use crate::format::host_list::HostList;
+use crate::format::host_list::{HostList, HostListRecord};
 use crate::format::item::{ClusterItem, HostListUsers, QuorumState};
-use crate::node::host_change::HostListRecord;
 use crate::sequencer::{Daemon, Sequencer};
 
 /// Bounds of [`QuorumState::host_list_users`], which every daemon receives at each reload of any daemon.

@@ -1,25 +1,9 @@
 //! What `ordercast wait` and a reload need to know about the whole cluster, and a leaf cannot derive.
 
-use serde::{Deserialize, Serialize};
-
-use super::access_requirement::AccessRequirement;
 use crate::base::daemon_set::Slot;
 use crate::format::item::ClusterItem;
+use crate::format::readiness::Readiness;
 use crate::sequencer::{Sequencer, SpreadState};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Readiness {
-    /// The active listed daemons that never become replicas.
-    pub leaf_only_count: usize,
-    /// Whether the ring is yet to be spread over the failure domains.
-    pub is_ring_uneven: bool,
-    /// Whether an active daemon proposes other timeouts than the cluster's. Other protocol versions do not count,
-    /// because a rollback is a valid state.
-    pub has_other_proposal: bool,
-    /// Whether a payload may depend on a daemon that the host list lacks, which need not be a replica any longer.
-    pub has_retired_holder: bool,
-    pub access_requirement: AccessRequirement,
-}
 
 impl Sequencer {
     pub(in crate::sequencer) fn update_readiness(&mut self) {

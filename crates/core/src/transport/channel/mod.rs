@@ -3,7 +3,6 @@
 //! The receiver requests missing ranges as soon as reordering cannot explain them. The sender's timer only covers the
 //! loss of a whole batch or of its acknowledgement. The congestion window bounds all datagrams that the peer has not answered.
 
-mod message;
 mod receiver;
 mod sender;
 mod slow_link;
@@ -22,9 +21,6 @@ use crate::format::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, M
 use crate::format::rollback::Watermark;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
-pub(crate) use message::{
-    CHECKED_FRAME_OVERHEAD_BYTES, decode_message, read_checked_frame, write_checked_frame, write_message,
-};
 use receiver::Receiver;
 use sender::Sender;
 use slow_link::SlowLinkDetector;
