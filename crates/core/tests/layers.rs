@@ -10,9 +10,6 @@ use walkdir::WalkDir;
 const LAYERS: [&str; 10] =
     ["base", "format", "transport", "ring", "sequencer", "replication", "controller", "clients", "replica", "node"];
 
-/// The imports that still violate the order. This list may only shrink.
-const KNOWN_UPWARD_IMPORTS: &str = include_str!("upward_imports.txt");
-
 fn get_layer_index(name: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| *layer == name)
 }
@@ -34,8 +31,10 @@ fn map_exports_to_layers(root_source: &str) -> HashMap<String, usize> {
     layer_indexes
 }
 
+/// A link in a comment is not an import.
 fn list_imported_layers(source: &str, exports: &HashMap<String, usize>) -> BTreeSet<usize> {
-    let names = list_first_segments(source, r"\bcrate::");
+    let code = source.lines().filter(|line| !line.trim_start().starts_with("//")).collect::<Vec<_>>().join("\n");
+    let names = list_first_segments(&code, r"\bcrate::");
     names.iter().filter_map(|name| get_layer_index(name).or(exports.get(name).copied())).collect()
 }
 
@@ -52,17 +51,13 @@ fn layers_import_only_earlier_layers() {
             upward_imports.extend(imported_indexes.range(index + 1..).map(|&to| format!("{path} -> {}", LAYERS[to])));
         }
     }
-    let known_imports: BTreeSet<String> = KNOWN_UPWARD_IMPORTS.lines().map(str::to_owned).collect();
-    let added_imports: Vec<_> = upward_imports.difference(&known_imports).collect();
-    assert!(added_imports.is_empty(), "move the imported items to an earlier layer: {added_imports:#?}");
-    let removed_imports: Vec<_> = known_imports.difference(&upward_imports).collect();
-    assert!(removed_imports.is_empty(), "delete these lines of upward_imports.txt: {removed_imports:#?}");
+    assert!(upward_imports.is_empty(), "move the imported items to an earlier layer: {upward_imports:#?}");
 }
 
 #[test]
 fn imports_are_found_in_paths_lists_and_exports() {
     let exports = map_exports_to_layers("pub use base::time::Time;\npub use sequencer::{Corruption, TokenTable};");
-    let source = "use crate::{\n    Time, TokenTable,\n    ring::Token,\n};\nfn f() { crate::node::stop::g() }";
+    let source = "/// [`crate::replica`]\nuse crate::{\n    Time, TokenTable,\n    ring::Token,\n};\nfn f() { crate::node::stop::g() }";
     let layers: Vec<_> = list_imported_layers(source, &exports).into_iter().map(|index| LAYERS[index]).collect();
     assert_eq!(layers, ["base", "ring", "sequencer", "node"]);
 }

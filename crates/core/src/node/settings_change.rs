@@ -5,12 +5,11 @@ use std::time::Duration;
 use crate::format::datagram::{Control, append_encoded};
 use crate::format::dynamic_settings::{DynamicSettings, ProposalRecord, SettingsProposal, SettingsState, TimeoutRaise};
 use crate::format::record::RecordType;
-use crate::format::status::Event;
 use crate::format::timeouts::Timeouts;
 use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::participant::Participant;
 use crate::transport::context::Context;
-use crate::{Config, DatagramLimit, Time};
+use crate::{Config, DatagramLimit};
 
 /// Why [`Node::check_settings`](crate::Node::check_settings) refuses a file: a restart with that file would wait for
 /// less than a quorum lease that may exist.
@@ -24,46 +23,6 @@ use crate::{Config, DatagramLimit, Time};
 pub struct SettingsChangeError {
     pub suspicion_timeout: Duration,
     pub required_timeout: Duration,
-}
-
-/// What one incarnation has exchanged with the sequencer about the settings.
-#[derive(Default)]
-pub(crate) struct SettingsExchange {
-    /// It is this daemon's own target until an item states another.
-    pub state: SettingsState,
-    /// The last proposal that the sequencer has, or will get.
-    pub sent_proposal: SettingsProposal,
-    /// Whether the record with that proposal has yet to be ordered.
-    pub is_unconfirmed: bool,
-    /// A decrease needs a record although the admission has stated it. Only a record that is ordered under this
-    /// generation's lease proves that the longer leases of all other generations have ended.
-    needs_record: bool,
-    /// When to ask for the next step of a decrease.
-    step_at: Option<Time>,
-    /// That of the record with `sent_proposal`.
-    origin_seq: u64,
-    /// When to repeat a [`TimeoutRaise`].
-    raise_at: Time,
-}
-
-impl SettingsExchange {
-    pub fn new(proposal: SettingsProposal) -> Self {
-        let state = SettingsState::new(proposal.target);
-        Self { state, sent_proposal: proposal, needs_record: proposal.is_decrease(), ..Self::default() }
-    }
-
-    pub fn handle_state(&mut self, context: &mut Context, state: SettingsState) {
-        if std::mem::replace(&mut self.state, state).current != state.current && !state.is_decreasing {
-            context.output.report_event(Event::SettingsChange(state.current));
-        }
-        self.step_at = state.is_decreasing.then(|| context.now + state.current.suspicion_timeout);
-        context.wake_now();
-    }
-
-    /// Returns the generation's state, if the sequencer has `proposal` and no other is in flight.
-    fn get_confirmed_state(&self, proposal: SettingsProposal) -> Option<SettingsState> {
-        (self.sent_proposal == proposal && !self.is_unconfirmed && !self.needs_record).then_some(self.state)
-    }
 }
 
 impl Participant {

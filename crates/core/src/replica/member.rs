@@ -6,7 +6,7 @@ use super::lease::QuorumLease;
 use super::lease_expiry::LeaseExpiry;
 use super::upstream::Upstream;
 use crate::controller::failure_detector::StateChangeBatcher;
-use crate::controller::placement::{Planner, select_spare_host};
+use crate::controller::placement::{LeaderState, Planner, select_spare_host};
 use crate::controller::stop_coordinator::StopCoordinator;
 use crate::format::datagram::{Control, RingMessage};
 use crate::format::messages::item_recovery::ItemRequest;
@@ -199,7 +199,16 @@ impl Member {
         }
         self.upstream.exchange.send_messages(context);
         if self.ring.index == Some(0) && !self.reformation.is_in_progress() {
-            let plan = self.planner.poll_plan(context, &self.ring, &mut self.upstream, &mut self.circulation);
+            let Upstream { replicated, leaf_detector, .. } = &mut self.upstream;
+            let mut leader = LeaderState {
+                sequencer: &mut replicated.sequencer,
+                store: &replicated.store,
+                leaf_detector,
+                applied_seq: replicated.applied_seq,
+                entry_offset: replicated.entry_offset,
+                list_new_voter_times: &|context| replicated.new_voters.list_remaining_times(context),
+            };
+            let plan = self.planner.poll_plan(context, &self.ring, &mut leader, &mut self.circulation);
             if let Some(plan) = plan {
                 self.reformation.begin_planned(context, &self.ring, plan);
             }

@@ -27,6 +27,7 @@ use crate::format::descriptor::PayloadId;
 use crate::format::host_list::HostList;
 use crate::format::item::Item;
 use crate::format::messages::item_recovery::ItemRequest;
+use crate::format::messages::transfer::get_first_transfer_number;
 use crate::format::record::ControlRecord;
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
@@ -46,9 +47,6 @@ pub(crate) use lease::estimate_voter_wait;
 pub(crate) use member::Member;
 use succession::Succession;
 use transfer::Learner;
-#[cfg(test)]
-pub(crate) use transfer::Part;
-pub(crate) use transfer::{Snapshot, Transfer, get_first_transfer_number, poll_export};
 pub(crate) use upstream::Upstream;
 
 /// The result of applying the log: what a snapshot contains.

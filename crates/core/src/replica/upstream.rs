@@ -279,7 +279,8 @@ impl Upstream {
         self.streams.send_batches(context, self.get_apply_lag(context.now));
         self.leaf_detector.poll_timers(
             context,
-            &mut self.replicated,
+            &self.replicated.sequencer,
+            &mut self.replicated.store,
             &mut self.streams,
             conditions,
             &mut self.exchange.store,

@@ -22,12 +22,12 @@ use zerocopy::IntoBytes;
 
 use crate::Time;
 use crate::base::delay_estimator::DelayEstimator;
-use crate::controller::failure_detector::RecentRounds;
 use crate::format::checked_frame::CHECKED_FRAME_OVERHEAD_BYTES;
 use crate::format::datagram::{Control, EntryHeader, Kind, Malformed, RingMessage};
 use crate::format::messages::log::FragmentSet;
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::transport::context::Context;
+use crate::transport::recent_rounds::RecentRounds;
 use acknowledgements::Acknowledgements;
 pub(crate) use circulation::Circulation;
 pub(crate) use conditions::RingConditions;

@@ -3,6 +3,7 @@
 mod bulk_share;
 mod groups;
 mod safe_payloads;
+mod settings_exchange;
 mod state_views;
 mod stream_end;
 mod traffic;
@@ -32,7 +33,6 @@ use crate::format::status::{Event, ReformationReason};
 use crate::format::timeouts::Timeouts;
 use crate::format::version::decode_versioned;
 use crate::format::witnessed_hosts::WitnessedHosts;
-use crate::node::settings_change::SettingsExchange;
 use crate::ring::reformation::MIN_FAULT_TOLERANT_COUNT;
 use crate::sequencer::LargeGroups;
 use crate::transport::channel::Channel;
@@ -41,6 +41,7 @@ use crate::{CopyBacklog, Time};
 use bulk_share::BulkShare;
 use groups::Groups;
 use safe_payloads::{SafePayloads, write_event};
+use settings_exchange::SettingsExchange;
 pub(crate) use traffic::Traffic;
 
 /// One poll handles about this many small deliveries. The caller wakes a bounded number of clients after each poll,

@@ -11,4 +11,3 @@ mod work_window;
 
 pub(crate) use clients::Clients;
 pub use clients::{ConnectError, JoinError};
-pub(crate) use origin::UploadProgress;

@@ -15,16 +15,10 @@ use crate::format::rollback::Watermark;
 use crate::format::routing::{Route, iterate_frames};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
+use crate::transport::upload_progress::UploadProgress;
 
 /// The capacity that `Origin::checksums` keeps after a burst.
 const MAX_IDLE_CHECKSUM_COUNT: usize = 1024;
-
-/// How much of the oldest unconfirmed request an upstream has received. A later request compares as greater.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) struct UploadProgress {
-    first_seq: u64,
-    received_bytes: usize,
-}
 
 pub(crate) struct Origin {
     records: ByteQueue,

@@ -15,6 +15,7 @@ use crate::format::timeouts::Timeouts;
 use crate::ring::Ring;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
+use crate::transport::recent_rounds::RecentRounds;
 
 const PEER_COUNT: usize = 3;
 /// The rounds from which the lateness derives.
@@ -266,23 +267,5 @@ impl LatenessMeter {
             }
         };
         self.iterate_established_peers().map(measure_peer).min().unwrap_or_default()
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RecentRounds {
-    /// The pings that are lost or very late.
-    pub late_permille: u16,
-    /// The excess delay of the last reply.
-    pub delay_us: u32,
-    /// The length of the path to that peer.
-    pub min_round_trip: Duration,
-}
-
-impl RecentRounds {
-    pub const MIN_LATE_PERMILLE: u16 = 250;
-
-    pub fn is_late(self) -> bool {
-        self.late_permille >= Self::MIN_LATE_PERMILLE
     }
 }

@@ -20,9 +20,8 @@ use crate::format::messages::probes::RoundQuery;
 use crate::format::messages::token::Load;
 use crate::format::record::{ControlRecord, StopReport};
 use crate::format::timeouts::Timeouts;
-use crate::replica::ReplicatedState;
 use crate::replication::payload::PayloadStore;
-use crate::replication::stream::{DaemonStream, Streams};
+use crate::replication::stream::{DaemonStream, ItemStore, Streams};
 use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -220,13 +219,13 @@ impl LeafFailureDetector {
     pub fn poll_timers(
         &mut self,
         context: &mut Context,
-        replicated: &mut ReplicatedState,
+        sequencer: &Sequencer,
+        store: &mut ItemStore,
         streams: &mut Streams,
         conditions: &RingConditions,
         payloads: &mut PayloadStore,
     ) {
         let now = context.now;
-        let ReplicatedState { sequencer, store, .. } = replicated;
         self.poll_confirmation_round(context, sequencer, conditions.has_learners);
         self.send_round_queries(context, sequencer, streams);
         let is_needed = streams.as_slice().len() > 1

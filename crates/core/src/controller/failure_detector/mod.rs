@@ -6,19 +6,17 @@ mod leaf_verdict;
 mod payload_wait;
 mod progress_tracker;
 mod record_stall;
+#[cfg(test)]
+mod resumption_tests;
 mod retention_limiter;
-mod ring_stall;
-mod silence_history;
 mod slow_replica;
 mod stalled_member;
 mod state_change_batcher;
 
-pub(crate) use lateness::{LatenessMeter, RecentRounds};
+pub(crate) use lateness::LatenessMeter;
 pub(crate) use leaf_detector::LeafFailureDetector;
 pub(crate) use progress_tracker::ProgressTracker;
 pub(crate) use record_stall::RecordStallDetector;
-pub(crate) use ring_stall::{compute_timer_start, get_silence_start};
-pub(crate) use silence_history::SilenceHistory;
 pub(crate) use slow_replica::SlowReplicaDetector;
 pub(crate) use stalled_member::StalledMemberDetector;
 pub(crate) use state_change_batcher::StateChangeBatcher;

@@ -4,11 +4,11 @@
 //! An upstream passes a large message on only once it has all of it, so a slow upload counts as progress too.
 
 use crate::Time;
-use crate::clients::submission::UploadProgress;
 use crate::format::dynamic_settings::SettingsProposal;
 use crate::format::lease_duration::compute_lease_limit;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
+use crate::transport::upload_progress::UploadProgress;
 
 #[derive(Default)]
 pub(crate) struct RecordStallDetector {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::LeaderState;
 use super::demotions::Demotions;
 use super::follower_selection::{can_spare_replica, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
@@ -9,15 +10,16 @@ use super::retirements::Retirements;
 use super::ring_spread::{
     Vacancies, get_label, needs_reordering, order_members, remove_surplus_members, select_respread,
 };
+use super::transfer::{Snapshot, Transfer, poll_export};
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::controller::failure_detector::{SlowReplicaDetector, StalledMemberDetector};
 use crate::format::datagram::{ChannelHeader, Malformed};
+use crate::format::messages::transfer::get_first_transfer_number;
 use crate::format::record::{ControlRecord, StateChange};
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::{DemotionReason, ReformationReason};
 use crate::format::timeouts::Timeouts;
-use crate::replica::{Snapshot, Transfer, Upstream, get_first_transfer_number, poll_export};
 use crate::ring::reformation::{Plan, get_min_member_count, needs_witness, restore_members};
 use crate::ring::{Circulation, Ring};
 use crate::sequencer::{Daemon, Sequencer, SpreadState};
@@ -136,11 +138,11 @@ impl Planner {
         &mut self,
         context: &mut Context,
         ring: &Ring,
-        upstream: &mut Upstream,
+        leader: &mut LeaderState,
         circulation: &mut Circulation,
     ) -> Option<Plan> {
-        self.poll_transfers(context, ring, upstream, circulation);
-        let sequencer = &upstream.replicated.sequencer;
+        self.poll_transfers(context, ring, leader, circulation);
+        let sequencer = &*leader.sequencer;
         let interval = context.get_duration(Timeouts::PLAN_INTERVAL);
         // The summary shows that every member of this epoch has caught up and passed the token.
         if circulation.summary.is_none()
@@ -153,7 +155,7 @@ impl Planner {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
         if self.demotions.check_decay(context.now, sequencer) {
-            upstream.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
+            leader.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
         }
         let retired = self.retirements.list_due_slots(context, sequencer);
         let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
@@ -164,7 +166,7 @@ impl Planner {
         ] {
             if !slots.is_empty() {
                 let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
-                upstream
+                leader
                     .leaf_detector
                     .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
             }
@@ -175,9 +177,8 @@ impl Planner {
         let (mut members, leaving): (Vec<_>, Vec<_>) = (ring.config.members.iter())
             .partition(|peer| !is_stopping(peer) && sequencer.find_slot(peer.incarnation).is_some_and(can_stay));
         let (stopping, running): (Vec<_>, Vec<_>) = leaving.iter().copied().partition(is_stopping);
-        let fault = self.poll_faults(context, ring, upstream, circulation);
-        let replicated = &mut upstream.replicated;
-        let sequencer = &replicated.sequencer;
+        let fault = self.poll_faults(context, ring, leader, circulation);
+        let sequencer = &*leader.sequencer;
         let faulty = fault.map(|(peer, _)| peer).filter(|peer| members.contains(peer));
         members.retain(|&peer| Some(peer) != faulty);
         let is_committing = self.check_commit_progress(context, ring, circulation);
@@ -186,7 +187,7 @@ impl Planner {
         self.drop_failed_transfers(context, ring, sequencer, max_lag);
         if self.is_adding_followers {
             if members.len() == ring.get_member_count() && !self.transfers.is_empty() {
-                self.request_followers(context, upstream, circulation);
+                self.request_followers(context, leader, circulation);
                 return None;
             }
             self.transfers.clear();
@@ -224,16 +225,16 @@ impl Planner {
             promoted.extend(learners.extract_if(.., |peer| is_follower(peer)));
             if members.len() == ring.get_member_count() && candidates.is_empty() && self.transfers.is_empty() {
                 if let Some(record) = self.find_settled_spread(context, sequencer, &members) {
-                    upstream.leaf_detector.queue_request(record);
+                    leader.leaf_detector.queue_request(record);
                 }
                 let slots =
                     select_followers(context, sequencer, &self.demotions, |slot| self.is_lagging(sequencer, slot));
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
-            self.begin_transfers(context, ring, upstream, learners);
+            self.begin_transfers(context, ring, leader, learners);
         }
-        let sequencer = &upstream.replicated.sequencer;
+        let sequencer = &*leader.sequencer;
         let is_stop_overdue = self.check_stop_timeout(context, !stopping.is_empty());
         // One reformation then replaces the slow member, unless the transfer takes long. A slow leader also delays the
         // checkpoint that follows it, by about one rotation.
@@ -322,10 +323,10 @@ impl Planner {
         &mut self,
         context: &mut Context,
         ring: &Ring,
-        upstream: &mut Upstream,
+        leader: &mut LeaderState,
         circulation: &Circulation,
     ) -> Option<(Peer, ReformationReason)> {
-        let sequencer = &upstream.replicated.sequencer;
+        let sequencer = &*leader.sequencer;
         let is_ring_busy = circulation.get_conditions(context).is_ring_busy;
         let (followers, members): (Vec<_>, Vec<_>) =
             (self.slow_replicas.list_slow_replicas(context, sequencer, is_ring_busy))
@@ -338,7 +339,7 @@ impl Planner {
             self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
             let (change, attachment) =
                 (StateChange::Demote(DemotionReason::Slow), sequencer.get_attachment(follower.slot));
-            upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+            leader.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
         }
         let slow_since = self.slow_since.take().unwrap_or(context.now);
         for member in members {
@@ -356,13 +357,13 @@ impl Planner {
     }
 
     /// The transfers end once this member has applied the record.
-    fn request_followers(&mut self, context: &Context, upstream: &mut Upstream, circulation: &Circulation) {
-        let sequencer = &upstream.replicated.sequencer;
+    fn request_followers(&mut self, context: &Context, leader: &mut LeaderState, circulation: &Circulation) {
+        let sequencer = &*leader.sequencer;
         let ready = self.take_ready_learners(context, circulation.get_token_timeout(context) / 2, false);
         let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
         let attachments = Vec::from_iter(slots.map(|slot| sequencer.get_attachment(slot)));
         if !attachments.is_empty() {
-            upstream.leaf_detector.queue_request(ControlRecord::AddFollowers(attachments));
+            leader.leaf_detector.queue_request(ControlRecord::AddFollowers(attachments));
         }
     }
 
@@ -370,11 +371,11 @@ impl Planner {
         &mut self,
         context: &mut Context,
         ring: &Ring,
-        upstream: &mut Upstream,
+        leader: &mut LeaderState,
         circulation: &Circulation,
     ) {
-        if upstream.replicated.sequencer.is_exporting() {
-            self.snapshot_bytes += poll_export(context, ring, upstream, &mut self.transfers);
+        if leader.sequencer.is_exporting() {
+            self.snapshot_bytes += poll_export(context, ring, leader, &mut self.transfers);
         }
         let mut in_flight_bytes: u64 = self.transfers.iter().map(Transfer::get_in_flight_bytes).sum();
         let max_bytes = if context.is_retransmission_limited() { LIMITED_IN_FLIGHT_BYTES } else { MAX_IN_FLIGHT_BYTES };
@@ -383,7 +384,7 @@ impl Planner {
             transfer.channel.sender.reports_queue_delay = ring.get_member_count() == 1
                 || circulation.get_token_timeout(context) > context.get_duration(Timeouts::LONG_QUEUE_DELAY);
             let previous_bytes = transfer.get_in_flight_bytes();
-            transfer.poll_output(context, ring, &upstream.replicated.store, in_flight_bytes < max_bytes);
+            transfer.poll_output(context, ring, leader.store, in_flight_bytes < max_bytes);
             in_flight_bytes += transfer.get_in_flight_bytes() - previous_bytes;
             self.transfer_progress_at = self.transfer_progress_at.max(transfer.progress_at);
         }
@@ -446,18 +447,17 @@ impl Planner {
         });
     }
 
-    fn begin_transfers(&mut self, context: &mut Context, ring: &Ring, upstream: &mut Upstream, learners: Vec<Peer>) {
+    fn begin_transfers(&mut self, context: &mut Context, ring: &Ring, leader: &mut LeaderState, learners: Vec<Peer>) {
         if learners.is_empty() || self.transfers.len() * self.snapshot_bytes >= MAX_CONCURRENT_SNAPSHOT_BYTES {
             return;
         }
-        let group_count = upstream.replicated.sequencer.begin_export();
-        self.snapshot_bytes = Snapshot::new(context, ring, upstream).byte_count;
-        let replicated = &upstream.replicated;
+        let group_count = leader.sequencer.begin_export();
+        self.snapshot_bytes = Snapshot::new(context, ring, leader).byte_count;
         for learner in learners {
             let number = get_first_transfer_number(ring.config.epoch) + self.transfer_count;
             self.transfer_count += 1;
-            let Some(slot) = replicated.sequencer.find_slot(learner.incarnation) else { continue };
-            let has_failed = replicated.sequencer.get_daemon(slot).failure_count > 0;
+            let Some(slot) = leader.sequencer.find_slot(learner.incarnation) else { continue };
+            let has_failed = leader.sequencer.get_daemon(slot).failure_count > 0;
             self.transfers.push(Transfer::new(context.now, learner, slot, number, has_failed));
             if self.transfers.len() * (self.snapshot_bytes + group_count * TYPICAL_GROUP_BYTES)
                 >= MAX_CONCURRENT_SNAPSHOT_BYTES

@@ -9,3 +9,4 @@ pub(crate) mod origin;
 pub(crate) mod probes;
 pub(crate) mod reformation;
 pub(crate) mod token;
+pub(crate) mod transfer;

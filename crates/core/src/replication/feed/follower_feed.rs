@@ -10,7 +10,6 @@ use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_B
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::peak_delay::PeakDelay;
-use crate::controller::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
 use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
@@ -22,6 +21,8 @@ use crate::ring::{Ring, RingConditions};
 use crate::sequencer::{Feed, Sequencer};
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
+use crate::transport::ring_stall::{compute_timer_start, get_silence_start};
+use crate::transport::silence_history::SilenceHistory;
 
 /// In silence limits: how long a follower may send no report, and how far it may lag.
 const LAG_LIMIT_COUNT: u32 = 3;

@@ -9,13 +9,14 @@ use super::{ItemStore, PayloadSource};
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::peak_delay::PeakDelay;
-use crate::controller::failure_detector::{SilenceHistory, compute_timer_start, get_silence_start};
 use crate::format::datagram::Kind;
 use crate::format::descriptor::PayloadId;
 use crate::format::record::Attachment;
 use crate::sequencer::Sequencer;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
+use crate::transport::ring_stall::{compute_timer_start, get_silence_start};
+use crate::transport::silence_history::SilenceHistory;
 
 /// Stored items that one catch-up step examines.
 const MAX_SCANNED_ITEM_COUNT: usize = 4096;
@@ -349,4 +350,4 @@ fn request_payloads(store: &ItemStore, position: u64, slot: Slot, payloads: &mut
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -27,6 +27,8 @@ pub(crate) use archive_usage::PAYLOAD_ENTRY_BYTES;
 pub use daemon_stream::AwaitedPayload;
 use daemon_stream::Backlog;
 pub(crate) use daemon_stream::DaemonStream;
+#[cfg(test)]
+pub(crate) use daemon_stream::tests::build_sequencer_and_store;
 use dense_pacer::DensePacer;
 pub(crate) use store::ItemStore;
 

@@ -3,11 +3,11 @@
 use super::cut::is_majority;
 use super::{Plan, get_min_member_count, needs_witness, restore_members};
 use crate::Settings;
-use crate::controller::failure_detector::RecentRounds;
 use crate::format::messages::reformation::Promise;
 use crate::format::ring_config::{Peer, RingConfig};
 use crate::format::status::ReformationReason;
 use crate::ring::Ring;
+use crate::transport::recent_rounds::RecentRounds;
 
 /// A member explains a stall if its recent pings are late, and this many times as often as the median.
 const MEDIAN_FACTOR: u16 = 3;

@@ -1,0 +1,44 @@
+//! The parts of the snapshot that the leader sends to a learner.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::base::daemon_set::Slot;
+use crate::base::delay_estimator::DelayEstimator;
+use crate::format::item::Item;
+use crate::format::ring_config::RingConfig;
+
+/// Bytes that either end handles in one poll.
+pub(crate) const MAX_STEP_BYTES: usize = 256 << 10;
+
+/// In the order of the channel.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Part {
+    /// A chunk of the sequencer's export.
+    Groups(Bytes),
+    Start {
+        config: RingConfig,
+        applied_seq: u64,
+        round_trip: DelayEstimator,
+    },
+    /// Part of the encoded sequencer.
+    StateChunk(Bytes),
+    /// The learner now applies entries.
+    StateEnd {
+        entry_offset: usize,
+        new_voter_times: Vec<(Slot, Duration, bool)>,
+        /// See `ProgressTracker::list_stall_times`.
+        stall_times: Vec<(Slot, Duration)>,
+    },
+    Item(Item),
+    ItemsEnd,
+    /// Anywhere after `StateEnd`: a committed `seq`. The learner consumes this part once it has applied that entry.
+    Checkpoint(u64),
+}
+
+/// Transfers are numbered by the leader's epoch, then by a counter.
+pub(crate) fn get_first_transfer_number(epoch: u32) -> u64 {
+    u64::from(epoch) << 32
+}
