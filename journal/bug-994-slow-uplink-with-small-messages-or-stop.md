@@ -91,3 +91,24 @@ The last 2 failures in 6 runs came from measuring the upload against the unconfi
 **Script runs.** With real daemons at 125 kbit/s, all 100 messages of 2,000 bytes arrived in 8 of 8 runs, after 25 to 31 s.
 
 **Tests.** `burst_passes_an_uplink_of_125_kbit_s` and `large_messages_pass_a_downlink_of_250_kbit_s_with_a_short_queue` were the expected failures. `burst_passes_an_uplink_shaper_of_125_kbit_s_that_passes_whole_batches` is new. The transcript `unanswered_datagrams.txt` shows the window.
+
+## The backoff delayed the recovery from a partition
+
+`leaves_that_fail_and_return_together_share_their_views` failed with that window: after a partition of 1 s, two of 12 leaves resumed 51 ms after the others.
+
+The trace showed that the partition had filled the window at both ends of their streams. An upstream received its leaf's heartbeat 5 ms after the partition ended, but its backoff held the answer for 59 ms.
+The other leaf received heartbeats from 7 ms on, and held its answer in the same way. Only an answer returns a mark, so both windows stayed full. Meanwhile the leader saw no imminent resumption, and wrote the ten that were due.
+The follower selection had changed at the same time and was suspected too, but the backoff explains the whole delay.
+
+A datagram that ends a silence of the peer above the backoff interval now admits one datagram at once. That needs no further timeout, and at most doubles the rate into a full queue.
+An answer to every heartbeat was not tried: an upstream sends 100 per second, and their answers helped to keep the slow uplink's queue full.
+
+| Version | Failures in 20 seeds |
+| --- | --- |
+| Before the window (3ef1fb0) | 0 |
+| With the window | 3 |
+| With an immediate answer after a silence | 0 |
+
+The transcript `outage_with_full_windows.txt` shows the rule.
+
+**Limit.** By reading, an end that hears its peer throughout an outage of its own direction still waits for its backoff, which is an eighth of the outage and at most 0.5 s.

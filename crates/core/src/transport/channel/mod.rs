@@ -146,7 +146,7 @@ impl Channel {
         let is_uplink_slow =
             is_suspended_leaf && self.sender.is_draining_long_queue(context, header.received_offset.get());
         self.sender.handle_ack(context, header.received_offset.get(), header.unconsumed_bytes.get().into())?;
-        self.sender.record_answer(header.returned_mark.get());
+        self.sender.record_answer(header.returned_mark.get(), now - self.heard_at.unwrap_or_default());
         self.peer_mark = header.mark.get();
         self.heard_at = Some(now);
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());

@@ -175,8 +175,8 @@ impl Sender {
     }
 
     #[inline]
-    pub(super) fn record_answer(&mut self, returned_mark: u16) {
-        self.unanswered.record_answer(returned_mark, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES);
+    pub(super) fn record_answer(&mut self, returned_mark: u16, silence: Duration) {
+        self.unanswered.record_answer(returned_mark, silence, self.congestion_window_bytes - MIN_WINDOW_OPENING_BYTES);
     }
 
     /// The part of the congestion window that no unanswered datagram occupies.

@@ -45,11 +45,18 @@ impl UnansweredBytes {
         self.sent_mark as u16
     }
 
+    /// `silence` is the time since the peer's previous datagram. If it exceeds the backoff interval, the path may have
+    /// recovered from an outage, so one datagram may be sent at once. That at most doubles the rate into a full queue.
     #[inline]
-    pub fn record_answer(&mut self, returned_mark: u16, max_bytes: u64) {
+    pub fn record_answer(&mut self, returned_mark: u16, silence: Duration, max_bytes: u64) {
         let age = (self.sent_mark as u16).wrapping_sub(returned_mark);
         self.answered_mark = self.answered_mark.max(self.sent_mark.saturating_sub(age.into()));
         self.full_period = self.full_period.filter(|_| self.get_count() > max_bytes);
+        if let Some((since, last)) = &mut self.full_period
+            && silence > (*last - *since) / BACKOFF_DIVISOR
+        {
+            *last = *since;
+        }
     }
 
     /// Returns when a datagram without data may be sent. Only its answer can open a window whose datagrams were all lost.
