@@ -28,4 +28,10 @@ The interval between compactions was chosen at the start of the previous one. Af
 
 **Cost.** One lookup in the payload table for each archived item, and again in each compaction. The normal path archives nothing. A payload that is fetched counts at once, as an estimate that the next compaction corrects.
 
+**Open: safe messages.** A safe payload goes to every daemon, the suspended ones too, and stays in the archive for them. So 280 MiB of safe messages to other groups remove a daemon that has missed 100 bytes, in 2 of 2 runs with 3 hosts.
+The same bytes as agreed messages do not. The limit is reached within `removal_timeout` above 26 MB/s of safe messages, and `torvane.toml` has about 2 MB/s. `safe_messages_of_other_groups_remove_no_daemon` is the expected failure.
+
+No fix has been built. Dropping the payload from the archive would break the checksum that a daemon verifies at its resumption. The sequencer could instead send it only to the active daemons, to a suspended recipient
+before its release, and to a resumed daemon as to an admitted one. That leaves gaps in a suspended daemon's payloads, which the [tail](bug-109-survivors-differ.md) does not expect, so the tail's model must cover it first.
+
 **Tests.** `replicas::retention` in the simulator, and `archive_usage::tests`.

@@ -114,7 +114,7 @@ pub(crate) enum ClusterItem {
     },
     /// Asks for a [`RecordType::ClockReading`](crate::format::record::RecordType::ClockReading).
     ClockQuery,
-    /// Causes [`Event::ClockSkew`](crate::Event::ClockSkew).
+    /// Causes [`Event::ClockSkew`](crate::status::Event::ClockSkew).
     ClockSkew {
         behind: String,
         ahead: String,

@@ -79,6 +79,23 @@ fn limit_of_an_origin_spares_an_older_and_smaller_backlog() {
     assert_only_larger_backlog_is_removed(cluster);
 }
 
+/// The open part of bug 2002.
+#[test]
+#[should_panic(expected = "the paused daemon needs none of these messages")]
+fn safe_messages_of_other_groups_remove_no_daemon() {
+    let mut cluster = start_cluster(build_replica_parameters());
+    let (sender, paused_host) = (cluster.sender, cluster.leaves[1]);
+    add_member(&mut cluster, paused_host, "quiet");
+    cluster.inject_fault(Fault::Pause(vec![paused_host]));
+    cluster.run_for(SUSPENSION_TIME);
+    for _ in 0..3 * RETENTION_BYTES / 16_000 {
+        assert!(cluster.simulation.cluster.send_message(sender.connection, Service::Safe, &["busy"], 16_000));
+        cluster.run_for(2 * MILLISECOND);
+    }
+    let disconnected_hosts = cluster.finish_run().list_disconnected_hosts();
+    assert!(disconnected_hosts.is_empty(), "the paused daemon needs none of these messages");
+}
+
 /// Bug 2002. One group of holders has three quarters of the limit for each of three senders, and the recipient's upstream
 /// is pushed all of that.
 #[test]
