@@ -3,7 +3,7 @@
 **Problem.** When a fault test fails, the system is fixed, and the test keeps its limits, timing, workload and seed. A wrong test is replaced with one as strict, and a test is removed only with its behavior.
 The fixes of 0.3.0 replaced the stop, the inherited leases and the placement of roles, so many expectations had to change. A test that is edited with the code that it tests can lose a check unnoticed.
 
-**Method.** A separate review, by a model that wrote none of the changes, read the diff of all tests, the simulator, the checkers and the mutations. A script compared the body of every test function at both commits, because the authors' lists could omit some.
+**Method.** A separate review, by a model that wrote none of the changes, read the diff of all tests, the simulator, the checkers and the mutations. A script compared the body of every test function at 3ef1fb0 and 6d947845, because the authors' lists could omit some.
 A result is *as strict*, *required* by the design of a fix, *restored* after it had been weakened, or *weaker*. Tests that only lost `should_panic` or `xfail`, or followed a changed signature, are not listed.
 
 ## Stops and backlogs
@@ -42,7 +42,7 @@ A result is *as strict*, *required* by the design of a fix, *restored* after it 
 | `replicas::payload_loss::pause_majority` | Pauses followers too, until no majority runs | Same tests | As strict |
 | `replicas::retention::daemons_that_share_their_items_are_removed_together` | Measured a holder instead of the leader | Same name | **Restored:** the upper bound applies to both |
 | `replicas::backups::full_holder_is_not_counted_as_a_backup` | Another recipient, and the full holder's `FeedUp` is blocked | Same name | Required, see below |
-| Four external scripts that crash a group of holders | They compute the groups by address order | Same faults and verdicts | As strict, by reading |
+| Four external scripts that crash a group of holders | They compute the groups by address order | Same verdicts | Three are as strict, by reading. `holder_group_crash` omitted one of its four groups, and holds for 30 rounds with all four |
 
 ## Identity
 
@@ -81,7 +81,7 @@ A result is *as strict*, *required* by the design of a fix, *restored* after it 
 | P7.1 in the simulator | The marker ended this check for every daemon | **Restored** for the survivors of a ring loss. 300 seeds with 34,088 deliveries in tails pass, and the check fails if it includes lost hosts |
 | P5.1 in the simulator | The age limit uses the `suspicion_timeout` in use instead of the file's | As strict: they differ only during a reload |
 | `seeds` | The quick set is one parallel test of the same 400 seeds | As strict |
-| Mutations | None is deleted. Four follow the moved rule with other text | As strict, by reading |
+| Mutations | None is deleted. Five follow the moved rule with other text | As strict, by reading |
 | `host_model::tests::faults_affect_only_their_targets` (new) | Accepted any reason for the suspension | **Restored** |
 | `host_model::tests::weak_uplinks_limit_the_rate_and_cause_backpressure` (new) | A load that no data path can carry, without the drain and the history check | A test of the model, and not of the product |
 | [Random operations](random-operations.md) (new) | After failed seeds, they no longer restart the last host that lacks a raised timeout, or a host whose list is not yet admitted. They accept a refused `stop --cluster` under a severe fault | The test was wrong: each refusal is documented |
@@ -91,6 +91,8 @@ A result is *as strict*, *required* by the design of a fix, *restored* after it 
 - **Fixed seeds.** A changed protocol or setup gives a seed another course, so the seeds that once failed need not reach their bugs any more. The seed of 1632 stopped failing before its fix. It and that of 1633 have scripted tests now. The other seeds were not examined.
 - **The full holder.** Each replica now enforces its own `retention_bytes`. Without the added fault, the test's holder with 50,000 bytes removes the paused recipient, which 3ef1fb0 kept. That follows from the fix of [2002](bug-2002-retention-removes-idle-daemon.md): one replica with a low limit suffices for a removal.
 - **The script of 2003.** Its burst at 3 s now follows the exit, so that run tests only a restart. Both versions fail on 3ef1fb0. The new one holds in three runs of three, and once each with a burst at 1, 2.2 and 2.3 s. `graceful_stop::connections_end_before_the_ring_is_handed_over` has the original window.
+
+One expected failure is new: `replicas::retention::safe_messages_of_other_groups_remove_no_daemon` is the open part of bug 2002, and replaces no test.
 
 **Wrong guess.** The conformance tests' `max_lease_ms` of 500 was suspected of hiding checks behind the wait after a founding. That wait applies only to a shorter lease, so the tests keep their timing.
 With the default of 5 s, 67 of 71 selected election and dispatch table tests pass. The other four state the limit of 500 in their text.
