@@ -112,3 +112,11 @@ An answer to every heartbeat was not tried: an upstream sends 100 per second, an
 The transcript `outage_with_full_windows.txt` shows the rule.
 
 **Limit.** By reading, an end that hears its peer throughout an outage of its own direction still waits for its backoff, which is an eighth of the outage and at most 0.5 s.
+
+**Changed test.** `leaf_that_receives_the_same_bytes_from_each_upstream_is_removed` then failed, because its premise no longer held. With outages of 600 ms, the leaf of seed 0 kept one upstream for 14.8 s, received 12 MB from it, and advanced from position 141 to 266.
+Its replacement has outages of 1 s and 8 seeds instead of 4. The cells count the removals in 16 seeds.
+
+| Outage after each 400 ms | With the rule against repeated bytes | Without it |
+| --- | --- | --- |
+| 600 ms | 13 | 0 |
+| 1 s | 16 | 0 |

@@ -51,14 +51,15 @@ fn leaf_that_receives_its_backlog_slowly_is_not_removed() {
     }
 }
 
+/// With outages of 600 ms, the leaf can keep one upstream for long enough to advance, and then must not be removed.
 #[test]
 fn leaf_that_receives_the_same_bytes_from_each_upstream_is_removed() {
-    for seed in 0..4 {
+    for seed in 0..8 {
         let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, build_large_workload());
         loaded.simulation.cluster.inject_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)));
         for _ in 0..20 {
             loaded.simulation.run_for(400 * MILLISECOND);
-            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), 600 * MILLISECOND);
+            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), SECOND);
         }
         assert_ne!(loaded.finish_run().count_events(|event| matches!(event, Event::Removal { .. })), 0);
     }
