@@ -43,6 +43,7 @@ A result is *as strict*, *required* by the design of a fix, *restored* after it 
 | `replicas::retention::daemons_that_share_their_items_are_removed_together` | Measured a holder instead of the leader | Same name | **Restored:** the upper bound applies to both |
 | `replicas::backups::full_holder_is_not_counted_as_a_backup` | Another recipient, and the full holder's `FeedUp` is blocked | Same name | Required, see below |
 | Four external scripts that crash a group of holders | They compute the groups by address order | Same verdicts | Three are as strict, by reading. `holder_group_crash` omitted one of its four groups, and holds for 30 rounds with all four |
+| `slow_catch_up::leaf_that_receives_the_same_bytes_from_each_upstream_is_removed` | A stream recovers sooner, so the leaf of seed 0 advances during 20 outages of 600 ms, and is not due for removal | The same assertion after 40 such outages, and after 20 of 1 s, on 8 seeds instead of 4 | Accepted by a separate review. Each fault removes the leaf in 16 of 16 seeds, and in none without the rule |
 
 ## Identity
 

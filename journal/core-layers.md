@@ -14,4 +14,4 @@
 
 **Wrong guess.** A count of the imports between modules gave 30 that pointed upward. The test found 42 pairs of a file and a layer. It counts each file, and also resolves names such as `crate::TokenTable`, which the crate's root exports from a later layer.
 
-Most were message types that were defined beside their handlers, and constants. They moved to `format`, with no change of an encoding: the fixtures stayed identical.
+Five of those were only links in comments. Most others were message types that were defined beside their handlers, and constants. They moved to `format`, with no change of an encoding: the fixtures stayed identical.

@@ -51,15 +51,16 @@ fn leaf_that_receives_its_backlog_slowly_is_not_removed() {
     }
 }
 
-/// With outages of 600 ms, the leaf can keep one upstream for long enough to advance, and then must not be removed.
+/// With outages of 600 ms, the leaf can keep one upstream for long enough to advance, which postpones its removal.
 #[test]
 fn leaf_that_receives_the_same_bytes_from_each_upstream_is_removed() {
-    for seed in 0..8 {
+    let faults = [(SECOND, 20), (600 * MILLISECOND, 40)];
+    for (seed, (outage, outage_count)) in (0..8).flat_map(|seed| faults.map(|fault| (seed, fault))) {
         let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, build_large_workload());
         loaded.simulation.cluster.inject_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)));
-        for _ in 0..20 {
+        for _ in 0..outage_count {
             loaded.simulation.run_for(400 * MILLISECOND);
-            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), SECOND);
+            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), outage);
         }
         assert_ne!(loaded.finish_run().count_events(|event| matches!(event, Event::Removal { .. })), 0);
     }
