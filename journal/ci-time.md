@@ -1,0 +1,23 @@
+# The duration of CI
+
+## Problem
+
+`.ci/run` took 26 minutes on 32 cores. Three builds with fat LTO had to end before any test began, and 485 seeds ran on three threads.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| One optimized build for the benchmarks, the package and the wheel, for which no test waits | Chosen. The tests begin after 118 s. The checks of `cargo run --release` and `cargo install --git` build without optimization |
+| The seeds on all cores, and the slow ones beside the other tests | Chosen. The simulator's 789 tests take 264 s. Before, the three functions with seeds ran alone for the last minutes |
+| The Python tests build with the features of `cargo test`, on 12 processes | Chosen. Their own selection of packages had compiled everything again, for 113 s on a busy machine. 796 tests now take 160 s |
+| The `simulation` profile for the simulator's tests | Rejected. A sample took 12.9 instead of 14.5 s of CPU time, and the build 1,000 s more |
+| Optimize the simulator | Not tried. Its profile is flat: no function of this project has over 6% |
+| The simulator at idle priority, beside the tests of processes | Not tried. It would save up to 3 minutes, but those tests are sensitive to load |
+
+**Wrong guess.** The `dev` profile was taken for the cause of the simulator's 6,600 s of CPU time. It has `opt-level = 2` already.
+
+## Result
+
+977 s in one run, with installed tools, on a machine that also ran other tests. That misses the aim of 15 minutes. The builds and linters took 118 s, the tests 681 s, the benchmarks 145 s and the installations 33 s.
+The tests' executables still run one after another, and most of them only wait.
