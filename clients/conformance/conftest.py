@@ -6,9 +6,30 @@ from pathlib import Path
 
 import pytest
 
+from implementations import FEATURES, IMPLEMENTATION_FEATURES, MANIFESTS, build_driver
 from support import Client, Cluster, Replica
 
 DIRECTORY = Path(__file__).parent
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "requires(*features): the test exists only for implementations with these")
+
+
+def pytest_collection_modifyitems(items):
+    def is_applicable(item):
+        required_features = {feature for marker in item.iter_markers("requires") for feature in marker.args}
+        assert required_features <= FEATURES, f"{item.nodeid} requires an unknown feature"
+        name = item.callspec.params.get("implementation") if hasattr(item, "callspec") else None
+        return name is None or required_features <= IMPLEMENTATION_FEATURES[name]
+
+    items[:] = filter(is_applicable, items)
+
+
+def pytest_terminal_summary(terminalreporter):
+    for manifest in MANIFESTS:
+        if programs := manifest.list_missing_programs():
+            terminalreporter.write_line(f"Skipped clients/{manifest.path.parent.name}, which needs {programs}.")
 
 
 @pytest.fixture(scope="session")
@@ -48,33 +69,33 @@ def start_cluster(executables, socket_parent):
             cluster.kill_daemons()
 
 
-@pytest.fixture(
-    params=[
-        "rust-shared-memory",
-        "rust-socket",
-        "rust-tokio-shared-memory",
-        "rust-tokio-socket",
-        "python-blocking",
-        "python-asyncio",
-    ]
-)
+@pytest.fixture(params=list(IMPLEMENTATION_FEATURES))
 def implementation(request):
     return request.param
 
 
 @pytest.fixture
+def features(implementation):
+    return IMPLEMENTATION_FEATURES[implementation]
+
+
+@pytest.fixture
 def connect_client(executables, implementation):
     """Returns a function that starts a driver, by default of the implementation under test, and connects it."""
+    if not implementation.startswith(("rust", "python")):
+        # A build within the test would consume its timeouts.
+        build_driver(implementation)
     clients = []
 
     def start_driver(socket_path, implementation=implementation, command="connect", **options):
-        language, variant = implementation.split("-", 1)
-        program = (
-            [executables["conformance_driver"]]
-            if language == "rust"
-            else [sys.executable, DIRECTORY / "python_driver.py"]
-        )
-        clients.append(Client([*program, variant]))
+        language, _, variant = implementation.partition("-")
+        if language == "rust":
+            driver_command = [executables["conformance_driver"], variant]
+        elif language == "python":
+            driver_command = [sys.executable, DIRECTORY / "python_driver.py", variant]
+        else:
+            driver_command = build_driver(implementation)
+        clients.append(Client(driver_command))
         clients[-1].connect(socket_path, command=command, **options)
         return clients[-1]
 

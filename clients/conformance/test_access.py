@@ -42,7 +42,7 @@ def test_denial_that_was_received_does_not_fail_a_flush(start_cluster, connect_c
 
 
 @pytest.mark.parametrize("command", ["connect", "open"])
-def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, connect_client, implementation, command):
+def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, connect_client, features, command):
     cluster = start_cluster(settings=RULES)
     (socket_path,) = cluster.socket_paths
     client = connect_client(socket_path, command=command, receive_limit_bytes=2 << 20)
@@ -68,7 +68,7 @@ def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, c
         assert client.receive_type("connection_lost")["cause"]["reason"] == "slow_reader"
         return
     # A queue in shared memory keeps the denial, whereas the eviction discards a socket's backlog.
-    is_denial_kept = "shared-memory" in implementation
+    is_denial_kept = "shared_memory" in features
     if is_denial_kept:
         assert "secret" in client.receive_until_error()[1].message
     assert client.receive_until_error()[1].reason == "slow_reader"
@@ -90,6 +90,7 @@ def receive_after_denials(client):
     raise AssertionError(f"only denials arrived for {TIMEOUT} s")
 
 
+@pytest.mark.requires("elections")
 def test_election_reports_denials_and_continues_after_a_reload(start_cluster, connect_client):
     allowing_rule, denying_rule = 'send = ["open/"]', 'send = ["other/"]'
     cluster = start_cluster(settings=RULES.replace(allowing_rule, denying_rule))
@@ -116,6 +117,7 @@ def test_election_reports_denials_and_continues_after_a_reload(start_cluster, co
     assert event["token"] > first_term["token"]
 
 
+@pytest.mark.requires("elections")
 def test_join_without_an_answer_does_not_prevent_a_candidacy(start_cluster, connect_client):
     allowing_rule, denying_rule = 'join = ["open/"]', 'join = ["other/"]'
     cluster = start_cluster(settings=RULES.replace(allowing_rule, denying_rule))

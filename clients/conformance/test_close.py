@@ -128,6 +128,7 @@ def test_close_discards_events_that_fill_the_receive_buffer(start_cluster, open_
         result.result(TIMEOUT)
 
 
+@pytest.mark.requires("elections")
 def test_close_reports_a_loss_that_is_queued_behind_deposed(start_cluster, connect_client):
     cluster = start_cluster(max_lease=2)
     client = connect_client(cluster.socket_paths[0], command="open")
@@ -142,6 +143,7 @@ def test_close_reports_a_loss_that_is_queued_behind_deposed(start_cluster, conne
     assert get_close_error(client) == ("daemon_lost", None)
 
 
+@pytest.mark.requires("elections")
 def test_close_waits_for_no_renewal_of_a_lease(start_cluster, connect_client):
     cluster = start_cluster(1, NO_REMOVAL)
     client = connect_client(cluster.socket_paths[0], command="open")

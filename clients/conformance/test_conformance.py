@@ -50,6 +50,7 @@ def test_message_has_sender_service_groups_and_payload(start_cluster, connect_cl
         message = receiver.receive_event()
         assert message["position"] > position
         position = message.pop("position")
+        message.pop("cursor", None)
         assert message == {
             "type": "message",
             "sender": sender.member,
@@ -57,6 +58,17 @@ def test_message_has_sender_service_groups_and_payload(start_cluster, connect_cl
             "groups": groups,
             "payload": payload,
         }
+
+
+@pytest.mark.requires("cursors")
+@pytest.mark.parametrize("command", ["connect", "open"])
+def test_cursor_has_the_generation_and_the_position(start_cluster, connect_client, command):
+    client = connect_client(start_cluster().socket_paths[0], command=command)
+    client.run_command("join", group="g")
+    view = client.receive_type("view")
+    client.send(["g"], b"")
+    for event in (view, client.receive_type("message")):
+        assert event["cursor"] == f"{view['generation']:016x}-{event['position']}"
 
 
 def test_all_implementations_see_one_order(start_cluster, connect_client, implementation):
@@ -339,6 +351,7 @@ def stop_daemon_after_read_ahead(cluster, connect_client):
     return readers, payloads
 
 
+@pytest.mark.requires("backlog_file")
 def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
     cluster = start_cluster()
     readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)
@@ -373,28 +386,6 @@ def test_stop_waits_for_a_client_to_which_the_daemon_cannot_pass_a_descriptor(
     assert cluster.processes[0].wait(TIMEOUT) == 0
     received, error = readers[0].receive_until_error()
     assert (len(received), error.reason) == (len(payloads), "daemon_stopped")
-
-
-@pytest.mark.parametrize("implementation", ["rust-socket"])
-def test_backlog_outlasts_a_stopped_daemon_if_the_client_has_no_free_descriptor(start_cluster, connect_client):
-    cluster = start_cluster()
-    variants = ["rust-socket", "rust-tokio-socket", "python-blocking", "python-asyncio"]
-    readers = {variant: connect_client(cluster.socket_paths[0], variant) for variant in variants}
-    for reader in readers.values():
-        reader.join_group("g")
-        descriptors = set(map(int, os.listdir(f"/proc/{reader.process.pid}/fd")))
-        descriptor_limit = min(set(range(len(descriptors) + 1)) - descriptors)
-        resource.prlimit(reader.process.pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    sender, payloads = connect_client(cluster.socket_paths[0]), [bytes([index]) * 10_000 for index in range(100)]
-    for payload in payloads:
-        sender.send(["g"], payload)
-    sender.flush()
-    cluster.processes[0].terminate()
-    assert cluster.processes[0].wait(TIMEOUT) == 0
-    for variant, reader in readers.items():
-        received, error = reader.receive_until_error()
-        assert (len(received), error.reason) == (len(payloads), "daemon_stopped"), variant
-        assert received == payloads
 
 
 def test_client_that_receives_during_a_stop_gets_its_backlog(start_cluster, connect_client):

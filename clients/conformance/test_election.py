@@ -13,6 +13,8 @@ from ordercast import _codec
 
 from support import TIMEOUT, Candidate, ClientError, wait_until
 
+pytestmark = pytest.mark.requires("elections")
+
 LEASE = 0.5
 # A tmpfs, and a directory that is on a disk because it must outlast a reboot.
 SOCKET_PARENTS = ["/dev/shm", "/var/tmp"]

@@ -140,11 +140,16 @@ def test_invalid_arguments_are_errors_without_a_connection(tmp_path, connect_cli
     for group in ("", "@1@d0", "x" * 256, "g#election"):
         with pytest.raises(ClientError, match="invalid_argument"):
             client.run_command("join", group=group)
+    with pytest.raises(ClientError, match="invalid_argument"):
+        connect_client(str(tmp_path / "s"), command="open", name="a@b").receive()
+
+
+@pytest.mark.requires("elections")
+def test_invalid_candidacy_is_an_error_without_a_connection(tmp_path, connect_client):
+    client = connect_client(str(tmp_path / "s"), command="open", receive_own_messages=False)
     for lease, parameter in ((0.001, "lease"), (1, "receive_own_messages")):
         with pytest.raises(ClientError, match=parameter):
             client.run_command("join_election", name="e", lease=lease)
-    with pytest.raises(ClientError, match="invalid_argument"):
-        connect_client(str(tmp_path / "s"), command="open", name="a@b").receive()
 
 
 def test_generated_name_outlasts_a_reconnection(start_cluster, connect_client):

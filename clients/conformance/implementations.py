@@ -1,0 +1,70 @@
+"""The client implementations under test, with their features and drivers. README.md specifies the manifests."""
+
+import fcntl
+import json
+import shlex
+import shutil
+import subprocess
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+CLIENTS_DIRECTORY = Path(__file__).parents[1]
+FEATURES = frozenset(
+    {"socket", "shared_memory", "cursors", "elections", "backlog_file", "spare_descriptor", "private_descriptor_table"}
+)
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """The contents of a library's `conformance.json`."""
+
+    path: Path
+    programs: list[str]
+    build: list[str]
+    implementations: dict[str, list[str]]
+
+    def list_missing_programs(self) -> list[str]:
+        return [program for program in self.programs if shutil.which(program) is None]
+
+
+MANIFESTS = [
+    Manifest(path, **json.loads(path.read_text())) for path in sorted(CLIENTS_DIRECTORY.glob("*/conformance.json"))
+]
+
+
+def collect_features() -> dict[str, frozenset[str]]:
+    """Returns the features of each implementation whose programs are installed."""
+    common_features = {"elections", "backlog_file", "spare_descriptor", "private_descriptor_table"}
+    features = {
+        name: frozenset({*common_features, "shared_memory" if "shared-memory" in name else "socket"})
+        for name in (
+            "rust-shared-memory",
+            "rust-socket",
+            "rust-tokio-shared-memory",
+            "rust-tokio-socket",
+            "python-blocking",
+            "python-asyncio",
+        )
+    }
+    for manifest in MANIFESTS:
+        for name, declared_features in manifest.implementations.items():
+            if unknown_features := set(declared_features) - FEATURES:
+                raise ValueError(f"{manifest.path} declares {sorted(unknown_features)}, expected {sorted(FEATURES)}")
+            if not manifest.list_missing_programs():
+                features[name] = frozenset(declared_features)
+    return features
+
+
+IMPLEMENTATION_FEATURES = collect_features()
+
+
+@cache
+def build_driver(implementation: str) -> list[str]:
+    """Runs the `build` command of the manifest that lists `implementation`, and returns the driver's command."""
+    manifest = next(manifest for manifest in MANIFESTS if implementation in manifest.implementations)
+    with manifest.path.open() as lock_file:
+        # Each worker of pytest-xdist builds the driver.
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        output = subprocess.check_output(manifest.build, cwd=manifest.path.parent, text=True)
+    return [*shlex.split(output.splitlines()[-1]), implementation]
