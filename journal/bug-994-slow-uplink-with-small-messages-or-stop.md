@@ -121,6 +121,4 @@ Its replacement has outages of 1 s and 8 seeds instead of 4. The cells count the
 | 600 ms | 13 | 0 |
 | 1 s | 16 | 0 |
 
-The test keeps the outages of 600 ms too, 40 of them, which remove the leaf in 16 of 16 seeds.
-
-**Untraced.** With those, the leaf of seed 4 advances from position 175 to 230 in seconds 11 to 14, and is removed in second 15. The sequencer's acknowledged position for it never changed meanwhile. Seed 13 is similar. Whether 3ef1fb0 does that is not known.
+With 40 outages of 600 ms, the leaf was removed in 16 of 16 seeds, but mostly while it advanced. That was [2150](bug-2150-advancing-leaf-is-removed.md).

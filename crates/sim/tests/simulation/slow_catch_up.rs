@@ -51,18 +51,45 @@ fn leaf_that_receives_its_backlog_slowly_is_not_removed() {
     }
 }
 
-/// With outages of 600 ms, the leaf can keep one upstream for long enough to advance, which postpones its removal.
 #[test]
 fn leaf_that_receives_the_same_bytes_from_each_upstream_is_removed() {
-    let faults = [(SECOND, 20), (600 * MILLISECOND, 40)];
-    for (seed, (outage, outage_count)) in (0..8).flat_map(|seed| faults.map(|fault| (seed, fault))) {
+    for seed in 0..8 {
         let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, build_large_workload());
         loaded.simulation.cluster.inject_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)));
-        for _ in 0..outage_count {
+        for _ in 0..20 {
             loaded.simulation.run_for(400 * MILLISECOND);
-            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), outage);
+            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), SECOND);
         }
         assert_ne!(loaded.finish_run().count_events(|event| matches!(event, Event::Removal { .. })), 0);
+    }
+}
+
+/// Bug 2150. A catch-up has one checkpoint for up to 4 MiB, which this leaf rarely reaches before it changes its upstream.
+/// Its position is sampled once a second.
+#[test]
+fn leaf_with_recurring_outages_is_removed_exactly_if_its_position_stops_for_removal_timeout() {
+    for seed in 0..8 {
+        let mut loaded = start_with_backlog(seed, LONG_ROUND_TRIP, build_large_workload());
+        let leaf = loaded.leaves[0];
+        loaded.simulation.cluster.inject_fault(impair_first_leaf(&loaded, Impairment::Loss(0.25)));
+        let (mut position, mut advanced_at) = (0, loaded.simulation.cluster.get_time());
+        for _ in 0..40 {
+            loaded.simulation.run_for(400 * MILLISECOND);
+            let cluster = &loaded.simulation.cluster;
+            if let Some(removal) = cluster.events.iter().find(|each| matches!(each.event, Event::Removal { .. })) {
+                let idle_time = removal.time - advanced_at;
+                assert!(idle_time > 9 * SECOND, "the leaf was removed {idle_time:?} after position {position}");
+                break;
+            }
+            let idle_time = cluster.get_time() - advanced_at;
+            assert!(idle_time < 15 * SECOND, "the leaf remains {idle_time:?} after position {position}");
+            if cluster.get_status(leaf).position > position {
+                position = cluster.get_status(leaf).position;
+                advanced_at = cluster.get_time();
+            }
+            loaded.run_fault(impair_first_leaf(&loaded, BLOCKED), 600 * MILLISECOND);
+        }
+        loaded.finish_run();
     }
 }
 

@@ -210,9 +210,8 @@ impl DaemonStream {
             backlog.update_age(now, last_position);
         }
         let sender = &self.channel.sender;
-        // A slow link or a slow delivery can need longer than `removal_timeout` to reach the next checkpoint.
-        let is_delivering_slowly = self.channel.watermark.is_suspended != 0 && self.channel.delivery_state.is_behind();
-        if now < sender.slow_until || is_delivering_slowly {
+        // A catch-up can need longer than `removal_timeout` to reach the next checkpoint, and each move discards those.
+        if self.channel.watermark.is_suspended != 0 {
             self.acked_position = self.acked_position.max(self.get_consumed_position(last_position).unwrap_or(0));
         }
         let (offset, position) =
