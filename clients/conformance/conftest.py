@@ -14,14 +14,16 @@ DIRECTORY = Path(__file__).parent
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "requires(*features): the test exists only for implementations with these")
+    config.addinivalue_line("markers", "requires_any(*features): the same, for implementations with one of these")
 
 
 def pytest_collection_modifyitems(items):
     def is_applicable(item):
-        required_features = {feature for marker in item.iter_markers("requires") for feature in marker.args}
-        assert required_features <= FEATURES, f"{item.nodeid} requires an unknown feature"
+        requirements = [{feature} for marker in item.iter_markers("requires") for feature in marker.args]
+        requirements += [set(marker.args) for marker in item.iter_markers("requires_any")]
+        assert FEATURES.issuperset(set().union(*requirements)), f"{item.nodeid} requires an unknown feature"
         name = item.callspec.params.get("implementation") if hasattr(item, "callspec") else None
-        return name is None or required_features <= IMPLEMENTATION_FEATURES[name]
+        return name is None or all(choices & IMPLEMENTATION_FEATURES[name] for choices in requirements)
 
     items[:] = filter(is_applicable, items)
 

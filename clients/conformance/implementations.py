@@ -10,9 +10,8 @@ from functools import cache
 from pathlib import Path
 
 CLIENTS_DIRECTORY = Path(__file__).parents[1]
-FEATURES = frozenset(
-    {"socket", "shared_memory", "cursors", "elections", "backlog_file", "spare_descriptor", "private_descriptor_table"}
-)
+BACKLOG_FEATURES = frozenset({"backlog_file", "spare_descriptor", "private_descriptor_table"})
+FEATURES = BACKLOG_FEATURES | {"socket", "shared_memory", "cursors", "elections", "read_ahead"}
 
 
 @dataclass(frozen=True)
@@ -35,9 +34,8 @@ MANIFESTS = [
 
 def collect_features() -> dict[str, frozenset[str]]:
     """Returns the features of each implementation whose programs are installed."""
-    common_features = {"elections", "backlog_file", "spare_descriptor", "private_descriptor_table"}
     features = {
-        name: frozenset({*common_features, "shared_memory" if "shared-memory" in name else "socket"})
+        name: BACKLOG_FEATURES | ({"elections", "shared_memory" if "shared-memory" in name else "socket"})
         for name in (
             "rust-shared-memory",
             "rust-socket",

@@ -68,10 +68,14 @@ def test_denial_behind_the_backlog_of_a_slow_reader_is_reported(start_cluster, c
         assert client.receive_type("connection_lost")["cause"]["reason"] == "slow_reader"
         return
     # A queue in shared memory keeps the denial, whereas the eviction discards a socket's backlog.
-    is_denial_kept = "shared_memory" in features
+    # A library that reads in the background can have taken the denial before that.
+    _, error = client.receive_until_error()
+    is_denial_kept = error.name == "send_denied"
+    assert is_denial_kept == ("shared_memory" in features) or "read_ahead" in features
     if is_denial_kept:
-        assert "secret" in client.receive_until_error()[1].message
-    assert client.receive_until_error()[1].reason == "slow_reader"
+        assert "secret" in error.message
+        _, error = client.receive_until_error()
+    assert error.reason == "slow_reader"
     if not is_denial_kept:
         with pytest.raises(ClientError, match="access rules"):
             client.flush()

@@ -351,7 +351,7 @@ def stop_daemon_after_read_ahead(cluster, connect_client):
     return readers, payloads
 
 
-@pytest.mark.requires("backlog_file")
+@pytest.mark.requires_any("backlog_file", "read_ahead")
 def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
     cluster = start_cluster()
     readers, payloads = stop_daemon_after_read_ahead(cluster, connect_client)

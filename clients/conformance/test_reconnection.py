@@ -147,7 +147,7 @@ def test_invalid_arguments_are_errors_without_a_connection(tmp_path, connect_cli
 @pytest.mark.requires("elections")
 def test_invalid_candidacy_is_an_error_without_a_connection(tmp_path, connect_client):
     client = connect_client(str(tmp_path / "s"), command="open", receive_own_messages=False)
-    for lease, parameter in ((0.001, "lease"), (1, "receive_own_messages")):
+    for lease, parameter in ((0.001, "lease"), (1, "(?i)own_?messages")):
         with pytest.raises(ClientError, match=parameter):
             client.run_command("join_election", name="e", lease=lease)
 
