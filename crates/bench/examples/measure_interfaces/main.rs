@@ -21,6 +21,7 @@ const MIB: usize = 1 << 20;
 const TIMEOUT: Option<Duration> = Some(Duration::from_secs(30));
 /// The group of every measurement that needs only one.
 const GROUP: &str = "measure";
+const CLIENTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
 
 #[derive(Parser)]
 struct Args {
@@ -45,6 +46,11 @@ enum Interface {
     TokioSocket,
     Python,
     Asyncio,
+    CShm,
+    CSocket,
+    Go,
+    Java,
+    Typescript,
     CommandLine,
 }
 
@@ -97,16 +103,36 @@ impl Args {
     }
 }
 
-fn time_python(args: &Args, meter: &Meter, interface: Interface, task: Task) -> Result<Duration> {
-    let output = Command::new(&args.python)
-        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/examples/measure_client.py"))
+/// Builds a library's program with the arguments of `measure_client.py`, and returns a command that runs it.
+fn build_measurement(language: &str) -> Result<Command> {
+    let script_path = format!("{CLIENTS_DIRECTORY}/{language}/check");
+    let output = Command::new(&script_path).arg("build_measurement").stderr(Stdio::inherit()).output();
+    let output = output.with_context(|| format!("cannot run {script_path}"))?;
+    ensure!(output.status.success(), "{script_path} ended with {}", output.status);
+    let command_line = str::from_utf8(&output.stdout)?.lines().last().unwrap_or_default();
+    let mut command = Command::new("bash");
+    command.args(["-c", &format!("exec {command_line} \"$@\""), language]);
+    Ok(command)
+}
+
+fn time_program(args: &Args, meter: &Meter, interface: Interface, task: Task) -> Result<Duration> {
+    let mut command = match interface {
+        Interface::Python | Interface::Asyncio => {
+            let mut command = Command::new(&args.python);
+            command.arg(format!("{CLIENTS_DIRECTORY}/python/examples/measure_client.py"));
+            command
+        }
+        Interface::CShm | Interface::CSocket => build_measurement("c")?,
+        _ => build_measurement(&get_name(interface))?,
+    };
+    let output = command
         .arg(meter.cluster.get_socket_path(meter.indices[LEAF_INDEX]))
         .args([get_name(interface), get_name(task.operation), format!("{:?}", task.service).to_uppercase()])
         .args([task.payload_bytes.to_string(), task.count.to_string()])
         .stderr(Stdio::inherit())
         .output()
-        .with_context(|| format!("cannot run {:?}", args.python))?;
-    ensure!(output.status.success(), "measure_client.py ended with {}", output.status);
+        .with_context(|| format!("cannot run {:?}", command.get_program()))?;
+    ensure!(output.status.success(), "{command:?} ended with {}", output.status);
     Ok(Duration::from_secs_f64(str::from_utf8(&output.stdout)?.trim().parse()?))
 }
 
@@ -122,8 +148,8 @@ fn time_task(args: &Args, meter: &Meter, interface: Interface, task: Task) -> Re
         Interface::RustSocket => library::time_task(&socket_path, Transport::Socket, false, task),
         Interface::TokioShm => library::time_task(&socket_path, Transport::SharedMemory, true, task),
         Interface::TokioSocket => library::time_task(&socket_path, Transport::Socket, true, task),
-        Interface::Python | Interface::Asyncio => time_python(args, meter, interface, task),
         Interface::CommandLine => command_line::time_task(&args.executable, &socket_path, task),
+        _ => time_program(args, meter, interface, task),
     }?;
     reader.map_or(Ok(()), |reader| reader.join().expect("a panic aborts"))?;
     Ok(duration)

@@ -1,0 +1,128 @@
+package ordercast
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Event is an item of a connection's stream: a *[Message], *[View], *[JoinRefused] or *[TailMarker].
+// A [ReconnectingConnection] adds *[Connected], *[ConnectionLost], *[ConnectFailed], *[Elected] and *[Deposed].
+// The application owns each event that it has received.
+type Event interface {
+	isEvent()
+}
+
+// Cursor identifies an event, even after a restart of the cluster.
+type Cursor struct {
+	// Generation identifies the order that Position belongs to. It is constant for a connection.
+	Generation uint64
+	// Position is an index in the agreed order. Positions increase but are not consecutive.
+	Position uint64
+}
+
+// String returns the text form, as in 000000000000b791-42.
+func (c Cursor) String() string { return fmt.Sprintf("%016x-%d", c.Generation, c.Position) }
+
+// ParseCursor is the inverse of [Cursor.String].
+func ParseCursor(text string) (Cursor, error) {
+	generationText, positionText, _ := strings.Cut(text, "-")
+	// After a failure of either call, the text form differs.
+	generation, _ := strconv.ParseUint(generationText, 16, 64)
+	position, _ := strconv.ParseUint(positionText, 10, 64)
+	if cursor := (Cursor{generation, position}); cursor.String() == text {
+		return cursor, nil
+	}
+	return Cursor{}, newArgumentError("%q is not a cursor, expected the form 000000000000b791-42", text)
+}
+
+// Member is a connection, as other clients see it.
+type Member struct {
+	// ConnectionID is unique across connections, daemons and restarts.
+	ConnectionID uint64
+	// Name is CLIENT_NAME@DAEMON_NAME.
+	Name string
+	// IsSuspended is whether the member's daemon is suspended. It is always false for the sender of a message.
+	IsSuspended bool
+}
+
+// FormatDirectAddress returns the destination name that addresses only this connection.
+func (m Member) FormatDirectAddress() string {
+	_, daemonName, _ := strings.Cut(m.Name, "@")
+	return fmt.Sprintf("@%016x@%s", m.ConnectionID, daemonName)
+}
+
+// Message is a delivered message.
+type Message struct {
+	Cursor  Cursor
+	Sender  Member
+	Service Service
+	// Groups has all destinations that the sender named.
+	Groups  []string
+	Payload []byte
+}
+
+// View is a change of one group's membership.
+type View struct {
+	Cursor Cursor
+	Cause  ViewCause
+	Group  string
+	// Changed has the members that Cause applies to.
+	Changed []Member
+	// Snapshot has every member in the connection's own join view, oldest first. Otherwise it is empty.
+	Snapshot []Member
+}
+
+// JoinRefused reports that a join had no effect.
+type JoinRefused struct {
+	Group  string
+	Reason JoinRefusal
+}
+
+// TailMarker ends the gap-free events, because the generation is lost. Only safe messages and the notice follow it.
+type TailMarker struct{}
+
+// Connected reports a new connection. Each group starts again with the connection's own join view.
+type Connected struct {
+	Member Member
+}
+
+// ConnectionLost reports the end of a connection. The application misses each group's events from here until its next
+// own join view.
+type ConnectionLost struct {
+	Cause error
+	// UnknownSends has the sends of which a prefix is delivered. Every earlier send is ordered or denied.
+	UnknownSends SendRange
+}
+
+// SendRange has the ids of sends from Start up to, but not including, End.
+type SendRange struct {
+	Start, End uint64
+}
+
+// ConnectFailed reports an attempt that failed for another reason than the previous one. The attempts continue.
+type ConnectFailed struct {
+	Cause error
+}
+
+// Elected reports that this connection leads Election. Token exceeds the fencing token of every earlier term.
+type Elected struct {
+	Election string
+	Token    uint64
+}
+
+// Deposed reports the end of the term with Token. The connection remains a candidate, unless it has left Election.
+type Deposed struct {
+	Election string
+	Token    uint64
+}
+
+func (*Message) isEvent()        {}
+func (*View) isEvent()           {}
+func (*JoinRefused) isEvent()    {}
+func (*TailMarker) isEvent()     {}
+func (*Connected) isEvent()      {}
+func (*ConnectionLost) isEvent() {}
+func (*ConnectFailed) isEvent()  {}
+func (*Elected) isEvent()        {}
+func (*Deposed) isEvent()        {}

@@ -1,0 +1,3 @@
+module ordercast
+
+go 1.19

@@ -1,0 +1,194 @@
+package ordercast
+
+import (
+	"context"
+	"strings"
+	"time"
+)
+
+// DefaultLease outlasts a reformation of an idle ring at the default suspicion_timeout, and fails over within 0.5 s.
+const DefaultLease = 300 * time.Millisecond
+
+// Send is like [Connection.Send]. It returns the send's id, which counts from 0 across all connections.
+//
+// It fails with [ErrNotConnected] without a connection, and if the connection ends while it waits.
+func (c *ReconnectingConnection) Send(
+	ctx context.Context, service Service, groups []string, payload []byte,
+) (uint64, error) {
+	return c.sendMessage(ctx, true, service, groups, payload)
+}
+
+// TrySend is like [ReconnectingConnection.Send], but returns a *[RefusedError] instead of waiting for flow control.
+func (c *ReconnectingConnection) TrySend(service Service, groups []string, payload []byte) (uint64, error) {
+	return c.sendMessage(context.Background(), false, service, groups, payload)
+}
+
+// Flush is like [Connection.Flush], for the requests of the current connection. It does not cover the unknown sends of
+// an earlier [ConnectionLost].
+func (c *ReconnectingConnection) Flush(ctx context.Context) error {
+	current := c.channel.Load()
+	convertError := func(err error) error { return c.convertError(current, err) }
+	selectChannel := func() (*channel, error) { return current, convertError(c.submitPendingJoins(current, true)) }
+	return c.monitor.flushRequests(ctx, selectChannel, convertError)
+}
+
+// Join joins group on the current connection, if there is one, and on every later one, until the daemon refuses that.
+func (c *ReconnectingConnection) Join(ctx context.Context, group string) error {
+	if err := checkApplicationGroup(group); err != nil {
+		return err
+	}
+	return c.changeMembership(ctx, joinFrame, group, func() {})
+}
+
+// Leave leaves group, and does not join it on later connections.
+func (c *ReconnectingConnection) Leave(ctx context.Context, group string) error {
+	if err := checkApplicationGroup(group); err != nil {
+		return err
+	}
+	return c.changeMembership(ctx, leaveFrame, group, func() {})
+}
+
+// JoinElection makes the connection a candidate in the election name. lease must not exceed the cluster's max_lease_ms.
+//
+// Only Receive calls renew the lease, so a leader that stops receiving is replaced.
+func (c *ReconnectingConnection) JoinElection(ctx context.Context, name string, lease time.Duration) error {
+	if lease < minLease || lease > maxLease {
+		return newArgumentError("lease is %v, expected %v to %v", lease, minLease, maxLease)
+	}
+	if !c.connector.options.receivesOwnMessages {
+		return newArgumentError("WithOwnMessages is false, but an election needs true")
+	}
+	group := name + electionSuffix
+	return c.changeMembership(ctx, joinFrame, group, func() { c.elections.addElection(group, lease) })
+}
+
+// LeaveElection ends the candidacy and any term in the election name. A successor need not wait for the lease.
+func (c *ReconnectingConnection) LeaveElection(ctx context.Context, name string) error {
+	group := name + electionSuffix
+	return c.changeMembership(ctx, leaveFrame, group, func() { c.elections.removeElection(group) })
+}
+
+// GetFencingToken returns the token of the term if this connection leads the election name now. It reads the clock, so
+// it is correct even if [Deposed] has not been received.
+func (c *ReconnectingConnection) GetFencingToken(name string) (token uint64, isLeader bool) {
+	c.monitor.mutex.Lock()
+	defer c.monitor.mutex.Unlock()
+	if channel := c.channel.Load(); channel == nil || channel.ending != nil || channel.deferredNotice != nil {
+		return 0, false
+	}
+	return c.elections.getToken(name + electionSuffix)
+}
+
+func (c *ReconnectingConnection) sendMessage(
+	ctx context.Context, waitsForSpace bool, service Service, groups []string, payload []byte,
+) (sendID uint64, err error) {
+	for _, group := range groups {
+		if err := checkApplicationGroup(group); err != nil {
+			return 0, err
+		}
+	}
+	request, err := newSendRequest(service, groups, payload)
+	if err != nil {
+		return 0, err
+	}
+	defer sendRequestPool.Put(request)
+	// On a later connection, the message would follow a gap that its caller could not know at the call.
+	channel := c.channel.Load()
+	err = c.monitor.runRequest(ctx, waitsForSpace, func() error {
+		if request.writtenBytes == 0 {
+			if err := c.submitPendingJoins(channel, true); err != nil {
+				return c.convertError(channel, err)
+			}
+		}
+		if err := channel.writeApplicationSend(request, waitsForSpace); err != nil {
+			return c.convertError(channel, err)
+		}
+		c.discardConfirmedOffsets(channel)
+		c.unconfirmedOffsets = append(c.unconfirmedOffsets, channel.sentBytes)
+		sendID = c.nextSendID
+		c.nextSendID++
+		return nil
+	})
+	return sendID, err
+}
+
+// changeMembership calls onChange before it releases the mutex, so no event of the change precedes that call.
+func (c *ReconnectingConnection) changeMembership(
+	ctx context.Context, frameType byte, group string, onChange func(),
+) error {
+	if err := checkJoinableGroup(group); err != nil {
+		return err
+	}
+	isJoin := frameType == joinFrame
+	return c.monitor.runRequest(ctx, true, func() error {
+		// The daemon can refuse a repeated join although the connection stays a member.
+		if isJoin && c.memberships.isJoined(group) {
+			return nil
+		}
+		channel := c.channel.Load()
+		err := c.submitPendingJoins(channel, true)
+		if err == nil {
+			err = channel.writeSmallRequest(encodeFrame(frameType, []byte(group)))
+		}
+		if err == ErrNotConnected || isEndError(err) {
+			c.hasUnsentChange = true
+		} else if err != nil {
+			return err
+		}
+		if isJoin && channel != nil {
+			c.memberships.recordJoin(group)
+		}
+		c.memberships.recordChange(group, isJoin)
+		onChange()
+		return nil
+	})
+}
+
+// submitPendingJoins returns nil if channel is current and has joined every group, so that a request may follow.
+func (c *ReconnectingConnection) submitPendingJoins(channel *channel, isBeforeRequest bool) error {
+	if channel == nil || channel != c.channel.Load() || c.hasUnsentChange {
+		return ErrNotConnected
+	}
+	for c.memberships.isJoinDue(isBeforeRequest) {
+		group := c.memberships.pendingJoins[0]
+		if err := channel.writeSmallRequest(encodeFrame(joinFrame, []byte(group))); err != nil {
+			return err
+		}
+		c.memberships.pendingJoins = c.memberships.pendingJoins[1:]
+		c.memberships.recordJoin(group)
+	}
+	switch {
+	case len(c.memberships.pendingJoins) == 0:
+		return nil
+	case channel.ending == nil:
+		return ErrReceiveBufferFull
+	default:
+		return ErrNotConnected
+	}
+}
+
+// convertError returns the error of a send or a flush on channel. ConnectionLost has the cause of its end.
+func (c *ReconnectingConnection) convertError(channel *channel, err error) error {
+	if err == nil || (err != ErrNotConnected && !isEndError(err)) {
+		return err
+	}
+	if current := c.channel.Load(); current == nil || current == channel {
+		c.hasReportedEnd = true
+	}
+	return ErrNotConnected
+}
+
+func (c *ReconnectingConnection) discardConfirmedOffsets(channel *channel) {
+	for len(c.unconfirmedOffsets) > 0 && c.unconfirmedOffsets[0] <= channel.confirmedBytes {
+		c.unconfirmedOffsets = c.unconfirmedOffsets[1:]
+	}
+}
+
+// checkApplicationGroup exists because an election attributes each own message and each denial in its group to its
+// pending lease message.
+func checkApplicationGroup(group string) error {
+	if strings.HasSuffix(group, electionSuffix) {
+		return newArgumentError("group %q ends with %q, which is reserved", group, electionSuffix)
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package ordercast
+
+import "encoding/binary"
+
+// maxFragmentReservationBytes bounds the memory that a length field alone can allocate. A longer view grows its buffer.
+const maxFragmentReservationBytes = 2 << 20
+
+// session turns the daemon's bytes into a queue of events, and keeps the flow control state. It does no I/O.
+type session struct {
+	welcome
+
+	// entries from firstIndex on are unreceived, and their frames have queuedBytes.
+	entries     []entry
+	firstIndex  int
+	queuedBytes uint64
+	// fragments is the start of an event's frame.
+	fragments    []byte
+	isDiscarding bool
+
+	sentBytes      uint64
+	confirmedBytes uint64
+	isDaemonFull   bool
+
+	deniedSendCount uint64
+	// The denials that Receive has reported, and those that any call has.
+	receivedDenialCount uint64
+	reportedDenialCount uint64
+}
+
+// entry is a result of Receive: an event, or the denial of a send.
+type entry struct {
+	event      Event
+	denial     error
+	frameBytes uint64
+}
+
+// handleFrames consumes the complete frames at the start of input. An error is the notice or a protocol error.
+func (s *session) handleFrames(input []byte) (rest []byte, err error) {
+	for len(input) >= lengthBytes && err == nil {
+		length := binary.LittleEndian.Uint32(input)
+		if length < 1 || length > maxFrameLength {
+			return nil, newProtocolError("the length is %d, expected 1 to %d", length, maxFrameLength)
+		}
+		frameBytes := lengthBytes + int(length)
+		if len(input) < frameBytes {
+			break
+		}
+		err = s.handleFrame(input[lengthBytes], input[headerBytes:frameBytes])
+		input = input[frameBytes:]
+	}
+	return input, err
+}
+
+func (s *session) handleFrame(frameType byte, body []byte) error {
+	reader := fieldReader{rest: body}
+	switch frameType {
+	case creditFrame:
+		confirmedBytes, isDaemonFull := reader.readUint64(), reader.readBool()
+		if len(reader.rest) > 0 {
+			s.deniedSendCount = reader.readUint64()
+		}
+		if !reader.isInvalid {
+			s.confirmedBytes = confirmedBytes
+			s.isDaemonFull = isDaemonFull
+		}
+	case backlogFrame:
+		// Only a client that polls needs the value. Receive waits for the next bytes in any case.
+		reader.readBool()
+	case noticeFrame:
+		if reason := NoticeReason(reader.readEnumeration(len(noticeReasonNames))); !reader.isInvalid {
+			return &DisconnectedError{reason}
+		}
+	case fragmentFrame:
+		return s.handleFragment(body)
+	default:
+		if s.fragments != nil {
+			return newProtocolError("a frame of type %#02x is between fragments", frameType)
+		}
+		return s.handleEvent(frameType, body, true)
+	}
+	return reader.checkFields(frameType)
+}
+
+func (s *session) handleFragment(body []byte) error {
+	if s.fragments == nil && len(body) >= lengthBytes {
+		if length := binary.LittleEndian.Uint32(body); length <= maxFragmentReservationBytes {
+			s.fragments = make([]byte, 0, lengthBytes+length)
+		}
+	}
+	s.fragments = append(s.fragments, body...)
+	frame := s.fragments
+	if len(frame) < headerBytes {
+		return nil
+	}
+	switch frameBytes := lengthBytes + uint64(binary.LittleEndian.Uint32(frame)); {
+	case uint64(len(frame)) < frameBytes:
+		return nil
+	case uint64(len(frame)) > frameBytes:
+		return newProtocolError("the fragments have %d bytes, expected %d", len(frame), frameBytes)
+	}
+	s.fragments = nil
+	return s.handleEvent(frame[lengthBytes], frame[headerBytes:], false)
+}
+
+// handleEvent queues an event. isBorrowed means that the next read overwrites body.
+func (s *session) handleEvent(frameType byte, body []byte, isBorrowed bool) error {
+	reader := fieldReader{rest: body}
+	next := entry{frameBytes: uint64(headerBytes + len(body))}
+	switch frameType {
+	case messageFrame:
+		message := reader.readMessage(s.generation)
+		if isBorrowed {
+			payload := make([]byte, len(reader.rest))
+			copy(payload, reader.rest)
+			message.Payload = payload
+		}
+		next.event = message
+	case viewFrame:
+		next.event = reader.readView()
+	case joinRefusedFrame:
+		reason := JoinRefusal(reader.readEnumeration(len(joinRefusalNames)))
+		next.event = &JoinRefused{string(reader.rest), reason}
+	case tailMarkerFrame:
+		next.event = &TailMarker{}
+	case sendDeniedFrame:
+		sendIndex := reader.readUint64()
+		next.denial = &SendDeniedError{sendIndex, string(reader.rest)}
+	case leaseDeniedFrame:
+		reader.readUint64()
+		maxLeaseMs := reader.readUint32()
+		next.denial = &leaseDeniedError{string(reader.rest), maxLeaseMs}
+	default:
+		return newProtocolError("the type %#02x is unknown", frameType)
+	}
+	if !reader.isInvalid && !s.isDiscarding {
+		s.pushEntry(next)
+	}
+	return reader.checkFields(frameType)
+}
+
+func (s *session) pushEntry(next entry) {
+	if len(s.entries) == cap(s.entries) && s.firstIndex > len(s.entries)/2 {
+		s.entries = append([]entry(nil), s.entries[s.firstIndex:]...)
+		s.firstIndex = 0
+	}
+	s.entries = append(s.entries, next)
+	s.queuedBytes += next.frameBytes
+}
+
+func (s *session) hasEntry() bool { return s.firstIndex < len(s.entries) }
+
+func (s *session) takeEntry() entry {
+	const maxIdleCapacity = 4096
+	first := s.entries[s.firstIndex]
+	s.entries[s.firstIndex] = entry{}
+	s.firstIndex++
+	s.queuedBytes -= first.frameBytes
+	if !s.hasEntry() {
+		s.firstIndex = 0
+		s.entries = s.entries[:0]
+		if cap(s.entries) > maxIdleCapacity {
+			s.entries = nil
+		}
+	}
+	if first.denial != nil {
+		s.receivedDenialCount++
+		if s.reportedDenialCount < s.receivedDenialCount {
+			s.reportedDenialCount = s.receivedDenialCount
+		}
+	}
+	return first
+}
+
+// discardEntries discards the queued and all later entries. Their denials stay unreported.
+func (s *session) discardEntries() {
+	s.entries = nil
+	s.firstIndex = 0
+	s.queuedBytes = 0
+	s.isDiscarding = true
+}
+
+func (s *session) isQueueFull() bool { return s.queuedBytes > s.receiveLimitBytes }
+
+var (
+	errSendWindowFull   = &RefusedError{RefusalSendWindowFull}
+	errDaemonBufferFull = &RefusedError{RefusalDaemonBufferFull}
+)
+
+// findRefusal returns why the last credit does not allow a request, or nil.
+func (s *session) findRefusal(frameType byte) *RefusedError {
+	if s.sentBytes >= s.confirmedBytes+s.sendWindowBytes {
+		return errSendWindowFull
+	}
+	if frameType == sendFrame && s.isDaemonFull {
+		return errDaemonBufferFull
+	}
+	return nil
+}
+
+// checkDenials reports the denials after the first knownCount.
+func (s *session) checkDenials(knownCount uint64) error {
+	if s.deniedSendCount <= knownCount {
+		return nil
+	}
+	if s.reportedDenialCount < s.deniedSendCount {
+		s.reportedDenialCount = s.deniedSendCount
+	}
+	return &SendsDeniedError{s.deniedSendCount - knownCount}
+}
