@@ -28,10 +28,21 @@ The interval between compactions was chosen at the start of the previous one. Af
 
 **Cost.** One lookup in the payload table for each archived item, and again in each compaction. The normal path archives nothing. A payload that is fetched counts at once, as an estimate that the next compaction corrects.
 
-**Open: safe messages.** A safe payload goes to every daemon, the suspended ones too, and stays in the archive for them. So 280 MiB of safe messages to other groups remove a daemon that has missed 100 bytes, in 2 of 2 runs with 3 hosts.
-The same bytes as agreed messages do not. The limit is reached within `removal_timeout` above 26 MB/s of safe messages, and `torvane.toml` has about 2 MB/s. `safe_messages_of_other_groups_remove_no_daemon` is the expected failure.
+## Safe messages
 
-No fix has been built. Dropping the payload from the archive would break the checksum that a daemon verifies at its resumption. The sequencer could instead send it only to the active daemons, to a suspended recipient
-before its release, and to a resumed daemon as to an admitted one. That leaves gaps in a suspended daemon's payloads, which the [tail](bug-109-survivors-differ.md) does not expect, so the tail's model must cover it first.
+The first fix missed them. A safe payload went to every daemon, the suspended ones too, so 280 MiB of safe messages to other groups removed a daemon that had missed 100 bytes.
+That took over 26 MB/s of them within `removal_timeout`.
 
-**Tests.** `replicas::retention` in the simulator, and `archive_usage::tests`.
+| Option | Verdict |
+| --- | --- |
+| Drop the payload from the archive | Breaks the checksum that a daemon verifies at its resumption |
+| Send a suspended recipient the payload just before the release | Wrong after a lost ring: the [tail](bug-109-survivors-differ.md) would lack a message for a client that had joined meanwhile |
+| Skip every suspended daemon without a member | A leaf whose link is too slow for the safe traffic would be on time while suspended, be resumed, and delay safe messages again |
+| Skip those that are not suspended for lateness, and send what was skipped before a join or a resumption | Chosen. Only unreleased payloads are sent then |
+
+A daemon can now get payloads out of order. Its vote on the tail also takes its state from the last membership change, and not from the earlier event: between the two, a resumed daemon would have
+counted as active with the last payload that it had been sent, and could have lowered the cut below a release.
+
+**Limit.** A leaf that is suspended for lateness still needs every safe payload.
+
+**Tests.** `replicas::retention` in the simulator, and `archive_usage::tests`. The tail's model has a counterexample for each of the two rules that send skipped payloads.

@@ -41,6 +41,10 @@ pub enum TailCutRule {
     TailNeedsSameChange,
     /// No tail has an election claim, which the sequencer discards without an item.
     TailOmitsClaims,
+    /// A join is preceded by the unreleased payloads that have skipped its suspended daemon.
+    JoinSendsSkippedPayloads,
+    /// So is a resumption.
+    ResumptionSendsSkippedPayloads,
 }
 
 /// The bounds of one exhaustive search.
@@ -104,6 +108,7 @@ struct Daemon {
     active_daemons: BitSet,
     release: Cut,
     held_id: u8,
+    held_ids: BitSet,
     discarded_ids: BitSet,
     is_member: bool,
     delivered_ids: BitSet,
@@ -133,6 +138,8 @@ pub struct TailCutState {
     /// The id and the origin of each unreleased message.
     unreleased: Vec<(u8, usize)>,
     last_id: u8,
+    /// The payloads that the joining daemon was not sent, because it was suspended and had no member.
+    skipped_ids: BitSet,
     release: Cut,
     released_ids: BitSet,
     /// The messages that were released before the late join.
@@ -174,6 +181,19 @@ impl TailCutModel {
         self.removed_rule != Some(rule)
     }
 
+    fn lacks_member(&self, state: &TailCutState) -> bool {
+        self.has_late_join && state.ids_before_join.is_none()
+    }
+
+    fn send_skipped_payloads(&self, state: &mut TailCutState, rule: TailCutRule) {
+        let skipped_ids = std::mem::take(&mut state.skipped_ids);
+        for (id, _) in state.unreleased.clone() {
+            if self.has_rule(rule) && contains_bit(skipped_ids, id.into()) {
+                state.emit_item(Item::Payload(id), 1 << JOINING_INDEX);
+            }
+        }
+    }
+
     fn can_release(&self, state: &TailCutState) -> bool {
         let Some(&(id, _)) = state.unreleased.first() else { return false };
         let has_acknowledged = |index: usize| {
@@ -188,11 +208,13 @@ impl TailCutModel {
         let (id, _) = state.unreleased.remove(0);
         state.release = Cut { id, change_number: state.change_number };
         state.released_ids |= 1 << id;
-        let lacks_member = self.has_late_join && state.ids_before_join.is_none();
-        state.emit_item(Item::Release(id), ALL_DAEMONS & !(u8::from(lacks_member) << JOINING_INDEX));
+        state.emit_item(Item::Release(id), ALL_DAEMONS & !(u8::from(self.lacks_member(state)) << JOINING_INDEX));
     }
 
     fn change_daemon(&self, state: &mut TailCutState, index: usize, is_active: bool) {
+        if is_active && index == JOINING_INDEX {
+            self.send_skipped_payloads(state, TailCutRule::ResumptionSendsSkippedPayloads);
+        }
         state.active_daemons = state.active_daemons & !(1 << index) | u8::from(is_active) << index;
         state.failed_daemons |= 1 << index;
         state.change_number += 1;
@@ -212,7 +234,10 @@ impl TailCutModel {
         let daemon = &mut state.daemons[index];
         daemon.consumed_count = item_index + 1;
         match state.items[item_index].0 {
-            Item::Payload(id) => daemon.held_id = id,
+            Item::Payload(id) => {
+                daemon.held_id = daemon.held_id.max(id);
+                daemon.held_ids |= 1 << id;
+            }
             Item::Release(id) => {
                 daemon.record_release(id);
                 daemon.delivered_ids |= 1 << id;
@@ -221,6 +246,7 @@ impl TailCutModel {
                 daemon.change_number += 1;
                 daemon.active_daemons = active_daemons;
                 daemon.release = daemon.release.max(release);
+                daemon.held_id = daemon.held_id.max(release.id);
                 daemon.discarded_ids |= discarded_ids;
             }
             Item::Join { released_id } => {
@@ -307,6 +333,7 @@ impl Model for TailCutModel {
             active_daemons: ALL_DAEMONS,
             release: Cut::default(),
             held_id: 0,
+            held_ids: 0,
             discarded_ids: 0,
             is_member: index != JOINING_INDEX || !self.has_late_join,
             delivered_ids: 0,
@@ -319,6 +346,7 @@ impl Model for TailCutModel {
             change_number: 0,
             unreleased: Vec::new(),
             last_id: 0,
+            skipped_ids: 0,
             release: Cut::default(),
             released_ids: 0,
             ids_before_join: None,
@@ -336,7 +364,7 @@ impl Model for TailCutModel {
         actions.extend(self.can_release(state).then_some(TailCutAction::Release));
         let has_claim = self.has_claim && state.unreleased.iter().any(|&(id, _)| id == CLAIM_ID);
         actions.extend(has_claim.then_some(TailCutAction::DiscardClaim));
-        actions.extend((self.has_late_join && state.ids_before_join.is_none()).then_some(TailCutAction::Join));
+        actions.extend(self.lacks_member(state).then_some(TailCutAction::Join));
         if state.change_number < self.change_count {
             for index in iterate_daemons(ALL_DAEMONS & !state.removed_daemons) {
                 let is_active = contains_bit(state.active_daemons, index);
@@ -357,7 +385,9 @@ impl Model for TailCutModel {
             TailCutAction::Send { origin } => {
                 state.last_id += 1;
                 state.unreleased.push((state.last_id, origin));
-                state.emit_item(Item::Payload(state.last_id), ALL_DAEMONS);
+                let is_skipped = self.lacks_member(&state) && !contains_bit(state.active_daemons, JOINING_INDEX);
+                state.skipped_ids |= u8::from(is_skipped) << state.last_id;
+                state.emit_item(Item::Payload(state.last_id), ALL_DAEMONS & !(u8::from(is_skipped) << JOINING_INDEX));
             }
             TailCutAction::Release => self.release_message(&mut state),
             TailCutAction::DiscardClaim => state.unreleased.retain(|&(id, _)| id != CLAIM_ID),
@@ -368,6 +398,7 @@ impl Model for TailCutModel {
                 self.change_daemon(&mut state, index, false);
             }
             TailCutAction::Join => {
+                self.send_skipped_payloads(&mut state, TailCutRule::JoinSendsSkippedPayloads);
                 state.ids_before_join = Some(state.released_ids);
                 state.emit_item(Item::Join { released_id: state.release.id }, 1 << JOINING_INDEX);
             }
@@ -387,6 +418,13 @@ impl Model for TailCutModel {
             Property::always("a client with a marker has every message", |model: &Self, state: &TailCutState| {
                 let mut outcomes = model.iterate_outcomes(state);
                 outcomes.all(|each| iterate_daemons(each.incomplete_daemons).all(|index| each.tails[index] == 0))
+            }),
+            Property::always("a daemon holds each message that it delivers", |model: &Self, state: &TailCutState| {
+                let holds_messages = |outcome: &Outcome, index: usize| {
+                    let daemon = &state.daemons[index];
+                    (daemon.delivered_ids | outcome.tails[index]) & !daemon.held_ids == 0
+                };
+                model.iterate_outcomes(state).all(|each| (0..DAEMON_COUNT).all(|index| holds_messages(&each, index)))
             }),
             Property::always("no release has skipped a message of a tail", |model: &Self, state: &TailCutState| {
                 let skipped_ids = (1..state.release.id).map(|id| 1 << id).sum::<BitSet>() & !state.released_ids;

@@ -9,6 +9,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 const CHANGES: TailCutModel =
     TailCutModel { message_count: 2, change_count: 2, has_late_join: false, has_claim: false, removed_rule: None };
 const LATE_JOIN: TailCutModel = TailCutModel { change_count: 1, has_late_join: true, ..CHANGES };
+const RESUMPTION: TailCutModel = TailCutModel { has_late_join: true, ..CHANGES };
 const CLAIM: TailCutModel = TailCutModel { change_count: 1, has_claim: true, ..CHANGES };
 const GENERATIONS: TailCommitModel = TailCommitModel { generation_count: 2, removed_rule: None };
 
@@ -35,7 +36,7 @@ fn assert_property_fails(model: impl CheckedModel) {
 
 #[test]
 fn survivors_deliver_the_same_safe_messages() {
-    [CHANGES, LATE_JOIN, CLAIM].into_iter().for_each(assert_properties_hold);
+    [CHANGES, RESUMPTION, CLAIM].into_iter().for_each(assert_properties_hold);
 }
 
 #[test]
@@ -54,6 +55,8 @@ fn each_rule_of_the_cut_is_necessary() {
         (CHANGES, TailCutRule::CutCoversKnownRelease),
         (CHANGES, TailCutRule::TailNeedsSameChange),
         (CLAIM, TailCutRule::TailOmitsClaims),
+        (LATE_JOIN, TailCutRule::JoinSendsSkippedPayloads),
+        (RESUMPTION, TailCutRule::ResumptionSendsSkippedPayloads),
     ];
     for (model, rule) in cases {
         assert_property_fails(TailCutModel { removed_rule: Some(rule), ..model });

@@ -4,6 +4,10 @@
 //! A release also waits until they have acknowledged the last suspension, resumption or removal. The survivors of a lost
 //! ring then know who holds each released message, which their [tail](crate::format::tail) needs.
 //!
+//! A silent daemon gets only the payloads for its own groups, so that it is not removed for the others. Invariant: each
+//! daemon has been sent every unreleased payload before the change that makes it active, and before a join that makes it
+//! a recipient.
+//!
 //! Nothing waits behind a claim, because its connection's renewals in other elections would expire there.
 
 use std::collections::VecDeque;
@@ -32,6 +36,8 @@ struct UnreleasedMessage {
     origin: Slot,
     connection_id: u64,
     body: Bytes,
+    /// The suspended daemons that have not been sent the payload.
+    skipped_daemons: DaemonSet,
     /// Whether it is a claim without an entry in `waiting_records`. Its request is then already confirmed.
     is_detached: bool,
 }
@@ -63,6 +69,10 @@ pub(crate) struct SafeMessages {
     has_stated_quorum: bool,
     /// Ends with the last release.
     released: SafePrefix,
+}
+
+fn has_group(body: &[u8], group: &str) -> bool {
+    Route::decode(body).is_ok_and(|route| route.iterate_names().any(|name| name == group.as_bytes()))
 }
 
 impl SafeMessages {
@@ -108,9 +118,7 @@ impl SafeMessages {
             self.unreleased.retain(|message| {
                 let is_own_claim =
                     message.is_detached && (message.origin, message.connection_id) == (origin, connection_id);
-                !is_own_claim
-                    || Route::decode(&message.body)
-                        .is_ok_and(|route| route.iterate_names().all(|name| name != group.as_bytes()))
+                !(is_own_claim && has_group(&message.body, group))
             });
         }
     }
@@ -159,25 +167,54 @@ impl Sequencer {
     fn emit_safe_payload(&mut self, origin: Slot, connection_id: u64, body: Bytes, is_detached: bool) {
         let id = self.position + 1;
         debug_assert!(self.safe.unreleased.back().is_none_or(|last| last.required_position < id));
+        let skipped_daemons = self.select_skipped_daemons(&body);
+        let mut destinations = self.all_daemons.clone();
+        skipped_daemons.iterate_slots().for_each(|slot| destinations.remove(slot));
         self.safe.unreleased.push_back(UnreleasedMessage {
             id,
             required_position: id,
             origin,
             connection_id,
             body: body.clone(),
+            skipped_daemons,
             is_detached,
         });
-        self.emit_item(SAFE_PAYLOAD_ITEM, &[id, self.safe.unreleased[0].id], body, self.all_daemons.clone());
+        self.emit_item(SAFE_PAYLOAD_ITEM, &[id, self.safe.unreleased[0].id], body, destinations);
+    }
+
+    /// A late daemon is not skipped: it is resumed once it is on time, which must be with an active daemon's traffic.
+    fn select_skipped_daemons(&self, body: &[u8]) -> DaemonSet {
+        if self.suspended_daemons.is_empty() {
+            return DaemonSet::default();
+        }
+        let recipients = Route::decode(body).map(|route| self.route_message(route)).unwrap_or_default();
+        let is_skipped = |&slot: &Slot| !recipients.contains(slot) && !self.get_daemon(slot).was_late;
+        self.suspended_daemons.iterate_slots().filter(is_skipped).collect()
     }
 
     /// Sends every unreleased payload to a daemon that has just been admitted, and makes each release wait for it.
     pub(super) fn resend_safe_payloads(&mut self, slot: Slot) {
         for index in 0..self.safe.unreleased.len() {
-            let message = &mut self.safe.unreleased[index];
-            message.required_position = self.position + 1;
-            let (id, body) = (message.id, message.body.clone());
-            self.emit_item(SAFE_PAYLOAD_ITEM, &[id, self.safe.unreleased[0].id], body, DaemonSet::from_slot(slot));
+            self.safe.unreleased[index].required_position = self.position + 1;
+            self.resend_safe_payload(index, slot);
         }
+    }
+
+    /// Sends the payloads that have skipped `slot`: those for `group` before its join, or all before its resumption.
+    pub(super) fn send_skipped_payloads(&mut self, slot: Slot, group: Option<&str>) {
+        for index in 0..self.safe.unreleased.len() {
+            let message = &self.safe.unreleased[index];
+            if message.skipped_daemons.contains(slot) && group.is_none_or(|group| has_group(&message.body, group)) {
+                self.resend_safe_payload(index, slot);
+            }
+        }
+    }
+
+    fn resend_safe_payload(&mut self, index: usize, slot: Slot) {
+        let message = &mut self.safe.unreleased[index];
+        message.skipped_daemons.remove(slot);
+        let (id, body) = (message.id, message.body.clone());
+        self.emit_item(SAFE_PAYLOAD_ITEM, &[id, self.safe.unreleased[0].id], body, DaemonSet::from_slot(slot));
     }
 
     /// Precedes the views of a change, and the end of a removed daemon's messages.

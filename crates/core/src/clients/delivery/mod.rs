@@ -424,7 +424,7 @@ impl Delivery {
                 clients.origin.retained.is_enabled |= !followers.is_empty();
                 self.followers = followers;
             }
-            ClusterItem::MembershipChange(change) => self.safe_payloads.apply_change(change),
+            ClusterItem::MembershipChange(change) => self.safe_payloads.apply_change(change, self.is_suspended),
             ClusterItem::TailProposal(cut) => clients.tail.handle_proposal(cut),
             ClusterItem::TailCommit(cut) => clients.tail.handle_commit(context.output, cut),
             ClusterItem::MemberStateChange(change) => self.groups.begin_state_views(change),

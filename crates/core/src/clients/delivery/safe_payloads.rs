@@ -23,18 +23,28 @@ pub(super) fn write_event(frame_type: u8, position: u64, body: &[u8], frame: &mu
     });
 }
 
+/// Its offsets are in the sequence of all bodies.
+struct StoredPayload {
+    id: u64,
+    range: Range<u64>,
+    /// No body of this or a later id starts before it. A payload that has skipped this daemon arrives out of order.
+    min_offset: u64,
+}
+
 #[derive(Default)]
 pub(super) struct SafePayloads {
     bodies: ByteQueue,
     /// The total size of the bodies that have left `bodies`.
     discarded_bytes: u64,
-    /// The id of each body, and its range in the sequence of all bodies.
-    index: VecDeque<(u64, Range<u64>)>,
+    /// Ascending in `id`.
+    index: VecDeque<StoredPayload>,
     /// Ends with the last payload, and has the last change.
     held: SafePrefix,
     /// Ends with the last release that an item has stated.
     released: SafePrefix,
     active_hosts: Option<ActiveHosts>,
+    /// As of the last change.
+    is_suspended: bool,
 }
 
 impl SafePayloads {
@@ -44,15 +54,18 @@ impl SafePayloads {
         self.discard_before(oldest_id);
         let start = self.discarded_bytes + self.bodies.get_size() as u64;
         self.bodies.get_tail().extend_from_slice(body);
-        self.index.push_back((id, start..start + body.len() as u64));
-        self.held.id = id;
+        let index = self.index.len() - self.index.iter().rev().take_while(|payload| payload.id > id).count();
+        let min_offset = self.index.get(index).map_or(start, |successor| successor.min_offset);
+        self.index.insert(index, StoredPayload { id, range: start..start + body.len() as u64, min_offset });
+        self.held.id = self.held.id.max(id);
     }
 
     /// Iterates over the ids and bodies, oldest first.
     pub fn iterate_bodies(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let get_offset = |total_bytes| (total_bytes - self.discarded_bytes) as usize;
         let bodies = self.bodies.get_bytes();
-        self.index.iter().map(move |(id, range)| (*id, &bodies[get_offset(range.start)..get_offset(range.end)]))
+        let get_body = move |range: &Range<u64>| &bodies[get_offset(range.start)..get_offset(range.end)];
+        self.index.iter().map(move |payload| (payload.id, get_body(&payload.range)))
     }
 
     /// Returns the body of payload `id`, and frees the earlier payloads.
@@ -71,11 +84,12 @@ impl SafePayloads {
         }
     }
 
-    pub fn apply_change(&mut self, change: MembershipChange) {
+    pub fn apply_change(&mut self, change: MembershipChange, is_suspended: bool) {
+        self.is_suspended = is_suspended;
         self.held = SafePrefix { id: self.held.id.max(change.released.id), change_position: change.change_position };
         self.released = change.released;
         self.active_hosts = change.active_hosts;
-        self.index.retain(|(id, _)| change.discarded_ids.binary_search(id).is_err());
+        self.index.retain(|payload| change.discarded_ids.binary_search(&payload.id).is_err());
     }
 
     /// Iterates over the ids and bodies that follow the last known release.
@@ -83,19 +97,19 @@ impl SafePayloads {
         self.iterate_bodies().filter(|&(id, _)| id > self.released.id)
     }
 
-    pub fn describe_end(&self, generation: u64, is_suspended: bool) -> StreamEnd {
-        let Self { held, released, .. } = *self;
+    pub fn describe_end(&self, generation: u64) -> StreamEnd {
+        let Self { held, released, is_suspended, .. } = *self;
         let active_hosts = self.active_hosts.clone();
         StreamEnd { generation, held, released, active_hosts, is_suspended, has_recipients: false }
     }
 
     #[inline]
     fn discard_before(&mut self, id: u64) {
-        let mut end = self.discarded_bytes;
-        while let Some((_, range)) = self.index.front().filter(|(front_id, _)| *front_id < id) {
-            end = range.end;
+        while self.index.front().is_some_and(|payload| payload.id < id) {
             self.index.pop_front();
         }
+        let total_bytes = self.discarded_bytes + self.bodies.get_size() as u64;
+        let end = self.index.front().map_or(total_bytes, |payload| payload.min_offset);
         self.bodies.discard((end - self.discarded_bytes) as usize);
         self.discarded_bytes = end;
     }

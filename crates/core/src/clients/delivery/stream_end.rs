@@ -25,11 +25,7 @@ impl Delivery {
         let is_intact = !self.has_failed && self.position == self.get_consumed_position();
         let messages = if is_lost { self.list_held_messages(context.output, clients).ok() } else { Some(Vec::new()) };
         match messages.filter(|_| is_intact) {
-            Some(messages) => clients.tail.begin_vote(
-                context,
-                self.safe_payloads.describe_end(generation, self.is_suspended),
-                messages,
-            ),
+            Some(messages) => clients.tail.begin_vote(context, self.safe_payloads.describe_end(generation), messages),
             None => clients.tail.abstain_from_vote(context.output),
         }
     }

@@ -141,6 +141,9 @@ impl Sequencer {
             return;
         }
         self.complete_departures(name);
+        if self.suspended_daemons.contains(slot) {
+            self.send_skipped_payloads(slot, Some(name));
+        }
         self.record_group_change(name);
         self.group_table_bytes += get_membership_cost(name.len(), member.len());
         let mut member = member.to_vec();

@@ -336,6 +336,7 @@ impl Sequencer {
                         self.record_new_voter(slot, true);
                     }
                     self.waiting_daemons.remove(slot);
+                    self.send_skipped_payloads(slot, None);
                     // No checksum of a frame shows a retained item that a corruption has removed from the stream.
                     self.emit_position_sum(slot);
                     Event::Resumption { daemon }

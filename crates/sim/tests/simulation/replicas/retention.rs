@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ordercast_sim::{Fault, HostIndex, Parameters, Simulation};
+use ordercast_wire::limits::DAEMON_GROUP;
 use ordercast_wire::request::Service;
 
 use super::setup::{Client, GROUP, ReplicaCluster, SUSPENSION_TIME, build_replica_parameters};
@@ -79,9 +80,8 @@ fn limit_of_an_origin_spares_an_older_and_smaller_backlog() {
     assert_only_larger_backlog_is_removed(cluster);
 }
 
-/// The open part of bug 2002.
+/// Bug 2002.
 #[test]
-#[should_panic(expected = "the paused daemon needs none of these messages")]
 fn safe_messages_of_other_groups_remove_no_daemon() {
     let mut cluster = start_cluster(build_replica_parameters());
     let (sender, paused_host) = (cluster.sender, cluster.leaves[1]);
@@ -94,6 +94,32 @@ fn safe_messages_of_other_groups_remove_no_daemon() {
     }
     let disconnected_hosts = cluster.finish_run().list_disconnected_hosts();
     assert!(disconnected_hosts.is_empty(), "the paused daemon needs none of these messages");
+}
+
+/// The daemon gets the payloads for `quiet` at once, those for `joined` at its join, and those for `other` at its
+/// resumption. The audit verifies that it holds each one before the release.
+#[test]
+fn returning_daemon_gets_the_unreleased_safe_payloads_that_have_skipped_it() {
+    let mut cluster = start_cluster(build_replica_parameters());
+    let (sender, paused_host) = (cluster.sender, cluster.leaves[1]);
+    add_member(&mut cluster, paused_host, "quiet");
+    let observer = cluster.connect_client(cluster.leaves[2], "observer");
+    for group in [DAEMON_GROUP, "other"] {
+        cluster.simulation.cluster.join_group(observer.connection, group);
+    }
+    cluster.wait_until_ordered(observer);
+    let joiner = cluster.connect_client(paused_host, "joiner");
+    let pause = cluster.inject_fault(Fault::Pause(vec![paused_host]));
+    cluster.run_for(SUSPENSION_TIME);
+    for (index, group) in ["quiet", "joined", "other"].into_iter().cycle().take(3000).enumerate() {
+        if index == 300 {
+            cluster.heal_fault(pause);
+            cluster.simulation.cluster.join_group(joiner.connection, "joined");
+        }
+        assert!(cluster.simulation.cluster.send_message(sender.connection, Service::Safe, &[group], 100));
+        cluster.run_for(MILLISECOND / 10);
+    }
+    cluster.finish_run().assert_no_disconnect();
 }
 
 /// Bug 2002. One group of holders has three quarters of the limit for each of three senders, and the recipient's upstream
