@@ -14,4 +14,6 @@
 
 **Cost.** With followers, an agreed message waits for its pushes. The latency bounds of the simulator's `record_forwarding` tests rose from 13, 18 and 24 ms to 17, 20 and 26 ms. The old bounds were correct for the old protocol.
 
-**Test.** `replicas::pushes` in the simulator, and the mutations `no-push-wait` and `no-extra-replica`. The script held in 3 of 3 runs of 30 crashes each on bf408e7 and again on b316056.
+**Later.** The wait for the pushes was [replaced](extra-replica.md) by an extra replica for every batch, which removed that cost.
+
+**Test.** `replicas::pushes` in the simulator, and the mutations `no-extra-replica` and `no-extra-replica-wait`. The script held in 3 of 3 runs of 30 crashes each on bf408e7 and again on b316056.

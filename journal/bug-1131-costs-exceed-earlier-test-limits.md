@@ -6,9 +6,9 @@
 | --- | --- | --- | --- |
 | A client with a window of 2 MB sends 40 MB/s on a path of 16 ms | About 37 MB/s | The confirmation round of [113](bug-113-omitted-pause.md) keeps each request in the window for longer | `intake_window::long_path_carries_the_load_of_a_client_with_a_window_of_2_mb` |
 | Each of 36 senders to a dense group gets a confirmation every 40 ms | 46 to 51 ms, and about 70 ms with one seed in eight | The same round | `intake_fairness::senders_to_a_dense_group_get_regular_confirmations` |
-| With hops of 2 ms, the median wait is at most 13 ms, and the p99 18 ms | 16 and 20 ms | Since bug 104, a descriptor waits for its pushes | `record_forwarding::pushes_add_no_round_trip_to_a_message` |
 
-No fix was tried: each wait is what prevents a wrong confirmation or a lost message.
+No fix was tried for these: the wait is what prevents a wrong confirmation.
+A third limit, a median of 13 ms with hops of 2 ms, holds again since [no descriptor waits for its pushes](extra-replica.md).
 
 ## The count of unconfirmed requests
 

@@ -1,8 +1,8 @@
 //! A model of one payload outside the log: which replicas hold it, and when they free it.
 //!
 //! The log is one agreed sequence, of which each replica has applied some prefix. A copy or a descriptor that was sent
-//! can arrive at any later time, or never. The model assumes that fewer than `commit_copies` replicas crash before
-//! the others have finished their repairs, and that the timeout of a handover exceeds that time too.
+//! can arrive at any later time, or never. The model assumes that fewer replicas crash before the others have
+//! finished their repairs than a submission has copies, and that the timeout of a handover exceeds that time too.
 
 use stateright::{Model, Property};
 
@@ -11,6 +11,8 @@ use stateright::{Model, Property};
 pub enum PayloadRule {
     /// A descriptor is submitted only after each of its holders has acknowledged the payload.
     DescriptorAwaitsBackups,
+    /// The extra replica must have acknowledged it too.
+    DescriptorAwaitsExtraReplica,
     /// A full replica does not acknowledge a payload that it refuses.
     RefusalIsNotAcknowledged,
     /// A replica keeps a payload whose origin's admission it has not applied yet.
@@ -35,6 +37,9 @@ pub struct PayloadModel {
     /// At most 8.
     pub replica_count: usize,
     pub commit_copies: usize,
+    /// The replicas outside the holders that get each submission. No replica replaces them, so with one of them
+    /// `max_crash_count` is at most `commit_copies`.
+    pub extra_replica_count: usize,
     /// How often the origin submits the message, each time with holders that start one replica later.
     pub submission_count: usize,
     pub max_crash_count: usize,
@@ -150,6 +155,11 @@ impl PayloadModel {
         ((1 << self.commit_copies) - 1) << submission_index
     }
 
+    /// Returns the holders and the extra replicas.
+    fn get_copies(&self, submission_index: usize) -> ReplicaSet {
+        ((1 << (self.commit_copies + self.extra_replica_count)) - 1) << submission_index
+    }
+
     fn keeps_payload(&self, stage: Stage) -> bool {
         match stage {
             Stage::OriginUnknown => self.has_rule(PayloadRule::UnknownOriginKeepsPayload),
@@ -196,7 +206,9 @@ impl PayloadModel {
     fn list_records(&self, state: &PayloadState) -> Vec<Record> {
         let is_submitted = |&submission_index: &usize| {
             let acknowledgements = state.acknowledgements[submission_index];
-            acknowledgements == self.get_holders(submission_index)
+            acknowledgements == self.get_copies(submission_index)
+                || (acknowledgements == self.get_holders(submission_index)
+                    && !self.has_rule(PayloadRule::DescriptorAwaitsExtraReplica))
                 || (acknowledgements != 0 && !self.has_rule(PayloadRule::DescriptorAwaitsBackups))
         };
         // A record without an effect would only lengthen the log.
@@ -216,7 +228,7 @@ impl PayloadModel {
         let (is_stored, ended_holders) =
             (contains_replica(state.stored, index), state.get_view(state.log.len()).ended_holders);
         for submission_index in 0..self.submission_count {
-            if contains_replica(self.get_holders(submission_index) & !state.acknowledgements[submission_index], index) {
+            if contains_replica(self.get_copies(submission_index) & !state.acknowledgements[submission_index], index) {
                 actions.push(PayloadAction::Receive {
                     index,
                     submission_index,
@@ -230,7 +242,7 @@ impl PayloadModel {
         if is_stored && view.stage == Stage::Unordered && !self.has_rule(PayloadRule::OnlyLogFreesPayload) {
             actions.push(PayloadAction::Free(index));
         }
-        if state.recent_crash_count + 1 < self.commit_copies
+        if state.recent_crash_count + 1 < self.commit_copies + self.extra_replica_count
             && (state.crashed.count_ones() as usize) < self.max_crash_count
         {
             actions.push(PayloadAction::Crash(index));

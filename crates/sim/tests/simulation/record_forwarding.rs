@@ -15,7 +15,10 @@ fn start_cluster(seed: u64) -> LoadedCluster {
     LoadedCluster::load_simulation(simulation, workload)
 }
 
-fn assert_wait_limits([p50_ms, p99_ms, max_ms]: [u32; 3]) {
+/// Between members, the batch interval is 1 hop, the backups take 2, and the commit takes 2. With 4 hops to a token
+/// holder that is 9 at worst. The sender's own visit would be up to 9 hops away.
+#[test]
+fn record_waits_about_four_hops_for_a_token_holder() {
     for seed in 0..8 {
         let loaded = start_cluster(seed);
         let ring = loaded.ring.clone();
@@ -27,25 +30,11 @@ fn assert_wait_limits([p50_ms, p99_ms, max_ms]: [u32; 3]) {
         waits.sort_unstable();
         let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
         println!("seed {seed}: p50 = {p50:.1?}, p99 = {p99:.1?}, max = {max:.1?}");
-        assert!(p50 <= p50_ms * MILLISECOND, "seed {seed}: the median wait is {p50:?}");
-        assert!(p99 <= p99_ms * MILLISECOND, "seed {seed}: the p99 is {p99:?}");
+        assert!(p50 <= 13 * MILLISECOND, "seed {seed}: the median wait is {p50:?}");
+        assert!(p99 <= 18 * MILLISECOND, "seed {seed}: the p99 is {p99:?}");
         // A record that arrives just after the token needs a second holder.
-        assert!(max <= max_ms * MILLISECOND, "seed {seed}: a message waited {max:?}");
+        assert!(max <= 24 * MILLISECOND, "seed {seed}: a message waited {max:?}");
     }
-}
-
-/// Between members, the batch interval is 1 hop, the backups and their pushes take 4, and the commit takes 2. With 4
-/// hops to a token holder that is 11 at worst. The sender's own visit would be up to 9 hops away.
-#[test]
-fn record_waits_about_four_hops_for_a_token_holder() {
-    assert_wait_limits([17, 20, 26]);
-}
-
-/// Bug 1131. These are the limits of 1f108d6, whose descriptors did not wait for their pushes.
-#[test]
-#[should_panic(expected = "the median wait is")]
-fn pushes_add_no_round_trip_to_a_message() {
-    assert_wait_limits([13, 18, 24]);
 }
 
 #[test]

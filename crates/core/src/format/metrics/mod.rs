@@ -26,8 +26,6 @@ pub enum Stage {
     Intake,
     /// From then until the backups have answered.
     Backups,
-    /// From then until the pushes have arrived.
-    Pushes,
     /// From then until the upstream has applied the descriptor: the feed to the ring, the commit, and the feed back.
     Ordering,
     /// The part of `Ordering` from a member's token visit until it has applied its entries.

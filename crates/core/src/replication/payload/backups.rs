@@ -4,7 +4,8 @@
 //! sets, a large failure is unlikely to destroy one. A backup that is late is avoided for a while.
 //!
 //! A holder's index in its group is its *column*. Each holder of a batch pushes it to the replicas of one column, so a
-//! replica exchanges pushes with one holder of each group instead of with all.
+//! replica exchanges pushes with one holder of each group instead of with all. The extra replica and the
+//! substitutes come first from the upstream's own column, to which it sends batches anyway.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
 /// The least time for which a backup may lag behind the first one that has answered.
-pub(super) const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
+const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct Candidate {
     pub slot: Slot,
@@ -58,8 +59,10 @@ impl Backups {
             let is_spare = spares.contains(&slot);
             Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until, is_spare }
         };
-        let slots = after.iter().chain(before).chain(&spares);
-        self.candidates = slots.filter(|&&slot| slot != own_slot).map(create_candidate).collect();
+        let mut slots = [after, before].concat();
+        let other_groups = slots.get_mut(group_size..).unwrap_or_default();
+        other_groups.sort_by_key(|&slot| self.get_column(slot) != self.get_column(own_slot));
+        self.candidates = slots.iter().chain(&spares).filter(|&&slot| slot != own_slot).map(create_candidate).collect();
     }
 
     pub fn get_column(&self, slot: Slot) -> u8 {

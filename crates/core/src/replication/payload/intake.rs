@@ -1,5 +1,5 @@
 //! An upstream's path from its daemons' records to the log: it paces them into batches, and releases each once it is
-//! backed up and pushed. It keeps the order of each origin's records.
+//! backed up. It keeps the order of each origin's records.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -54,8 +54,6 @@ pub(crate) struct Intake {
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
     ordering_delay: DelayEstimator,
-    /// The part of that until its release.
-    release_delay: DelayEstimator,
     /// When this replica has last applied a batch.
     ordered_at: Time,
     window: IntakeWindow,
@@ -77,14 +75,10 @@ impl Intake {
         self.backups.update_replicas(context, sequencer, slot);
     }
 
-    /// A batch waits for its pushes. So those wait for their own batches only as far as CPU time is scarce, and at most
-    /// for half of the time that the log takes.
+    /// Pushes may wait for their batch for half of the time that the log takes, because the items come later anyway.
     pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
-        let log_delay = self.ordering_delay.get_mean().saturating_sub(self.release_delay.get_mean());
-        (log_delay / 2)
-            .min(INTERVAL_PER_READ_DELAY * context.read_delay)
-            .min(MAX_PUSH_INTERVAL)
-            .min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
+        let log_delay = self.ordering_delay.get_mean().saturating_sub(self.backups.ack_delay.get_mean());
+        (log_delay / 2).min(MAX_PUSH_INTERVAL).min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
     }
 
     /// Two batches per round trip to the backups. A host that is short of CPU time gains more from larger batches.
@@ -101,11 +95,6 @@ impl Intake {
             let delay = context.now - sent_at;
             self.backups.ack_delay.record_sample(delay);
         }
-    }
-
-    pub(super) fn handle_push_ack(&mut self, peer: SocketAddr, number: u64, confirmed_slots: &[Slot]) {
-        let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
-        self.batches[index].record_push_ack(peer, confirmed_slots);
     }
 
     pub(super) fn handle_backup_refusal(&mut self, context: &mut Context, peer: SocketAddr, number: u64) {
@@ -133,14 +122,12 @@ impl Intake {
         }
         for batch in &mut self.batches {
             batch.send_copies(context, peers, &mut self.backups);
-            batch.poll_pushes(context, peers, &mut self.backups);
         }
         let mut blocked_origins = SmallVec::<[u64; 16]>::new();
         self.batches.retain(|batch| {
             if !batch.origins.iter().any(|origin| blocked_origins.contains(origin))
                 && batch.release_records(context, peers.sequencer, self.released.get_tail())
             {
-                self.release_delay.record_sample(context.now - batch.taken_at);
                 return false;
             }
             blocked_origins.extend_from_slice(&batch.origins);
@@ -175,7 +162,7 @@ impl Intake {
             if origin.is_none_or(|origin| origin.next_origin_seq > origin_seq) {
                 // After a stall, the mean would delay the pushes beyond their commit for many batches.
                 if self.ordering_delay.get_mean() > 2 * (context.now - taken_at) {
-                    (self.ordering_delay, self.release_delay) = Default::default();
+                    self.ordering_delay = DelayEstimator::default();
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
                 self.ordered_at = context.now;

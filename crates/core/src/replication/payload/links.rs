@@ -13,7 +13,6 @@ use ordercast_wire::frame::peek_frame;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::backups::MIN_BYPASS_DELAY;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::checked_frame::{decode_message, write_message};
@@ -56,8 +55,6 @@ pub(crate) enum LinkMessage<'a> {
     Absent(PayloadId),
     /// Answers a fetch: the link's window has no room for the payload.
     Deferred(PayloadId),
-    /// Follows the acknowledgement of a batch that the backup had to push, with the replicas that have received that.
-    PushAck(u64, Recipients),
 }
 
 pub(super) struct Link {
@@ -66,10 +63,6 @@ pub(super) struct Link {
     pub has_refused_payload: bool,
     /// Whether the peer's term has ended, as of the last [`Links::receive_messages`]. It may not know that yet.
     pub is_peer_demoted: bool,
-    /// The replicas to push those payloads to, and the size of all of them.
-    pub pushes: (Recipients, usize),
-    /// Whether a payload has arrived, whose sender waits for the acknowledgement.
-    pub needs_ack: bool,
     /// When the peer has last answered a fetch.
     pub answered_at: Time,
     /// Whether the unsent data includes a message that must not wait for the next batch.
@@ -90,24 +83,8 @@ impl Link {
         self.channel.sender.acked_offset < self.channel.sender.get_end_offset()
     }
 
-    pub fn get_min_round_trip(&self) -> Duration {
+    fn get_min_round_trip(&self) -> Duration {
         self.channel.sender.round_trip.get_min()
-    }
-
-    /// Returns the link's number, and the offset after its queued data.
-    pub fn get_end(&self) -> (u64, u64) {
-        (self.channel.number, self.channel.sender.get_end_offset())
-    }
-
-    /// Whether the peer has the data before a result of [`Self::get_end`].
-    pub fn has_delivered(&self, number: u64, offset: u64) -> bool {
-        self.channel.number == number && self.channel.sender.acked_offset >= offset
-    }
-
-    /// Whether the peer has left data unanswered for longer than it may delay an acknowledgement.
-    pub fn is_silent(&self, context: &Context) -> bool {
-        let max_ack_delay = 2 * (MIN_BYPASS_DELAY + Duration::from_micros(self.channel.received_pacing_us.into()));
-        self.measure_unanswered_time(context.now) > max_ack_delay
     }
 
     /// How long the peer has sent nothing after `since`, beyond a round trip.
@@ -174,8 +151,6 @@ pub(super) struct Links {
     /// The links that have received data since the last [`Self::receive_messages`].
     readable_indexes: Vec<usize>,
     buffer: Vec<u8>,
-    /// The least time between two batches of pushes on one link.
-    pub push_interval: Duration,
     /// The pushes since the last [`Self::send_messages`].
     push_count: u64,
 }
@@ -190,7 +165,6 @@ impl Links {
             indexes: HashMap::new(),
             readable_indexes: Vec::new(),
             buffer: Vec::new(),
-            push_interval: Duration::ZERO,
             push_count: 0,
         }
     }
@@ -240,8 +214,6 @@ impl Links {
             channel: Channel::new(Kind::Link, peer, self.generation, number),
             has_refused_payload: false,
             is_peer_demoted: false,
-            pushes: Default::default(),
-            needs_ack: false,
             answered_at: Time(0),
             is_urgent: false,
             sent_at: Time(0),
@@ -265,10 +237,6 @@ impl Links {
 
     pub fn find_link(&self, peer: SocketAddr) -> Option<&Link> {
         self.indexes.get(&peer).map(|&index| &self.links[index])
-    }
-
-    pub fn find_link_mut(&mut self, peer: SocketAddr) -> Option<&mut Link> {
-        self.indexes.get(&peer).map(|&index| &mut self.links[index])
     }
 
     pub fn handle_datagram(
@@ -365,7 +333,6 @@ impl Links {
 
     /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
     pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
-        self.push_interval = push_interval;
         context.counters.payload_push_count += std::mem::take(&mut self.push_count);
         for link in &mut self.links {
             let channel = &mut link.channel;
@@ -381,9 +348,6 @@ impl Links {
                     // Batches that fall due at about the same time share a wake-up.
                     context.wake_at(due_at + push_interval / 8);
                 }
-            }
-            if std::mem::take(&mut link.needs_ack) {
-                channel.send_ack(context);
             }
             channel.poll_timers(context);
         }

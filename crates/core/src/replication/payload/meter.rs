@@ -12,7 +12,6 @@ pub(super) struct IntakeMeter {
     /// Whether records were left when a batch was last due, although the cluster would have allowed more.
     pub is_window_limiting: bool,
     backups: QueueSampler,
-    pushes: QueueSampler,
     ordering: QueueSampler,
     backpressure: BackpressureSampler,
 }
@@ -27,11 +26,8 @@ impl IntakeMeter {
         unreleased: &VecDeque<Batch>,
         unordered_count: usize,
     ) {
-        let count_earlier_batches = |batch: Option<&Batch>| batch.map_or(batch_count, |batch| batch.number);
-        let backed_up_count = count_earlier_batches(unreleased.iter().find(|batch| !batch.is_backed_up(context)));
-        let released_count = count_earlier_batches(unreleased.front());
-        self.backups.observe_queue(context, Stage::Backups, batch_count, backed_up_count);
-        self.pushes.observe_queue(context, Stage::Pushes, backed_up_count, released_count);
+        let released_count = unreleased.front().map_or(batch_count, |batch| batch.number);
+        self.backups.observe_queue(context, Stage::Backups, batch_count, released_count);
         self.ordering.observe_queue(context, Stage::Ordering, released_count, batch_count - unordered_count as u64);
         self.backpressure
             .observe_conditions(context, |_| [(BackpressureReason::IntakeWindow, self.is_window_limiting)]);

@@ -1,7 +1,7 @@
 //! Payloads outside the log. See `journal/replicas.md`.
 //!
 //! An upstream's `intake` splits each agreed message into a descriptor and a payload. It submits the descriptor once
-//! its `backups` hold the payload, and have shared its `pushes` over `links` to the upstreams of the likely recipients.
+//! its `backups` hold the payload. They share its pushes over `links` to the upstreams of the likely recipients.
 //! Each replica keeps what it gets in its `store`, and its `fetcher` asks the holders and the origin for what it lacks.
 
 mod backups;
@@ -11,7 +11,6 @@ mod fetcher;
 mod intake;
 mod links;
 mod meter;
-mod pushes;
 mod replacement;
 mod search;
 mod splitter;
@@ -38,7 +37,6 @@ use fetcher::{Fetcher, Peer};
 pub(crate) use intake::Intake;
 pub(crate) use links::LinkMessage;
 use links::{Links, Recipients};
-use pushes::{BackupPushes, PushWait};
 use replacement::Replacement;
 use splitter::Splitter;
 pub(crate) use store::PayloadStore;
@@ -54,7 +52,6 @@ pub(crate) struct PayloadExchange {
     duplicate_splitter: Splitter,
     /// The payloads that have just arrived for a backup, each with its position and the replicas to push it to.
     forwarded: Vec<(PayloadId, u64, Recipients)>,
-    backup_pushes: BackupPushes,
     /// This daemon's slot, once the applied log lists it as a replica.
     slot: Option<Slot>,
     replacement: Replacement,
@@ -84,7 +81,6 @@ impl PayloadExchange {
             fetcher: Fetcher::default(),
             duplicate_splitter: Splitter::default(),
             forwarded: Vec::new(),
-            backup_pushes: BackupPushes::default(),
             slot: None,
             replacement: Replacement::default(),
             sweep_at: Time(0),
@@ -144,22 +140,13 @@ impl PayloadExchange {
     /// Handles the messages that have arrived. A former replica, which has no `sequencer`, only answers fetches.
     pub fn receive_messages(&mut self, context: &mut Context, sequencer: Option<&Sequencer>) {
         let Self { store, intake, links, fetcher, forwarded, .. } = self;
-        let mut pushed_batches = Vec::new();
         links.receive_messages(context, |context, link, message| match message {
             LinkMessage::Payload { id, position, recipients, bytes } => {
-                let (slots, byte_count) = &mut link.pushes;
                 if !recipients.is_empty() {
-                    for &slot in &recipients {
-                        if !slots.contains(&slot) {
-                            slots.push(slot);
-                        }
-                    }
-                    *byte_count += bytes.len();
                     forwarded.push((id, position, recipients));
                 }
-                match position {
-                    0 => link.answered_at = context.now,
-                    _ => link.needs_ack = true,
+                if position == 0 {
+                    link.answered_at = context.now;
                 }
                 if let Some(is_duty) = fetcher.finish_fetch(id) {
                     store.insert_ordered(id, bytes, is_duty);
@@ -171,10 +158,6 @@ impl PayloadExchange {
             }
             LinkMessage::BackupRequest(number) => {
                 let is_refused = std::mem::take(&mut link.has_refused_payload);
-                let (slots, byte_count) = std::mem::take(&mut link.pushes);
-                if !is_refused && !slots.is_empty() {
-                    pushed_batches.push((link.get_peer(), number, slots, byte_count));
-                }
                 link.send_now(&if is_refused {
                     LinkMessage::BackupRefusal(number)
                 } else {
@@ -183,7 +166,6 @@ impl PayloadExchange {
             }
             LinkMessage::BackupRefusal(number) => intake.handle_backup_refusal(context, link.get_peer(), number),
             LinkMessage::BackupAck(number) => intake.handle_backup_ack(context, link.get_peer(), number),
-            LinkMessage::PushAck(number, slots) => intake.handle_push_ack(link.get_peer(), number, &slots),
             // That peer gets the payload in its stream. A further copy could fill its downlink.
             LinkMessage::Fetch(_) if link.is_peer_demoted => {}
             LinkMessage::Fetch(id) => match store.get_payload(id) {
@@ -201,12 +183,6 @@ impl PayloadExchange {
                 links.push_payload(sequencer, (id, position), bytes, recipients.into_iter());
             }
         }
-        let Some(sequencer) = sequencer else { return };
-        for (upstream, number, slots, byte_count) in pushed_batches {
-            let wait = PushWait::new(context.now, sequencer, links, &slots, byte_count);
-            self.backup_pushes.add_wait(upstream, number, wait);
-        }
-        self.backup_pushes.send_acks(context, links);
     }
 
     pub fn handle_origin_data(&mut self, context: &mut Context, chunk: Chunk, bytes: &[u8]) {

@@ -20,10 +20,6 @@ pub(super) struct Message {
     pub payload: Bytes,
     /// The replicas that will probably need the payload, and have not been sent it before.
     pub recipients: Recipients,
-    /// Whether it is for a leaf, which can outlive its upstream.
-    pub has_leaf_recipient: bool,
-    /// The last replica that has been sent it only as a further copy.
-    pub extra_slot: Option<Slot>,
     /// Without `names`, which are part of `payload`.
     descriptor: Descriptor<'static>,
 }
@@ -127,12 +123,5 @@ fn build_message(sequencer: &Sequencer, origin: Slot, records: &Bytes, last_reco
         names: &[],
     };
     let id = PayloadId { incarnation, origin_seq: first_seq + later_bodies.len() as u64, checksum: checksums[1].get() };
-    Some(Message {
-        id,
-        payload,
-        recipients: Recipients::new(),
-        has_leaf_recipient: false,
-        extra_slot: None,
-        descriptor,
-    })
+    Some(Message { id, payload, recipients: Recipients::new(), descriptor })
 }

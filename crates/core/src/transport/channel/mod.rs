@@ -285,13 +285,6 @@ impl Channel {
         }
     }
 
-    /// Acknowledges now, and leaves unsent data for its batch.
-    pub fn send_ack(&mut self, context: &mut Context) {
-        if self.receiver.received_offset > self.acked_offset {
-            self.send_without_data(context, ChannelBody::Data, &[]);
-        }
-    }
-
     pub fn send_heartbeat(&mut self, context: &mut Context) {
         self.send_without_data(context, ChannelBody::Heartbeat, &[]);
     }

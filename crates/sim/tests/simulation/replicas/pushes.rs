@@ -28,7 +28,7 @@ fn crash_holders_under_load(add_recipient: impl Fn(&mut ReplicaCluster) -> Clien
 
 /// The pushes take longer than the descriptors.
 #[test]
-fn upstream_of_a_recipient_has_the_payload_before_its_position() {
+fn extra_replica_has_the_payload_whose_push_is_late() {
     crash_holders_under_load(|cluster| {
         let recipient = cluster.add_remote_recipient();
         cluster.impair_links(LinkRule::impair_inbound(&[recipient.upstream], LINK, build_delay(4 * MILLISECOND)));
@@ -53,6 +53,17 @@ fn extra_replica_has_the_payload_that_a_push_has_not_delivered() {
         for holder in cluster.holders.clone() {
             cluster.impair_links(LinkRule::impair_pair(holder, recipient.upstream, LINK, BLOCKED));
         }
+        recipient
+    });
+}
+
+/// The holders answer long before any other replica.
+#[test]
+fn descriptor_waits_for_the_extra_replica() {
+    crash_holders_under_load(|cluster| {
+        let recipient = cluster.add_remote_recipient();
+        let other_hosts = Vec::from_iter((0..24).filter(|host| !cluster.holders.contains(host)));
+        cluster.impair_links(LinkRule::impair_inbound(&other_hosts, LINK, build_delay(4 * MILLISECOND)));
         recipient
     });
 }
