@@ -17,6 +17,7 @@ use crate::format::checked_frame::{CHECKED_FRAME_OVERHEAD_BYTES, write_checked_f
 use crate::format::datagram::{Identity, Malformed, append_encoded};
 use crate::format::dynamic_settings::TimeoutRaise;
 use crate::format::message_checksum::is_message_checksum_valid;
+use crate::format::messages::log::AckFloor;
 use crate::format::rollback::Checksums;
 use crate::format::status::{DemotionReason, ReformationReason, RemovalReason, SuspensionReason};
 
@@ -265,6 +266,7 @@ pub(crate) enum ControlRecord {
     },
     /// Ends the wait for further votes on the previous generation's tail.
     ProposeTail,
+    AcknowledgeFloor(AckFloor),
 }
 
 impl ControlRecord {

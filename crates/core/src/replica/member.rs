@@ -10,6 +10,7 @@ use crate::controller::placement::{LeaderState, Planner, select_spare_host};
 use crate::controller::stop_coordinator::StopCoordinator;
 use crate::format::datagram::{Control, RingMessage};
 use crate::format::messages::item_recovery::ItemRequest;
+use crate::format::messages::log::AckFloor;
 use crate::format::messages::probes::LatenessReport;
 use crate::format::messages::token::Token;
 use crate::format::record::{ControlRecord, build_entry};
@@ -48,6 +49,23 @@ pub(crate) struct Member {
     polled_at: Option<Time>,
     /// The highest position of this epoch that a daemon has reported as delivered, while the ring did not work.
     delivered_position: u64,
+}
+
+/// Returns the floor of the acknowledgements that wait for the token, if it lets the log release a safe message.
+fn compute_ack_floor(upstream: &Upstream) -> Option<AckFloor> {
+    let sequencer = &upstream.replicated.sequencer;
+    let awaited_position = *sequencer.safe.get_awaited_positions()?.start();
+    let own_acks = upstream.streams.as_slice().iter().map(|stream| {
+        (stream.attachment.slot, stream.acked_position, stream.channel.watermark.consumed_position.get())
+    });
+    // A floor must not get ahead of the `consumed_position` in the log, by which a restored daemon detects its rollback.
+    let acks = own_acks.chain(upstream.feeds.iterate_acks()).filter(|&(slot, position, consumed_position)| {
+        consumed_position <= position
+            && !sequencer.suspended_daemons.contains(slot)
+            && sequencer.acked_positions.get(usize::from(slot)).is_some_and(|&ordered| ordered < consumed_position)
+    });
+    AckFloor::from_acks(acks.map(|(slot, _, consumed_position)| (slot, consumed_position)))
+        .filter(|floor| floor.position >= awaited_position)
 }
 
 impl Member {
@@ -269,13 +287,17 @@ impl Member {
         self.upstream.has_records() || self.forwarding.get_record_bytes() > 0
     }
 
-    /// Without followers the records contain the payloads, whose further copies would fill the members' links.
     fn forward_records(&mut self, context: &mut Context) {
-        if !self.upstream.replicated.sequencer.replicas.followers.is_empty() && !self.reformation.is_token_stopped() {
-            self.forwarding.poll_records(context, &self.ring, &self.circulation, |context, budget_bytes, output| {
-                self.upstream.take_records(context, budget_bytes, false, |record| output.extend_from_slice(record))
-            });
+        if self.reformation.is_token_stopped() {
+            return;
         }
+        self.forwarding.poll_records(context, &self.ring, &self.circulation, |context, budget_bytes, output| {
+            // Without followers the records contain the payloads, whose further copies would fill the members' links.
+            if !self.upstream.replicated.sequencer.replicas.followers.is_empty() {
+                self.upstream.take_records(context, budget_bytes, false, |record| output.extend_from_slice(record));
+            }
+            compute_ack_floor(&self.upstream)
+        });
     }
 
     fn visit_token(&mut self, context: &mut Context) {

@@ -3,6 +3,7 @@
 //!
 //! Nothing is retransmitted. Each message repeats every record since the sender's last visit, and the sender orders
 //! whatever is left at its next one. The token states how many of each member's records have been ordered.
+//! A message also has the floor of the acknowledgements for which safe messages wait. Ordering that twice is harmless.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +12,9 @@ use ordercast_wire::frame::peek_frame;
 
 use super::{Circulation, Ring};
 use crate::format::datagram::RingMessage;
-use crate::format::messages::log::{ForwardedRecords, RecordPrefix};
+use crate::format::messages::log::{AckFloor, ForwardedRecords, RecordPrefix};
 use crate::format::messages::token::Token;
-use crate::format::record::{MAX_RECORD_BYTES, is_record_corrupt};
+use crate::format::record::{ControlRecord, MAX_RECORD_BYTES, is_record_corrupt};
 use crate::transport::context::Context;
 
 /// Further records wait for the member's own visit. This bounds the size of a message.
@@ -55,23 +56,25 @@ impl Forwarding {
         self.received.insert(sender_index, message);
     }
 
-    /// Forwards records at most once in each hop. `take_records` appends them, until they amount to the given size.
+    /// Forwards records at most once in each hop. `take_records` appends them, until they amount to the given size, and
+    /// returns the floor to forward.
     pub fn poll_records(
         &mut self,
         context: &mut Context,
         ring: &Ring,
         circulation: &Circulation,
-        take_records: impl FnOnce(&mut Context, usize, &mut Vec<u8>),
+        take_records: impl FnOnce(&mut Context, usize, &mut Vec<u8>) -> Option<AckFloor>,
     ) {
         let Some(hop) = circulation.select_forwarding_hop(context, ring).filter(|&hop| hop != self.target_hop) else {
             return;
         };
         let previous_bytes = self.records.get_size();
-        take_records(context, MAX_FORWARDED_BYTES.saturating_sub(previous_bytes), self.records.get_tail());
-        if self.records.get_size() > previous_bytes {
+        let ack_floor =
+            take_records(context, MAX_FORWARDED_BYTES.saturating_sub(previous_bytes), self.records.get_tail());
+        if self.records.get_size() > previous_bytes || ack_floor.is_some() {
             self.target_hop = hop;
             let records = self.records.get_bytes().to_vec();
-            let message = ForwardedRecords { preceding_count: self.prefix.record_count, records };
+            let message = ForwardedRecords { preceding_count: self.prefix.record_count, records, ack_floor };
             // The member at `index` receives hop `index + 1` in the first rotation.
             let member_index = ((hop - 1) % ring.get_member_count() as u64) as usize;
             ring.send_message(context, member_index, RingMessage::ForwardedRecords(message));
@@ -88,6 +91,10 @@ impl Forwarding {
         mut add_record: impl FnMut(&[u8]),
     ) -> usize {
         let received = std::mem::take(&mut self.received);
+        let floors = received.values().filter_map(|message| message.ack_floor.as_ref());
+        if let Some(floor) = AckFloor::from_acks(floors.flat_map(AckFloor::iterate_acks)) {
+            add_record(&ControlRecord::AcknowledgeFloor(floor).encode());
+        }
         if budget_bytes == 0 {
             return 0;
         }

@@ -270,6 +270,9 @@ impl Sequencer {
         match record {
             ControlRecord::Admit(identity) => self.admit_daemon(identity),
             ControlRecord::Acknowledge(positions) => self.record_acks(&positions),
+            ControlRecord::AcknowledgeFloor(floor) => {
+                self.record_acks(&Vec::from_iter(floor.iterate_acks().map(|(slot, each)| (slot, each, each))))
+            }
             ControlRecord::ChangeState(change, attachments) => {
                 let is_for_active = matches!(change, StateChange::Suspend(_) | StateChange::Demote(_));
                 let slots = attachments

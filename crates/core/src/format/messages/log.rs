@@ -2,12 +2,37 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::daemon_set::{DaemonSet, Slot};
+
+/// Each daemon in `slots` has consumed an item at `position` or later. A safe message waits only for the lowest
+/// acknowledgement, so this stands for many, and is small enough for every entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AckFloor {
+    pub slots: DaemonSet,
+    pub position: u64,
+}
+
+impl AckFloor {
+    /// Returns the floor of `acks`, each with its slot and a position that the daemon has consumed.
+    pub fn from_acks(acks: impl Iterator<Item = (Slot, u64)>) -> Option<Self> {
+        let mut slots = DaemonSet::default();
+        let position = acks.inspect(|&(slot, _)| slots.insert(slot)).map(|(_, position)| position).min()?;
+        Some(Self { slots, position })
+    }
+
+    pub fn iterate_acks(&self) -> impl Iterator<Item = (Slot, u64)> {
+        self.slots.iterate_slots().map(|slot| (slot, self.position))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ForwardedRecords {
     /// How many of the sender's forwarded records precede these.
     pub preceding_count: u64,
     #[serde(with = "serde_bytes")]
     pub records: Vec<u8>,
+    /// The sender orders the acknowledgements themselves at its own visit.
+    pub ack_floor: Option<AckFloor>,
 }
 
 /// Identifies the first records that one member has forwarded in this epoch.

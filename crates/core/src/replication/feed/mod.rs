@@ -156,6 +156,11 @@ impl Feeds {
         !requests.is_empty() || (!acks.is_empty() && sequencer.safe.get_urgent_positions().is_some())
     }
 
+    /// Iterates over the acknowledgements that [`Self::take_control_records`] would return.
+    pub fn iterate_acks(&self) -> impl Iterator<Item = (Slot, u64, u64)> {
+        self.control_records.acks.values().copied()
+    }
+
     pub fn take_control_records(&mut self) -> Vec<ControlRecord> {
         let ControlRecords { acks, mut requests } = std::mem::take(&mut self.control_records);
         requests.extend(ControlRecord::from_acks(&Vec::from_iter(acks.into_values())));

@@ -25,7 +25,10 @@ fn visit_token(member: &mut Forwarding, token: &mut Token, index: usize, budget_
 
 fn visit_recipient(token: &mut Token, preceding_count: u64, values: &[u8], budget_bytes: usize) -> Vec<u8> {
     let mut recipient = Forwarding::default();
-    recipient.handle_records(SENDER_INDEX, ForwardedRecords { preceding_count, records: encode_records(values) });
+    recipient.handle_records(
+        SENDER_INDEX,
+        ForwardedRecords { preceding_count, records: encode_records(values), ack_floor: None },
+    );
     visit_token(&mut recipient, token, 0, budget_bytes)
 }
 
