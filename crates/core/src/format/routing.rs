@@ -73,6 +73,11 @@ pub(crate) fn parse_direct_name(name: &[u8]) -> Option<(u64, &str)> {
     parse_direct_address(str::from_utf8(name).ok()?)
 }
 
+/// Iterates over the complete frames at the start of `bytes`, each with its header.
+pub(crate) fn iterate_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || bytes.split_off(..peek_frame_size(bytes)?))
+}
+
 /// Iterates over the type and the body of each complete frame at the start of `bytes`.
 #[inline]
 pub(crate) fn iterate_frames(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {

@@ -1,4 +1,5 @@
 //! A replica outside the ring: it gets the committed log from its feeder, and submits its records there.
+//! If that is a relay, a copy of them goes straight to the relay's member.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,18 +9,23 @@ use ordercast_wire::frame::peek_frame;
 use super::upstream::Upstream;
 use crate::Time;
 use crate::format::checked_frame::{decode_message, write_message};
-use crate::format::datagram::{ChannelHeader, Kind, Malformed};
+use crate::format::datagram::{ChannelHeader, Control, Kind, Malformed};
+use crate::format::messages::log::{RecordRun, Shortcut};
+use crate::format::record::{ControlRecord, is_record_corrupt};
 use crate::format::ring_config::RingConfig;
+use crate::format::routing::iterate_records;
 use crate::format::timeouts::Timeouts;
-use crate::replication::feed::{DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use crate::replication::feed::{
+    DownMessage, FULL_RUN_BYTES, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data,
+};
 use crate::ring::Ring;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
 
 /// A follower reads no further entry while it has this many that are not applied.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 256;
-/// A feeder takes only complete messages. A longer one would turn a slow transfer into a burst on the ring.
-const FULL_MESSAGE_BYTES: usize = 16 << 10;
+/// No shortcut is sent while the feed has this many unconsumed bytes. So the feed's congestion control bounds them too.
+const MAX_SHORTCUT_BACKLOG_BYTES: usize = 16 << 10;
 
 /// The follower's end of one feed.
 struct Source {
@@ -39,6 +45,18 @@ impl Source {
         let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
         write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
         Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, has_status: false, min_acked_offset: 0 }
+    }
+
+    fn write_run(&mut self, run: RecordRun) {
+        if !run.records.is_empty() {
+            self.submitted_bytes += run.records.len() as u64;
+            write_message(self.channel.sender.get_tail(), &UpMessage::ClientRecords(run));
+        }
+    }
+
+    /// The size of the client records that the feeder's window allows.
+    fn count_free_bytes(&self) -> usize {
+        (self.taken_bytes + RECORD_WINDOW_BYTES).saturating_sub(self.submitted_bytes) as usize
     }
 }
 
@@ -131,8 +149,7 @@ impl Follower {
         self.upstream.apply_entries(context, &self.ring);
         self.upstream.poll_intake(context, &self.status.conditions);
         if self.is_source_current() {
-            self.submit_records(context);
-            self.send_report(context);
+            self.write_messages(context);
         }
         send_paced_data(context, &mut self.source.channel, &mut self.source.send_at);
         // A follower without a working ring stays silent, so that its leaves look for another upstream.
@@ -183,56 +200,91 @@ impl Follower {
     }
 
     /// Records stay with the upstream until the feed may send, so that one message carries all of them.
-    fn submit_records(&mut self, context: &mut Context) {
-        let Source { channel, send_at, submitted_bytes, taken_bytes, .. } = &mut self.source;
-        let budget_bytes = (*taken_bytes + RECORD_WINDOW_BYTES).saturating_sub(*submitted_bytes) as usize;
+    /// A report follows each progress of the ring.
+    fn write_messages(&mut self, context: &mut Context) {
+        let is_report_due = self.source.has_status && self.assessed_visit_count != Some(self.status.visit_count);
         let has_records =
-            self.upstream.has_control_records() || (budget_bytes > 0 && self.upstream.get_record_bytes() > 0);
-        if !has_records || channel.sender.is_window_full() || !context.check_deadline(*send_at) {
-            return;
-        }
-        write_control_records(context, &mut self.upstream, channel);
-        let (epoch, mut records) = (self.upstream.replicated.sequencer.ring.epoch, Vec::new());
-        let mut write_records = |records: &mut Vec<u8>| {
-            *submitted_bytes += records.len() as u64;
-            write_message(channel.sender.get_tail(), &UpMessage::ClientRecords(epoch, records));
-            records.clear();
-        };
-        self.upstream.take_records(context, budget_bytes, false, |record| {
-            records.extend_from_slice(record);
-            if records.len() >= FULL_MESSAGE_BYTES {
-                write_records(&mut records);
-            }
-        });
-        if !records.is_empty() {
-            write_records(&mut records);
-        }
-    }
-
-    /// Reports after each progress of the ring.
-    fn send_report(&mut self, context: &mut Context) {
-        let (Source { channel, has_status, .. }, FeedStatus { conditions, visit_count, .. }) =
-            (&mut self.source, &self.status);
-        if !*has_status
-            || channel.sender.is_window_full()
-            || self.assessed_visit_count.replace(*visit_count) == Some(*visit_count)
+            self.upstream.has_control_records() || (self.source.count_free_bytes() > 0 && self.upstream.has_records());
+        if !(has_records || is_report_due)
+            || self.source.channel.sender.is_window_full()
+            || !context.check_deadline(self.source.send_at)
         {
             return;
         }
-        let report = FeedReport {
+        let report = is_report_due.then(|| self.build_report(context));
+        let control_records = self.upstream.take_control_records(context.now);
+        let mut run = self.take_own_run(context);
+        self.send_shortcut(context, &run, &control_records);
+        let output = self.source.channel.sender.get_tail();
+        if !control_records.is_empty() {
+            write_message(output, &UpMessage::ControlRecords(control_records));
+        }
+        report.into_iter().for_each(|report| write_message(output, &UpMessage::Report(report)));
+        while !self.upstream.replicated.has_corrupt_record {
+            let previous_bytes = self.source.submitted_bytes;
+            self.source.write_run(run);
+            self.relay_run();
+            if self.source.submitted_bytes == previous_bytes {
+                break;
+            }
+            run = self.take_own_run(context);
+        }
+    }
+
+    fn take_own_run(&mut self, context: &mut Context) -> RecordRun {
+        let (budget_bytes, mut records) = (self.source.count_free_bytes().min(FULL_RUN_BYTES), Vec::new());
+        self.upstream.take_records(context, budget_bytes, false, |record| records.extend_from_slice(record));
+        let epoch = self.upstream.replicated.sequencer.ring.epoch;
+        RecordRun { feed_number: self.source.channel.number, epoch, offset: self.source.submitted_bytes, records }
+    }
+
+    /// A corrupt record stops this replica, and not the member.
+    fn relay_run(&mut self) {
+        if self.source.count_free_bytes() == 0 {
+            return;
+        }
+        match self.upstream.feeds.take_run() {
+            Some(run) if iterate_records(&run.records).any(is_record_corrupt) => {
+                self.upstream.replicated.has_corrupt_record = true
+            }
+            Some(run) => self.source.write_run(run),
+            None => {}
+        }
+    }
+
+    /// Returns the address of the ring member that feeds this follower's relay, if it has a relay.
+    fn find_shortcut_address(&self) -> Option<SocketAddr> {
+        let sequencer = &self.upstream.replicated.sequencer;
+        let find_feeder = |incarnation| Some(sequencer.get_daemon(sequencer.find_slot(incarnation)?).feed?.feeder);
+        let incarnation = find_feeder(find_feeder(self.upstream.incarnation)?)?;
+        Some(self.ring.config.members.iter().find(|member| member.incarnation == incarnation)?.address)
+    }
+
+    fn send_shortcut(&self, context: &mut Context, run: &RecordRun, control_records: &[ControlRecord]) {
+        let sequencer = &self.upstream.replicated.sequencer;
+        let mut acks = Vec::new();
+        for record in control_records.iter().filter(|_| sequencer.safe.get_urgent_positions().is_some()) {
+            if let ControlRecord::Acknowledge(record_acks) = record {
+                acks.extend_from_slice(record_acks);
+            }
+        }
+        if !(run.records.is_empty() && acks.is_empty())
+            && self.source.channel.sender.get_unconsumed_bytes() + run.records.len() < MAX_SHORTCUT_BACKLOG_BYTES
+            && let Some(address) = self.find_shortcut_address()
+        {
+            let shortcut = Shortcut { generation: sequencer.generation, run: run.clone(), acks };
+            context.send_control(address, &Control::Shortcut(shortcut));
+        }
+    }
+
+    fn build_report(&mut self, context: &Context) -> FeedReport {
+        let FeedStatus { conditions, visit_count, .. } = &self.status;
+        self.assessed_visit_count = Some(*visit_count);
+        FeedReport {
             applied_seq: self.upstream.replicated.applied_seq,
             requests: self.upstream.assess_daemons(context, conditions),
             load: self.upstream.measure_load(context, conditions),
             echoes: self.upstream.iterate_echoes().collect(),
-        };
-        write_control_records(context, &mut self.upstream, channel);
-        write_message(channel.sender.get_tail(), &UpMessage::Report(report));
-    }
-}
-
-fn write_control_records(context: &Context, upstream: &mut Upstream, channel: &mut Channel) {
-    let records = upstream.take_control_records(context.now);
-    if !records.is_empty() {
-        write_message(channel.sender.get_tail(), &UpMessage::ControlRecords(records));
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::base::daemon_set::DaemonSet;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply, RivalMessage};
 use crate::format::messages::item_recovery::{ItemChunk, ItemRequest};
-use crate::format::messages::log::{ForwardedRecords, MissingFragments};
+use crate::format::messages::log::{ForwardedRecords, MissingFragments, Shortcut};
 use crate::format::messages::origin::OriginMessage;
 use crate::format::messages::probes::{CheckMessage, LatenessReport, Ping, QueueProbe, RoundQuery};
 use crate::format::messages::reformation::{ReformationMessage, WitnessRequest};
@@ -228,6 +228,7 @@ pub(crate) enum Control {
     },
     OtherGeneration(Box<GenerationReply>),
     Rival(RivalMessage),
+    Shortcut(Shortcut),
 }
 
 impl Control {

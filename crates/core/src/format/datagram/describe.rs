@@ -51,6 +51,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::RaiseTimeout(_) | Control::RoundReply(_) => "StreamUp",
         Control::RoundQuery(_) => "StreamDown",
         Control::GenerationQuery { .. } | Control::OtherGeneration { .. } => "Reattach",
+        Control::Shortcut(_) => "FeedUp",
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
         Control::LimitProbe { .. } | Control::LimitReply(_) => "LimitProbe",

@@ -35,6 +35,28 @@ pub(crate) struct ForwardedRecords {
     pub ack_floor: Option<AckFloor>,
 }
 
+/// Consecutive client records of one follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordRun {
+    /// That of the follower's own feed, also after a relay.
+    pub feed_number: u64,
+    /// The epoch that the follower has applied. In the next one it submits again what the log lacks.
+    pub epoch: u32,
+    /// The total size of its earlier records on that feed.
+    pub offset: u64,
+    #[serde(with = "serde_bytes")]
+    pub records: Vec<u8>,
+}
+
+/// A copy of what a follower sends through its relay, for the member that feeds the relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Shortcut {
+    pub generation: u64,
+    pub run: RecordRun,
+    /// See [`ControlRecord::Acknowledge`](crate::format::record::ControlRecord::Acknowledge).
+    pub acks: Vec<(Slot, u64, u64)>,
+}
+
 /// Identifies the first records that one member has forwarded in this epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RecordPrefix {

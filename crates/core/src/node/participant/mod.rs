@@ -332,6 +332,10 @@ impl Participant {
             (Control::LatenessReport { incarnation, lateness }, Some(member)) => {
                 member.handle_lateness_report(incarnation, lateness)
             }
+            (Control::Shortcut(shortcut), Some(member)) if shortcut.generation == self.generation => {
+                context.counters.malformed_datagram_count +=
+                    u64::from(member.upstream.feeds.handle_shortcut(shortcut).is_err())
+            }
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {
                 self.confirmed_at = context.now

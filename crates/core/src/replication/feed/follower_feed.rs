@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ordercast_wire::buffer::ByteQueue;
-use ordercast_wire::frame::{peek_frame, split_frame};
+use ordercast_wire::frame::peek_frame;
 
+use super::records::RecordQueue;
 use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
 use crate::Time;
 use crate::base::daemon_set::Slot;
@@ -14,7 +14,7 @@ use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
 use crate::format::messages::token::Load;
-use crate::format::record::{MAX_RECORD_BYTES, StateChange};
+use crate::format::record::StateChange;
 use crate::format::status::{DemotionReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
 use crate::ring::{Ring, RingConditions};
@@ -44,11 +44,7 @@ pub(super) struct FollowerFeed {
     sent_status: Option<(FeedStatus, u64, Time)>,
     send_at: Time,
     heartbeat_at: Time,
-    /// Complete client records, within [`RECORD_WINDOW_BYTES`] and one more message.
-    records: ByteQueue,
-    /// The epoch for which the follower has submitted them.
-    records_epoch: u32,
-    taken_bytes: u64,
+    pub records: RecordQueue,
     pub report: FeedReport,
     reported_at: Option<Time>,
     /// Entries that the follower has not reported as applied, each with the time at which this replica applied it. They
@@ -78,9 +74,7 @@ impl FollowerFeed {
             sent_status: None,
             send_at: now,
             heartbeat_at: now,
-            records: ByteQueue::default(),
-            records_epoch: 0,
-            taken_bytes: 0,
+            records: RecordQueue::default(),
             report: FeedReport::default(),
             reported_at: None,
             checkpoints: VecDeque::new(),
@@ -94,15 +88,7 @@ impl FollowerFeed {
         while let Some(frame) = peek_frame(self.channel.receiver.get_readable()) {
             match decode_message(frame)? {
                 UpMessage::Follow(seq) => self.sent_seq = Some(seq),
-                UpMessage::ClientRecords(..) if self.records.get_size() as u64 > 2 * RECORD_WINDOW_BYTES => {
-                    return Err(Malformed);
-                }
-                UpMessage::ClientRecords(epoch, records) => {
-                    if std::mem::replace(&mut self.records_epoch, epoch) != epoch {
-                        self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
-                    }
-                    self.records.get_tail().extend_from_slice(check_records(records)?)
-                }
+                UpMessage::ClientRecords(run) => self.records.add_run(&run)?,
                 UpMessage::ControlRecords(records) => {
                     records.into_iter().for_each(|record| control_records.add_record(record))
                 }
@@ -111,27 +97,6 @@ impl FollowerFeed {
             self.channel.consume(now, frame.len());
         }
         Ok(())
-    }
-
-    /// Discards the records of an earlier epoch, because their upstreams submit them again.
-    pub fn discard_records_before(&mut self, epoch: u32) {
-        if self.records_epoch < epoch {
-            self.taken_bytes += self.records.consume(self.records.get_size()).len() as u64;
-        }
-    }
-
-    /// Records of a later epoch wait, because a relay would submit them under `epoch`, and its feeder discard them.
-    pub fn get_record_bytes(&self, epoch: u32) -> usize {
-        if self.records_epoch == epoch { self.records.get_size() } else { 0 }
-    }
-
-    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
-        let record = peek_frame(self.records.get_bytes())?;
-        let record_bytes = record.len();
-        add_record(record);
-        self.records.discard(record_bytes);
-        self.taken_bytes += record_bytes as u64;
-        Some(record_bytes)
     }
 
     pub fn send_messages(&mut self, context: &mut Context, ring: &Ring, applied_seq: u64, status: &FeedStatus) {
@@ -169,8 +134,9 @@ impl FollowerFeed {
         {
             let conditions =
                 RingConditions { own_path_delay: self.peak_delay.get_delay(context.now), ..status.conditions };
-            write_message(output, &DownMessage::Status(FeedStatus { conditions, ..*status }, self.taken_bytes));
-            self.sent_status = Some((*status, self.taken_bytes, context.now));
+            let taken_bytes = self.records.get_taken_bytes();
+            write_message(output, &DownMessage::Status(FeedStatus { conditions, ..*status }, taken_bytes));
+            self.sent_status = Some((*status, taken_bytes, context.now));
             context.wake_at(context.now + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL));
         }
         send_paced_data(context, &mut self.channel, &mut self.send_at);
@@ -193,7 +159,7 @@ impl FollowerFeed {
             |status: &FeedStatus| status.conditions.load.map(|load| (load.is_overloaded(), load.is_delivery_behind));
         sent.lease_round != status.lease_round
             || get_backpressure(&sent) != get_backpressure(status)
-            || self.taken_bytes - taken_bytes > RECORD_WINDOW_BYTES / 8
+            || self.records.get_taken_bytes() > taken_bytes + RECORD_WINDOW_BYTES / 8
             || (sent.visit_count != status.visit_count
                 && context.check_deadline(sent_at + context.get_duration(Timeouts::STATUS_INTERVAL)))
             || context.check_deadline(sent_at + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL))
@@ -297,15 +263,4 @@ impl FollowerFeed {
             _ => load,
         }
     }
-}
-
-/// Returns `records` if they are complete frames that each fit an entry.
-fn check_records(records: &[u8]) -> Result<&[u8], Malformed> {
-    let mut rest = records;
-    while !rest.is_empty() {
-        let record = peek_frame(rest).filter(|record| record.len() <= MAX_RECORD_BYTES).ok_or(Malformed)?;
-        split_frame(record)?;
-        rest = &rest[record.len()..];
-    }
-    Ok(records)
 }

@@ -3,6 +3,7 @@
 //! A feeder is a ring member, or a follower that a member feeds. `replica::follower` is the other end.
 
 mod follower_feed;
+mod records;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::messages::change_requests::ChangeRequests;
+use crate::format::messages::log::{RecordRun, Shortcut};
 use crate::format::messages::token::Load;
 use crate::format::record::{Attachment, ControlRecord};
 use crate::format::ring_config::RingConfig;
@@ -26,6 +28,9 @@ use follower_feed::FollowerFeed;
 
 /// A follower submits no further client records while its feeder has yet to take this many bytes of them.
 pub(crate) const RECORD_WINDOW_BYTES: u64 = 512 << 10;
+
+/// A feeder takes only complete runs. A longer one would turn a slow transfer into a burst on the ring.
+pub(crate) const FULL_RUN_BYTES: usize = 16 << 10;
 
 const MAX_SEND_INTERVAL: Duration = Duration::from_micros(2500);
 
@@ -61,11 +66,10 @@ pub(crate) struct FeedReport {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum UpMessage<'a> {
+pub(crate) enum UpMessage {
     /// The first message: the follower has the entries up to this one.
     Follow(u64),
-    /// With the epoch that the follower has applied. In the next one it submits again what the log lacks.
-    ClientRecords(u32, #[serde(with = "serde_bytes")] &'a [u8]),
+    ClientRecords(RecordRun),
     /// These need neither a lease nor room in the ring's window.
     ControlRecords(Vec<ControlRecord>),
     Report(FeedReport),
@@ -113,6 +117,10 @@ pub(crate) struct Feeds {
     control_records: ControlRecords,
     /// The epoch that this replica has applied.
     epoch: u32,
+    /// Whether this replica is a follower, which passes the records on in runs.
+    is_relay: bool,
+    /// Those of all present followers.
+    feed_numbers: Vec<u64>,
     assessed_at: Time,
 }
 
@@ -120,7 +128,14 @@ impl Feeds {
     /// Opens and closes feeds, until they are those that `sequencer` assigns to `incarnation`.
     pub fn update_followers(&mut self, now: Time, sequencer: &Sequencer, incarnation: u64) {
         self.epoch = sequencer.ring.epoch;
-        self.feeds.iter_mut().for_each(|feed| feed.discard_records_before(self.epoch));
+        self.is_relay =
+            sequencer.find_slot(incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot));
+        let feeds = sequencer.replicas.followers.iterate_slots().filter_map(|slot| sequencer.get_daemon(slot).feed);
+        self.feed_numbers = feeds.map(|feed| feed.number).collect();
+        for feed in &mut self.feeds {
+            feed.records.discard_records_before(self.epoch);
+            feed.records.retain_submitters(|feed_number| self.feed_numbers.contains(&feed_number));
+        }
         let mut previous = std::mem::take(&mut self.feeds);
         for slot in sequencer.replicas.followers.iterate_slots() {
             if let Some(feed) = sequencer.get_daemon(slot).feed.filter(|feed| feed.feeder == incarnation) {
@@ -141,8 +156,18 @@ impl Feeds {
             if feed.receive_messages(context.now, &mut self.control_records) == Err(Malformed) {
                 context.counters.malformed_datagram_count += 1;
             }
-            feed.discard_records_before(self.epoch);
+            feed.records.discard_records_before(self.epoch);
         }
+    }
+
+    /// Only for a ring member.
+    pub fn handle_shortcut(&mut self, Shortcut { run, acks, .. }: Shortcut) -> Result<(), Malformed> {
+        if !self.feed_numbers.contains(&run.feed_number) {
+            return Ok(());
+        }
+        self.control_records.add_record(ControlRecord::Acknowledge(acks));
+        let feed = self.feeds.iter_mut().find(|feed| feed.records.has_submitter(run.feed_number));
+        feed.map_or(Ok(()), |feed| feed.records.add_shortcut(run))
     }
 
     /// Sends the entries up to `applied_seq`, and `status`.
@@ -168,15 +193,38 @@ impl Feeds {
     }
 
     pub fn get_record_bytes(&self) -> usize {
-        self.feeds.iter().map(|feed| feed.get_record_bytes(self.epoch)).sum()
+        self.feeds.iter().map(|feed| feed.records.get_record_bytes(self.epoch)).sum()
     }
 
-    /// Passes the next client record of the next follower that has one to `add_record`, and returns its size.
-    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
+    /// Returns the next feed that has a client record.
+    fn select_next_feed(&mut self) -> Option<&mut FollowerFeed> {
         let feed_count = self.feeds.len();
         let mut indexes = (1..=feed_count).map(|offset| (self.cursor + offset) % feed_count);
-        self.cursor = indexes.find(|&index| self.feeds[index].get_record_bytes(self.epoch) > 0)?;
-        self.feeds[self.cursor].take_record(add_record)
+        self.cursor = indexes.find(|&index| self.feeds[index].records.get_record_bytes(self.epoch) > 0)?;
+        Some(&mut self.feeds[self.cursor])
+    }
+
+    /// On a ring member, passes the next client record of the next follower to `add_record`, and returns its size.
+    pub fn take_record(&mut self, add_record: impl FnOnce(&[u8])) -> Option<usize> {
+        if self.is_relay {
+            return None;
+        }
+        let record = self.select_next_feed()?.records.take_record()?;
+        add_record(record);
+        Some(record.len())
+    }
+
+    /// On a relay, returns the next client records of the next follower.
+    pub fn take_run(&mut self) -> Option<RecordRun> {
+        let epoch = self.epoch;
+        let FollowerFeed { channel, records: queue, .. } = self.select_next_feed()?;
+        let (offset, mut records) = (queue.get_taken_bytes(), Vec::new());
+        while records.len() < FULL_RUN_BYTES
+            && let Some(record) = queue.take_record()
+        {
+            records.extend_from_slice(record);
+        }
+        Some(RecordRun { feed_number: channel.number, epoch, offset, records })
     }
 
     pub fn iterate_echoes(&self) -> impl Iterator<Item = (Attachment, u64)> {
