@@ -136,3 +136,32 @@ fn check_records(mut records: &[u8]) -> Result<(), Malformed> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each record is one frame of 5 bytes, whose type is its index.
+    fn build_run(epoch: u32, indexes: std::ops::Range<u8>) -> RecordRun {
+        let (offset, mut records) = (5 * u64::from(indexes.start), Vec::new());
+        indexes.for_each(|index| ordercast_wire::frame::write_frame(&mut records, index, |_| {}));
+        RecordRun { feed_number: 7, epoch, offset, records }
+    }
+
+    fn take_indexes(queue: &mut RecordQueue) -> Vec<u8> {
+        std::iter::from_fn(|| queue.take_record()?.last().copied()).collect()
+    }
+
+    #[test]
+    fn each_record_is_queued_once_and_in_order_whichever_copy_is_first() {
+        let queue = &mut RecordQueue::default();
+        queue.add_run(&build_run(1, 0..1)).unwrap();
+        [1..2, 1..2, 4..6, 3..4].into_iter().for_each(|indexes| queue.add_shortcut(build_run(1, indexes)).unwrap());
+        assert_eq!(take_indexes(queue), [0, 1]);
+        queue.add_run(&build_run(1, 1..3)).unwrap();
+        assert_eq!(take_indexes(queue), [2, 3, 4, 5]);
+        queue.add_shortcut(build_run(2, 6..7)).unwrap();
+        queue.add_run(&build_run(1, 3..8)).unwrap();
+        assert_eq!((take_indexes(queue), queue.get_taken_bytes()), (vec![6, 7], 40));
+    }
+}

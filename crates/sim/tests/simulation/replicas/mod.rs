@@ -14,4 +14,5 @@ mod pushes;
 mod resubmission;
 mod retention;
 mod setup;
+mod shortcuts;
 mod snapshots;
