@@ -44,7 +44,7 @@ fn record_waits_about_four_hops_for_a_token_holder() {
 /// With the own visit of every member, the acknowledgements would take a whole rotation of 18 ms.
 #[test]
 fn acknowledgements_of_a_safe_message_do_not_wait_for_a_rotation() {
-    assert_wait_limits(Service::Safe, [32, 40, 44]);
+    assert_wait_limits(Service::Safe, [28, 36, 40]);
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn corrupt_received_record_is_left_to_its_sender() {
     let (token, mut recipient, mut records) =
         (&mut Token::default(), Forwarding::default(), encode_records(&[1, 2, 3]));
     records[encode_records(&[1, 2]).len() - 1] ^= 4;
-    recipient.handle_records(SENDER_INDEX, ForwardedRecords { preceding_count: 0, records });
+    recipient.handle_records(SENDER_INDEX, ForwardedRecords { preceding_count: 0, records, ack_floor: None });
     assert_eq!(visit_token(&mut recipient, token, 0, 100), [1]);
     assert!(!recipient.has_corrupt_record);
     assert_eq!(visit_token(&mut create_sender(&[1, 2, 3]), token, SENDER_INDEX, 100), [2, 3]);
