@@ -1,0 +1,325 @@
+/**
+ * The requests of one connection: their order, flow control, confirmation, and the wait of `close`.
+ *
+ * A request is queued, then partly written, then settled. A flush leaves the queue for `confirmations` instead.
+ * Invariant: only the first queued request is written, and it succeeds exactly if its last byte is in the socket.
+ */
+
+import {
+  ClosedError,
+  ClosingError,
+  isEndingError,
+  ReceiveBufferFullError,
+  RefusedError,
+  TimeoutError,
+} from "./errors.js";
+import type { ConnectionEvent, Refusal } from "./events.js";
+import { encodeFlush, FrameType, getCostBytes, getFrameType } from "./frames.js";
+import { Queue } from "./queue.js";
+import type { Session } from "./session.js";
+import { type ConnectTarget, type Listener, Transport } from "./transport.js";
+import { PendingCall, validateWaitOptions, type WaitOptions } from "./waits.js";
+
+// Bounds the requests of an application that does not await them.
+const MAX_QUEUED_BYTES = 64 << 20;
+// Covers one socket buffer, behind which a credit can be.
+const MAX_POLL_READ_COUNT = 10;
+
+export interface RequestHooks<Result> {
+  /** Called when the request is the first. If it returns true, the request succeeds without being written. */
+  isRedundant?(): boolean;
+  /** Called in request order, with the failure if there is one. Returns or throws the call's result. */
+  complete(failure?: { error: unknown }): Result;
+}
+
+export const DEFAULT_HOOKS: RequestHooks<void> = {
+  complete(failure) {
+    if (failure !== undefined) throw failure.error;
+  },
+};
+
+/** The joins that a reconnecting connection repeats. They precede the application's requests. */
+export interface PendingJoins {
+  readonly hasPendingJoin: boolean;
+  getDueJoin(isBeforeRequest: boolean): Buffer | undefined;
+  markJoinWritten(): void;
+}
+
+interface Request {
+  /** A flush has none. */
+  readonly frame: Buffer | undefined;
+  readonly hooks: RequestHooks<unknown>;
+  readonly call: PendingCall<unknown>;
+  /** Another call can report a denial while a flush waits, and the flush must still report it. */
+  readonly reportedDenialCount: number;
+}
+
+function isSend({ frame }: Request): boolean {
+  return frame !== undefined && getFrameType(frame) === FrameType.send;
+}
+
+function getQueuedBytes({ frame }: Request): number {
+  return frame === undefined ? 0 : getCostBytes(frame);
+}
+
+export class Channel {
+  readonly session: Session;
+  pendingJoins: PendingJoins | undefined;
+  /** Whether a call has failed because of the connection's end, which `close` then does not report. */
+  isEndReported = false;
+  /** Whether this connection has ended before it accepted a join or leave, which no flush can then confirm. */
+  hasUnsentChange = false;
+
+  readonly #transport: Transport;
+  readonly #requests = new Queue<Request>();
+  #queuedBytes = 0;
+  #partialRequest: Request | undefined;
+  /** The queued requests whose timeout has expired. They are refused once the first request has a refusal. */
+  readonly #expiredRequests = new Set<Request>();
+  /** For each waiting flush, the value of `confirmedBytes` that completes it. */
+  readonly #confirmations = new Map<Request, number>();
+  #flushTargetBytes = 0;
+  #flushRequestedBytes = 0;
+  #lastSendBytes = 0;
+  #refusedCount = 0;
+  #isClosing = false;
+  /** The first failure of a send that was queued when `close` began. */
+  #closeFailure: { error: unknown } | undefined;
+
+  /** Starts to connect. `listener` knows the waiting receives. */
+  constructor(
+    target: ConnectTarget,
+    private readonly listener: Listener,
+  ) {
+    this.#transport = new Transport(target, {
+      handleChange: () => this.advanceRequests(),
+      hasWaitingCall: () =>
+        this.#requests.length + this.#confirmations.size > 0 || this.#isClosing || listener.hasWaitingCall(),
+    });
+    this.session = this.#transport.session;
+  }
+
+  /** Queues a request, or a flush if `frame` is undefined. */
+  submitRequest<Result>(frame: Buffer | undefined, options: WaitOptions, hooks: RequestHooks<Result>): Promise<Result> {
+    validateWaitOptions(options);
+    if (this.#isClosing) throw new ClosedError();
+    if (frame !== undefined && this.#queuedBytes >= MAX_QUEUED_BYTES) throw this.#countRefusal("send_window_full");
+    return new Promise((resolve, reject) => {
+      const call = new PendingCall(resolve as (result: unknown) => void, reject);
+      const request = { frame, hooks, call, reportedDenialCount: this.session.reportedDenialCount };
+      this.#requests.push(request);
+      this.#queuedBytes += getQueuedBytes(request);
+      if (this.#requests.length === 1) {
+        if (this.#transport.isSenderReadDue) this.#transport.readSocket();
+        this.advanceRequests();
+      }
+      call.startWait(
+        options,
+        () => this.#expireRequest(request, options),
+        (reason) => this.#withdrawRequest(request, reason),
+      );
+    });
+  }
+
+  /** Writes a request of the library itself if that needs no wait, and returns whether it did. */
+  tryRequest(frame: Buffer): boolean {
+    return this.session.getRefusal(frame) === undefined && this.#transport.startFrame(frame);
+  }
+
+  /** See `Session.takeEvent`. */
+  takeEvent(): ConnectionEvent | undefined {
+    try {
+      return this.session.takeEvent();
+    } finally {
+      const { endError } = this.session;
+      if (endError === undefined) {
+        this.#transport.updateReading();
+      } else if (!this.#transport.isWriteClosed) {
+        this.#transport.endConnection(endError);
+        this.advanceRequests();
+      }
+    }
+  }
+
+  /** Reads once without waiting, and returns whether the state changed. */
+  pollSocket(): boolean {
+    const hasChanged = this.#transport.readSocket();
+    this.advanceRequests();
+    return hasChanged;
+  }
+
+  /** Writes what the socket and flow control allow, and settles the calls whose result is known. */
+  advanceRequests(): void {
+    let refusal = this.#writeFrames();
+    let readCount = 0;
+    while (refusal !== undefined && this.#expiredRequests.size > 0) {
+      if (readCount++ >= MAX_POLL_READ_COUNT || !this.#transport.readSocket()) this.#refuseExpiredRequests(refusal);
+      refusal = this.#writeFrames();
+    }
+    while (refusal !== undefined && this.session.isReceiveBufferFull && this.#partialRequest === undefined) {
+      const request = this.#requests.first;
+      if (request === undefined) break;
+      this.#settleRequest(request, { error: new ReceiveBufferFullError() });
+      refusal = this.#writeFrames();
+    }
+    if (this.#confirmations.size > 0) this.#settleConfirmations();
+    this.#transport.updateReading(refusal !== undefined || this.#confirmations.size > 0);
+    this.listener.handleChange();
+  }
+
+  /** From now on, no request is queued and every event is discarded. */
+  beginClose(): void {
+    this.#isClosing = true;
+    this.session.discardEvents();
+    this.advanceRequests();
+  }
+
+  /** Returns whether the queued requests are written and the sends are ordered. Throws if a send can be lost. */
+  confirmLastSends(): boolean {
+    if (this.#requests.length > 0) return false;
+    if (this.session.confirmedBytes < this.#lastSendBytes) {
+      if (this.session.endError !== undefined) throw this.session.endError;
+      return false;
+    }
+    if (this.#closeFailure !== undefined) throw this.#closeFailure.error;
+    const denialError = this.session.takeDenialError();
+    if (denialError !== undefined) throw denialError;
+    return true;
+  }
+
+  /** Closes the socket at once, and rejects the waiting calls. */
+  disconnect(): void {
+    this.#transport.endConnection(new ClosedError());
+    this.session.discardEvents();
+    this.advanceRequests();
+  }
+
+  /** Returns why the next request cannot be written, unless that is only a briefly full socket. */
+  #writeFrames(): Refusal | undefined {
+    const transport = this.#transport;
+    while (transport.finishFrame() && !transport.isWriteClosed) {
+      if (this.#partialRequest !== undefined) this.#settleRequest(this.#partialRequest);
+      if (this.#isFlushFrameDue()) {
+        if (!transport.startFrame(encodeFlush(this.#refusedCount))) break;
+        this.#flushRequestedBytes = this.session.sentBytes;
+        continue;
+      }
+      const request = this.#requests.first;
+      if (request?.hooks.isRedundant?.()) {
+        this.#settleRequest(request);
+        continue;
+      }
+      const join = this.pendingJoins?.getDueJoin(request !== undefined);
+      if (request !== undefined && join === undefined && this.pendingJoins?.hasPendingJoin) {
+        this.#settleRequest(request, { error: new ReceiveBufferFullError("the views of the repeated joins") });
+        continue;
+      }
+      const frame = join ?? request?.frame;
+      if (frame === undefined) {
+        if (request === undefined) return undefined;
+        this.#awaitConfirmation(request);
+        continue;
+      }
+      const refusal = this.session.getRefusal(frame);
+      if (refusal !== undefined) return refusal;
+      if (!transport.startFrame(frame)) break;
+      if (join !== undefined) {
+        this.pendingJoins?.markJoinWritten();
+      } else {
+        this.#partialRequest = request;
+        if (request !== undefined) this.#expiredRequests.delete(request);
+      }
+    }
+    if (!transport.isWriteClosed) return transport.isWriteStalled ? "send_window_full" : undefined;
+    this.#failQueuedRequests();
+    return undefined;
+  }
+
+  #isFlushFrameDue(): boolean {
+    const closeTargetBytes = this.#isClosing && this.#requests.length === 0 ? this.#lastSendBytes : 0;
+    const coveredBytes = Math.max(this.#flushRequestedBytes, this.session.confirmedBytes);
+    return Math.max(this.#flushTargetBytes, closeTargetBytes) > coveredBytes;
+  }
+
+  #failQueuedRequests(): void {
+    // A flush succeeds if the connection has ordered everything before its end.
+    let isComplete = !this.hasUnsentChange && !this.pendingJoins?.hasPendingJoin;
+    for (let request = this.#requests.first; request !== undefined; request = this.#requests.first) {
+      if (request.frame === undefined && isComplete) {
+        this.#awaitConfirmation(request);
+      } else if (request.hooks.isRedundant?.()) {
+        this.#settleRequest(request);
+      } else {
+        isComplete = false;
+        this.#settleRequest(request, { error: this.#getRequestError() });
+      }
+    }
+  }
+
+  #getRequestError(): Error {
+    for (let count = 0; count < MAX_POLL_READ_COUNT && this.#transport.readSocket(); count++);
+    const { endError, bufferedBytes } = this.session;
+    return endError === undefined || bufferedBytes > 0 ? new ClosingError() : endError;
+  }
+
+  #awaitConfirmation(flush: Request): void {
+    this.#requests.shift();
+    this.#flushTargetBytes = this.session.sentBytes;
+    this.#confirmations.set(flush, this.session.sentBytes);
+  }
+
+  #settleConfirmations(): void {
+    const { session } = this;
+    for (const [flush, targetBytes] of this.#confirmations) {
+      const isConfirmed = session.confirmedBytes >= targetBytes;
+      if (!isConfirmed && session.endError === undefined && !session.isReceiveBufferFull) return;
+      const error = isConfirmed
+        ? session.takeDenialError(flush.reportedDenialCount)
+        : (session.endError ?? new ReceiveBufferFullError());
+      this.#settleRequest(flush, error && { error });
+    }
+  }
+
+  #expireRequest(request: Request, { timeoutMs }: WaitOptions): void {
+    if (request.frame === undefined) {
+      this.pollSocket();
+      this.#withdrawRequest(request, new TimeoutError(`the requests were not ordered within timeoutMs = ${timeoutMs}`));
+    } else if (request !== this.#partialRequest) {
+      this.#expiredRequests.add(request);
+      this.advanceRequests();
+    }
+  }
+
+  #refuseExpiredRequests(refusal: Refusal): void {
+    for (const request of this.#expiredRequests) this.#settleRequest(request, { error: this.#countRefusal(refusal) });
+  }
+
+  #countRefusal(refusal: Refusal): RefusedError {
+    this.#refusedCount++;
+    return new RefusedError(refusal);
+  }
+
+  /** A partly written frame cannot be withdrawn, so only the silence timeout bounds the wait for it. */
+  #withdrawRequest(request: Request, error: unknown): void {
+    if (request.call.isSettled || request === this.#partialRequest) return;
+    this.#settleRequest(request, { error });
+    this.advanceRequests();
+  }
+
+  #settleRequest(request: Request, failure?: { error: unknown }): void {
+    if (!this.#confirmations.delete(request)) this.#requests.remove(request);
+    this.#queuedBytes -= getQueuedBytes(request);
+    this.#expiredRequests.delete(request);
+    if (request === this.#partialRequest) this.#partialRequest = undefined;
+    if (isSend(request)) {
+      if (failure === undefined) this.#lastSendBytes = this.session.sentBytes;
+      if (this.#isClosing) this.#closeFailure ??= failure;
+    }
+    try {
+      request.call.resolve(request.hooks.complete(failure));
+    } catch (error) {
+      this.isEndReported ||= isEndingError(failure?.error);
+      request.call.reject(error);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+/** The client library of Ordercast: ordered, reliable group messaging. */
+
+/// <reference lib="esnext.disposable" preserve="true" />
+/// <reference types="node" preserve="true" />
+
+export { DEFAULT_CLOSE_TIMEOUT_MS } from "./closer.js";
+export { Connection, connect } from "./connection.js";
+export {
+  ClosedError,
+  ClosingError,
+  ConnectError,
+  ConnectionEndedError,
+  DaemonLostError,
+  DaemonSilentError,
+  DisconnectedError,
+  LeaseDeniedError,
+  NotConnectedError,
+  OrdercastError,
+  ProtocolError,
+  ReceiveBufferFullError,
+  RefusedError,
+  RejectedError,
+  SendDeniedError,
+  TimeoutError,
+} from "./errors.js";
+export type {
+  Connected,
+  ConnectFailed,
+  ConnectionEvent,
+  ConnectionLost,
+  JoinRefusal,
+  JoinRefused,
+  NoticeReason,
+  ReconnectingEvent,
+  Refusal,
+  RejectReason,
+  Service,
+  TailMarker,
+  TermChange,
+  ViewCause,
+} from "./events.js";
+export { isRemoval, Member, Message, View } from "./events.js";
+export type { Destinations, Payload } from "./frames.js";
+export {
+  DAEMON_GROUP,
+  MAX_CLIENT_NAME_BYTES,
+  MAX_GROUP_NAME_BYTES,
+  MAX_GROUPS_PER_SEND,
+  MAX_PAYLOAD_BYTES,
+} from "./frames.js";
+export type { ConnectOptions, SendOptions } from "./options.js";
+export { DEFAULT_LEASE_MS, type ElectionOptions, ReconnectingConnection } from "./reconnecting-connection.js";
+export { getDefaultSocketPath } from "./socket.js";
+export type { WaitOptions } from "./waits.js";

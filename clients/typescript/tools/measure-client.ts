@@ -1,0 +1,35 @@
+/**
+ * Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md.
+ *
+ * Usage: node measure-client.js SOCKET_PATH typescript round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT
+ */
+
+import { execFileSync } from "node:child_process";
+import { connect } from "../src/index.js";
+
+const GROUP = "measure";
+const [, , socketPath, , operation, serviceName, payloadBytes, countText] = process.argv;
+const options = { service: serviceName === "SAFE" ? "safe" : "agreed" } as const;
+const payload = Buffer.alloc(Number(payloadBytes), "x");
+const count = Number(countText);
+
+const connection = await connect({ socketPath, receiveLimitBytes: 64 << 20 });
+if (operation === "round-trip" || operation === "receive") {
+  await connection.join(GROUP);
+  await connection.receive();
+}
+// This blocks the event loop, which would otherwise read the messages before the timing starts.
+if (operation === "receive") execFileSync(process.execPath, process.argv.with(4, "send").slice(1));
+const startTime = performance.now();
+if (operation === "send") {
+  for (let index = 0; index < count; index++) await connection.send(GROUP, payload, options);
+  await connection.flush();
+} else {
+  for (let index = 0; operation === "join" && index < count; index++) await connection.join(`${GROUP}/${index}`);
+  for (let index = 0; index < count; index++) {
+    if (operation === "round-trip") await connection.send(GROUP, payload, options);
+    await connection.receive();
+  }
+}
+console.log((performance.now() - startTime) / 1000);
+await connection.close();
