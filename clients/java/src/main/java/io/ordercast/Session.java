@@ -1,0 +1,259 @@
+package io.ordercast;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/**
+ * The protocol state of one connection. It does no I/O and reads no clock.
+ *
+ * <p>Control frames take effect when they arrive. Events stay encoded until the application takes
+ * them, so {@link #bufferedBytes} is their size in memory.
+ */
+final class Session {
+  private static final int MAX_FRAME_LENGTH = 32_769;
+  private static final int MAX_EVENT_LENGTH = 1 << 30;
+
+  /** Null before the handshake. */
+  Member member;
+
+  double silenceTimeoutMs = Clock.NEVER;
+  long receiveLimitBytes = Long.MAX_VALUE;
+
+  /** What to throw after the last event. Null while the connection is open. */
+  OrdercastException endError;
+
+  /** The total cost of the accepted requests. */
+  long sentBytes;
+
+  long confirmedBytes;
+
+  /** The size of the events that the application has not taken. */
+  long bufferedBytes;
+
+  /** The denied sends that a call has reported. */
+  long reportedDenialCount;
+
+  private long deniedSendCount;
+  private long takenDenialCount;
+  private long sendWindowBytes;
+  private boolean isDaemonFull;
+  private boolean isDiscarding;
+  private Decoder decoder;
+  private ByteBuffer fragmentedEvent;
+
+  /** Each has one or more complete event frames. */
+  private final Queue<ByteBuffer> batches = new ArrayDeque<>();
+
+  private final Map<String, Map<Long, Member>> groups = new HashMap<>();
+
+  boolean isReceiveBufferFull() {
+    return bufferedBytes >= receiveLimitBytes;
+  }
+
+  /**
+   * Consumes the complete frames of the little-endian {@code input}. A final or invalid one sets
+   * the end error.
+   */
+  void handleInput(ByteBuffer input) {
+    int offset = input.position();
+    int batchStart = offset;
+    try {
+      while (offset + Frames.LENGTH_BYTES <= input.limit() && endError == null) {
+        int end = offset + readFrameBytes(input, offset, MAX_FRAME_LENGTH);
+        if (end > input.limit()) {
+          break;
+        }
+        byte type = input.get(offset + Frames.LENGTH_BYTES);
+        boolean isEventExpected = member != null && fragmentedEvent == null;
+        if (!isEventExpected || !isEventType(type)) {
+          copyBatch(input, batchStart, offset);
+          batchStart = end;
+          int bodyStart = offset + Frames.HEADER_BYTES;
+          handleControlFrame(type, input.slice(bodyStart, end - bodyStart).order(input.order()));
+        }
+        offset = end;
+      }
+    } catch (RuntimeException error) {
+      endError = new InvalidFrameException(error);
+    }
+    copyBatch(input, batchStart, offset);
+    input.position(offset);
+  }
+
+  /** Returns the next buffered event or null. An invalid frame sets the end error. */
+  Event takeEvent() throws SendDeniedException {
+    ByteBuffer batch = batches.peek();
+    if (batch == null) {
+      return null;
+    }
+    int length = batch.getInt();
+    int end = batch.position() + length;
+    bufferedBytes -= Frames.LENGTH_BYTES + length;
+    if (end == batch.capacity()) {
+      batches.remove();
+    }
+    try {
+      Event event = decoder.decodeEvent(batch.limit(end));
+      if (event instanceof Event.View view) {
+        applyView(view);
+      }
+      return event;
+    } catch (SendDeniedException denial) {
+      takenDenialCount++;
+      reportedDenialCount = Math.max(reportedDenialCount, takenDenialCount);
+      throw denial;
+    } catch (RuntimeException error) {
+      discardEvents();
+      endError = new InvalidFrameException(error);
+      return null;
+    } finally {
+      batch.clear().position(end);
+    }
+  }
+
+  /** Discards the buffered events and all later ones. */
+  void discardEvents() {
+    isDiscarding = true;
+    batches.clear();
+    bufferedBytes = 0;
+  }
+
+  /**
+   * Returns an error if the daemon has denied more than {@code reportedCount} sends, which then
+   * count as reported.
+   */
+  SendDeniedException takeDenialError(long reportedCount) {
+    if (deniedSendCount <= reportedCount) {
+      return null;
+    }
+    reportedDenialCount = Math.max(reportedDenialCount, deniedSendCount);
+    return new SendDeniedException();
+  }
+
+  void throwUnreportedDenials() throws SendDeniedException {
+    SendDeniedException error = takeDenialError(reportedDenialCount);
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  Optional<List<Member>> getMembers(String group) {
+    return Optional.ofNullable(groups.get(group)).map(members -> List.copyOf(members.values()));
+  }
+
+  /** Returns why the request in {@code frame} must not be written now, or null. */
+  RefusedException.Reason getRefusal(byte[] frame) {
+    if (isDaemonFull && Frames.isSend(frame)) {
+      return RefusedException.Reason.DAEMON_BUFFER_FULL;
+    }
+    boolean isWindowFull = sentBytes - confirmedBytes >= sendWindowBytes;
+    return isWindowFull ? RefusedException.Reason.SEND_WINDOW_FULL : null;
+  }
+
+  private static boolean isEventType(byte type) {
+    return switch (type) {
+      case Frames.MESSAGE,
+          Frames.VIEW,
+          Frames.JOIN_REFUSED,
+          Frames.SEND_DENIED,
+          Frames.TAIL_MARKER,
+          Frames.LEASE_DENIED ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the size of the frame at {@code offset}, with its length field. */
+  private static int readFrameBytes(ByteBuffer bytes, int offset, int maxLength) {
+    int length = bytes.getInt(offset);
+    if (length < 1 || length > maxLength) {
+      throw new IllegalArgumentException("length is " + length + ", expected 1 to " + maxLength);
+    }
+    return Frames.LENGTH_BYTES + length;
+  }
+
+  private void copyBatch(ByteBuffer input, int start, int end) {
+    if (start < end) {
+      appendBatch(ByteBuffer.allocate(end - start).put(0, input, start, end - start));
+    }
+  }
+
+  private void appendBatch(ByteBuffer batch) {
+    if (!isDiscarding) {
+      batches.add(batch.clear().order(ByteOrder.LITTLE_ENDIAN));
+      bufferedBytes += batch.capacity();
+    }
+  }
+
+  private void handleControlFrame(byte type, ByteBuffer body) {
+    if (member == null) {
+      handleHandshake(type, body);
+    } else if (type == Frames.CREDIT) {
+      confirmedBytes = body.getLong();
+      isDaemonFull = Decoder.readBoolean(body, "is_daemon_full");
+      deniedSendCount = body.hasRemaining() ? body.getLong() : 0;
+    } else if (type == Frames.FRAGMENT) {
+      handleFragment(body);
+    } else if (type == Frames.NOTICE) {
+      var reason = Decoder.readEnum(body, DisconnectedException.Reason.values(), "reason");
+      endError = new DisconnectedException(reason);
+    } else {
+      throw new IllegalArgumentException("frame type " + type + " is unexpected");
+    }
+  }
+
+  private void handleHandshake(byte type, ByteBuffer body) {
+    if (type == Frames.REJECT) {
+      var reason = Decoder.readEnum(body, RejectedException.Reason.values(), "reason");
+      endError = new RejectedException(reason, Decoder.readRest(body));
+      return;
+    }
+    if (type != Frames.WELCOME) {
+      throw new IllegalArgumentException("frame type " + type + " is neither WELCOME nor REJECT");
+    }
+    long connectionId = body.getLong();
+    sendWindowBytes = Decoder.readUnsignedInt(body);
+    receiveLimitBytes = Decoder.readUnsignedInt(body);
+    silenceTimeoutMs = Decoder.readUnsignedInt(body);
+    String name = Decoder.readName(body);
+    if (!body.hasRemaining()) {
+      throw new IllegalArgumentException("WELCOME has no generation, which needs daemon 0.3.0");
+    }
+    // The granted capabilities.
+    body.getInt();
+    decoder = new Decoder(body.getLong());
+    member = new Member(connectionId, name, false);
+  }
+
+  private void handleFragment(ByteBuffer fragment) {
+    if (fragmentedEvent == null) {
+      fragmentedEvent = ByteBuffer.allocate(readFrameBytes(fragment, 0, MAX_EVENT_LENGTH));
+    }
+    if (!fragmentedEvent.put(fragment).hasRemaining()) {
+      appendBatch(fragmentedEvent);
+      fragmentedEvent = null;
+    }
+  }
+
+  private void applyView(Event.View view) {
+    Map<Long, Member> members =
+        groups.computeIfAbsent(view.group(), group -> new TreeMap<>(Long::compareUnsigned));
+    for (Member changed : view.snapshot().isEmpty() ? view.changed() : view.snapshot()) {
+      if (view.cause().isRemoval()) {
+        members.remove(changed.connectionId());
+      } else {
+        members.put(changed.connectionId(), changed);
+      }
+    }
+    if (!members.containsKey(member.connectionId())) {
+      groups.remove(view.group());
+    }
+  }
+}
