@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Parser;
 use ordercast_core::Time;
-use ordercast_sim::host_model::{HostProfile, LoadOptions, run_load};
+use ordercast_core::status::Role;
+use ordercast_sim::host_model::{HostProfile, LoadOptions, record_load, replay_load, run_load};
 use ordercast_workload::overrides::Override;
 use ordercast_workload::workload::Workload;
 
@@ -77,6 +78,15 @@ struct Arguments {
     /// Also writes the figures as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Writes the input of one ring member and one follower to a file, for --replay.
+    #[arg(long, value_name = "FILE", conflicts_with = "fault")]
+    record: Option<PathBuf>,
+    /// Runs only the recorded follower, and prints its real CPU time. The other options must be those of the recording.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["record", "report", "check"])]
+    replay: Option<PathBuf>,
+    /// Replays the ring member instead.
+    #[arg(long, requires = "replay")]
+    member: bool,
 }
 
 impl Arguments {
@@ -120,10 +130,24 @@ fn main() -> Result<()> {
     };
     let started_at = Instant::now();
     let print_progress = |now: Time, text: &str| {
-        eprintln!("{:6.1} s real, {:6.2} s virtual: {text}", started_at.elapsed().as_secs_f64(), now.0 as f64 / 1e9);
+        eprintln!("{:6.2} s real, {:6.2} s virtual: {text}", started_at.elapsed().as_secs_f64(), now.0 as f64 / 1e9);
     };
+    if let Some(path) = &arguments.replay {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+        let recording = postcard::from_bytes(&bytes).with_context(|| format!("{path:?} is no recording"))?;
+        let role = if arguments.member { Role::RingMember } else { Role::Replica };
+        println!("{}", replay_load(&options, &recording, role, &print_progress)?);
+        return Ok(());
+    }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads.get()).build()?;
-    let report = pool.install(|| run_load(&options, &print_progress))?;
+    let report = match &arguments.record {
+        None => pool.install(|| run_load(&options, &print_progress))?,
+        Some(path) => {
+            let (report, recording) = pool.install(|| record_load(&options, &print_progress))?;
+            fs::write(path, postcard::to_stdvec(&recording)?).with_context(|| format!("cannot write {path:?}"))?;
+            report
+        }
+    };
     print!("{report}");
     if let Some(path) = &arguments.report {
         fs::write(path, serde_json::to_string_pretty(&report)?).with_context(|| format!("cannot write {path:?}"))?;

@@ -14,10 +14,12 @@ use rayon::prelude::*;
 use super::host::Host;
 use super::interface::Packet;
 use super::profile::HostProfile;
+use super::replay::{Recording, Replay};
 use crate::{HostIndex, Parameters};
 
 /// A replica's step takes far longer than a leaf's, and replicas have adjacent indexes.
 const MAX_HOSTS_PER_TASK: usize = 4;
+const CONDITION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Drops datagrams between `hosts` and the other hosts.
 pub(super) struct LossRule {
@@ -46,7 +48,7 @@ impl Environment {
         self.mailboxes.len()
     }
 
-    fn lock_mailbox(&self, host: HostIndex) -> MutexGuard<'_, Vec<Packet>> {
+    pub fn lock_mailbox(&self, host: HostIndex) -> MutexGuard<'_, Vec<Packet>> {
         self.mailboxes[host].lock().expect("no thread has panicked")
     }
 
@@ -77,6 +79,9 @@ pub(super) struct ModelCluster {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub environment: Environment,
+    pub recording: Option<Recording>,
+    /// If present, only its host runs.
+    pub replay: Option<Replay>,
 }
 
 impl ModelCluster {
@@ -100,13 +105,18 @@ impl ModelCluster {
             loss_rules: Vec::new(),
             mailboxes: (0..parameters.host_count).map(|_| Mutex::default()).collect(),
         };
-        Self { now: Time(0), hosts, environment }
+        Self { now: Time(0), hosts, environment, recording: None, replay: None }
     }
 
     pub fn run_until(&mut self, deadline: Time) {
         let step = Duration::from_micros(self.environment.profile.network.zone_delay_us);
         while self.now < deadline {
             self.now = deadline.min(self.now + step);
+            if let Some(replay) = &mut self.replay {
+                replay.run_step(&mut self.hosts[replay.get_host_index()], &self.environment, step, self.now);
+                continue;
+            }
+            self.recording.iter_mut().for_each(|recording| recording.record_packets(&self.environment, self.now));
             let hosts = self.hosts.par_iter_mut().with_max_len(MAX_HOSTS_PER_TASK);
             hosts.for_each(|host| host.run_until(&self.environment, self.now));
         }
@@ -116,9 +126,14 @@ impl ModelCluster {
     pub fn wait_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> bool {
         let deadline = self.now + timeout;
         while self.now < deadline && !condition(self) {
-            self.run_until(self.now + Duration::from_millis(20));
+            self.run_until(self.now + CONDITION_INTERVAL);
         }
         condition(self)
+    }
+
+    /// Runs in the same steps as a [`Self::wait_until`] that has ended at `deadline`.
+    pub fn run_in_slices(&mut self, deadline: Time) {
+        self.wait_until(deadline - self.now, |_| false);
     }
 
     pub fn iterate_nodes(&self) -> impl Iterator<Item = &Node> {

@@ -18,8 +18,8 @@ pub(super) struct Daemon {
     pub node: Node,
     /// As of the last iteration.
     pub counters: Counters,
-    /// The CPU time on the simulating machine of its iterations as a ring member.
-    pub real_member_time: Duration,
+    /// The CPU time on the simulating machine of its iterations as a replica.
+    pub real_time: Duration,
     deadline: Time,
     /// Draws the lost datagrams.
     rng: Rng,
@@ -28,7 +28,7 @@ pub(super) struct Daemon {
 impl Daemon {
     pub fn new(config: Config, now: Time, mut rng: Rng) -> Self {
         let node = Node::new(config, rng.u64(..), now);
-        Self { node, counters: Counters::default(), real_member_time: Duration::ZERO, deadline: now, rng }
+        Self { node, counters: Counters::default(), real_time: Duration::ZERO, deadline: now, rng }
     }
 
     /// Returns from when it has work, if its socket and its clients have input from these times.
@@ -40,8 +40,8 @@ impl Daemon {
     }
 
     pub fn run_iteration(&mut self, output: &mut ModelOutput) {
-        // A read of that clock is a system call, and only the members' times are reported.
-        let real_start = (self.node.get_role() == Role::RingMember).then(read_thread_cpu_time);
+        // A read of that clock is a system call, and only the replicas' times are reported.
+        let real_start = (self.node.get_role() != Role::Leaf).then(read_thread_cpu_time);
         let (now, environment) = (output.now, output.environment);
         let costs = &environment.profile.daemon;
         self.read_datagrams(output);
@@ -58,7 +58,7 @@ impl Daemon {
         if let Some(woken_at) = output.clients.wake_clients(environment, output.cpu) {
             output.record_stage_delay(Stage::ToClient, woken_at - now);
         }
-        self.real_member_time += real_start.map_or(Duration::ZERO, |start| read_thread_cpu_time() - start);
+        self.real_time += real_start.map_or(Duration::ZERO, |start| read_thread_cpu_time() - start);
     }
 
     fn read_datagrams(&mut self, output: &mut ModelOutput) {

@@ -26,7 +26,7 @@ pub(super) struct HostUsage {
     pub path: PathTotals,
     /// At both ends of the interval, if one process spans it.
     pub counters: Option<[Counters; 2]>,
-    pub real_member_time: Duration,
+    pub real_time: Duration,
 }
 
 pub(super) struct Host {
@@ -128,7 +128,7 @@ impl Host {
         self.interface.usage = InterfaceUsage::default();
         self.output_state.path = PathRecorder::default();
         if let Some(daemon) = &mut self.daemon {
-            daemon.real_member_time = Duration::ZERO;
+            daemon.real_time = Duration::ZERO;
             self.interval_start = Some((daemon.node.get_role(), daemon.counters.clone()));
         }
     }
@@ -140,7 +140,7 @@ impl Host {
             cpu: self.cpu.usage,
             interface: self.interface.usage,
             path: self.output_state.path.get_totals(duration),
-            real_member_time: ends.as_ref().map_or(Duration::ZERO, |(_, daemon)| daemon.real_member_time),
+            real_time: ends.as_ref().map_or(Duration::ZERO, |(_, daemon)| daemon.real_time),
             counters: ends.map(|((_, counters), daemon)| [counters, daemon.counters.clone()]),
         }
     }

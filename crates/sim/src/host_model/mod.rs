@@ -15,11 +15,13 @@ mod host;
 mod interface;
 mod output;
 mod profile;
+mod replay;
 mod report;
 mod run;
 #[cfg(test)]
 mod tests;
 
 pub use profile::HostProfile;
+pub use replay::{Recording, ReplayReport};
 pub use report::{LatencyQuantiles, LoadReport, RoleUsage};
-pub use run::{LoadOptions, run_load};
+pub use run::{LoadOptions, record_load, replay_load, run_load};

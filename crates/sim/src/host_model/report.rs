@@ -92,7 +92,7 @@ impl LoadReport {
         let mut path = ClusterPathTotals::default();
         usages.iter().for_each(|usage| path.add_daemon(usage.role, &usage.path));
         let members = usages.iter().filter(|usage| usage.role == Some(Role::RingMember));
-        let real_member_time: Duration = members.clone().map(|usage| usage.real_member_time).sum();
+        let real_member_time: Duration = members.clone().map(|usage| usage.real_time).sum();
         let member_item_count = sum_counter(members, |counters| counters.applied_item_count);
         Self {
             accepted_rate: sum_clients(|totals| totals.accepted_count) as f64 / duration_s,

@@ -1,20 +1,24 @@
 //! The phases of a run, which are those of the benchmark: formation, initial joins, warm-up, measured interval, drain.
 
 use std::iter::Peekable;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ordercast_checker::{End, Scenario, check_history};
 use ordercast_core::Time;
+use ordercast_core::status::Role;
 use ordercast_workload::plan::Plan;
 use ordercast_workload::schedule::{Operation, OperationKind, Schedule};
 use ordercast_workload::workload::Workload;
 
 use super::cluster::ModelCluster;
 use super::faults::Faults;
+use super::host::HostUsage;
 use super::profile::HostProfile;
+use super::replay::{Recording, Replay, ReplayReport};
 use super::report::LoadReport;
-use crate::Parameters;
+use crate::{HostIndex, Parameters};
 
 /// For the formation, and for the initial joins.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,39 +53,47 @@ struct Run<'a> {
 /// # Errors
 /// If the workload is not supported, a phase before the load times out, or a checked run has a violation.
 pub fn run_load(options: &LoadOptions, report_progress: &(dyn Fn(Time, &str) + Sync)) -> Result<LoadReport> {
-    let workload = &options.workload;
-    let plan = Plan::new(workload.clone())?;
-    let (parameters, profile) = (build_parameters(options), options.profile.clone());
-    let mut run = Run {
-        faults: Faults::new(workload)?,
-        cluster: ModelCluster::new(&parameters, profile, plan.format_group_names(), options.is_checked),
-        schedule: Schedule::new(&plan).peekable(),
-        report_progress,
-    };
-    let is_formed = run.cluster.wait_until(PHASE_TIMEOUT, ModelCluster::is_formed);
-    ensure!(is_formed, "the cluster has not formed in {PHASE_TIMEOUT:?}");
-    report_progress(run.cluster.now, "the cluster has formed");
-    run.join_groups(&plan)?;
-    report_progress(run.cluster.now, "the clients have joined their groups");
+    let plan = Plan::new(options.workload.clone())?;
+    Run::new(options, &plan, report_progress)?.run_phases(options, &plan)
+}
 
-    let duration = Duration::from_secs_f64(workload.duration_s);
-    let interval_start = run.cluster.now + Duration::from_secs_f64(workload.warmup_s);
-    run.cluster.environment.load_start = run.cluster.now;
-    run.cluster.environment.measured_interval = interval_start..interval_start + duration;
-    run.apply_load(interval_start, "warm-up")?;
-    run.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
-    let ordered_count = run.apply_load(interval_start + duration, "measured")?;
-    let usages = Vec::from_iter(run.cluster.hosts.iter_mut().map(|host| host.end_interval(duration)));
+/// Like [`run_load`], and also returns the input for [`replay_load`].
+///
+/// # Errors
+/// As in [`run_load`].
+pub fn record_load(
+    options: &LoadOptions,
+    report_progress: &(dyn Fn(Time, &str) + Sync),
+) -> Result<(LoadReport, Recording)> {
+    let plan = Plan::new(options.workload.clone())?;
+    let mut run = Run::new(options, &plan, report_progress)?;
+    run.cluster.recording = Some(Recording::new(options.workload.daemon_count));
+    Ok((run.run_phases(options, &plan)?, run.cluster.recording.expect("a run keeps its recording")))
+}
 
-    run.faults.end_all_faults(&mut run.cluster);
-    let is_drained = run.cluster.wait_until(options.drain_timeout, |cluster| cluster.is_idle(DRAIN_SILENCE));
-    report_progress(run.cluster.now, if is_drained { "the drain has ended" } else { "the drain has timed out" });
-    let report = LoadReport::new(&run.cluster, &usages, ordered_count);
-    if options.is_checked {
-        run.check_histories(if is_drained { End::Drained } else { End::DrainTimeout })?;
-        report_progress(run.cluster.now, "the history has no violation");
-    }
-    Ok(report)
+/// Runs only the host with `role` in `recording`, whose run has had the same `options`.
+///
+/// # Errors
+/// If the workload has a fault, or `recording` has no such host.
+pub fn replay_load(
+    options: &LoadOptions,
+    recording: &Recording,
+    role: Role,
+    report_progress: &(dyn Fn(Time, &str) + Sync),
+) -> Result<ReplayReport> {
+    let (workload, plan) = (&options.workload, Plan::new(options.workload.clone())?);
+    ensure!(workload.faults.is_empty(), "a replay supports no faults");
+    let replay =
+        Replay::new(recording, role).with_context(|| format!("the recording has no host with role {role:?}"))?;
+    let [formed_at, joined_at] = recording.phase_ends[..] else { bail!("the recording lacks the ends of its phases") };
+    let (host_index, mut run) = (replay.get_host_index(), Run::new(options, &plan, report_progress)?);
+    run.cluster.replay = Some(replay);
+    run.cluster.run_in_slices(Time(formed_at));
+    run.queue_joins(&plan, host_index..host_index + 1);
+    run.cluster.run_in_slices(Time(joined_at));
+    let (usages, _) = run.measure_load(workload)?;
+    let replay = run.cluster.replay.expect("a run keeps its replay");
+    Ok(replay.build_report(&usages[host_index], workload.message_rate * workload.duration_s))
 }
 
 fn build_parameters(options: &LoadOptions) -> Parameters {
@@ -99,10 +111,63 @@ fn build_parameters(options: &LoadOptions) -> Parameters {
     parameters
 }
 
-impl Run<'_> {
-    fn join_groups(&mut self, plan: &Plan) -> Result<()> {
+impl<'a> Run<'a> {
+    fn new(options: &LoadOptions, plan: &'a Plan, report_progress: &'a (dyn Fn(Time, &str) + Sync)) -> Result<Self> {
+        let (parameters, profile) = (build_parameters(options), options.profile.clone());
+        Ok(Self {
+            faults: Faults::new(&plan.workload)?,
+            cluster: ModelCluster::new(&parameters, profile, plan.format_group_names(), options.is_checked),
+            schedule: Schedule::new(plan).peekable(),
+            report_progress,
+        })
+    }
+
+    fn run_phases(&mut self, options: &LoadOptions, plan: &Plan) -> Result<LoadReport> {
+        let is_formed = self.cluster.wait_until(PHASE_TIMEOUT, ModelCluster::is_formed);
+        ensure!(is_formed, "the cluster has not formed in {PHASE_TIMEOUT:?}");
+        self.cluster.recording.iter_mut().for_each(|recording| recording.select_hosts(&self.cluster.hosts));
+        self.end_phase("the cluster has formed");
+        self.queue_joins(plan, 0..self.cluster.hosts.len());
+        let has_joined = self.cluster.wait_until(PHASE_TIMEOUT, |cluster| cluster.is_idle(JOIN_SILENCE));
+        ensure!(has_joined, "the initial joins have not ended in {PHASE_TIMEOUT:?}");
+        self.end_phase("the clients have joined their groups");
+
+        let (usages, ordered_count) = self.measure_load(&plan.workload)?;
+        self.cluster.recording.iter_mut().for_each(|recording| recording.record_usages(&usages));
+
+        self.faults.end_all_faults(&mut self.cluster);
+        let is_drained = self.cluster.wait_until(options.drain_timeout, |cluster| cluster.is_idle(DRAIN_SILENCE));
+        let drain_result = if is_drained { "the drain has ended" } else { "the drain has timed out" };
+        (self.report_progress)(self.cluster.now, drain_result);
+        let report = LoadReport::new(&self.cluster, &usages, ordered_count);
+        if options.is_checked {
+            self.check_histories(if is_drained { End::Drained } else { End::DrainTimeout })?;
+            (self.report_progress)(self.cluster.now, "the history has no violation");
+        }
+        Ok(report)
+    }
+
+    fn end_phase(&mut self, description: &str) {
+        self.cluster.recording.iter_mut().for_each(|recording| recording.phase_ends.push(self.cluster.now.0));
+        (self.report_progress)(self.cluster.now, description);
+    }
+
+    /// Runs the warm-up and the measured interval. Returns the hosts' usages and the ordered sends in the latter.
+    fn measure_load(&mut self, workload: &Workload) -> Result<(Vec<HostUsage>, u64)> {
+        let duration = Duration::from_secs_f64(workload.duration_s);
+        let interval_start = self.cluster.now + Duration::from_secs_f64(workload.warmup_s);
+        self.cluster.environment.load_start = self.cluster.now;
+        self.cluster.environment.measured_interval = interval_start..interval_start + duration;
+        self.apply_load(interval_start, "warm-up")?;
+        self.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
+        let ordered_count = self.apply_load(interval_start + duration, "measured")?;
+        Ok((self.cluster.hosts.iter_mut().map(|host| host.end_interval(duration)).collect(), ordered_count))
+    }
+
+    /// Connects the clients of the hosts in `host_indexes`, and queues the initial joins.
+    fn queue_joins(&mut self, plan: &Plan, host_indexes: Range<HostIndex>) {
         let (workload, now) = (&plan.workload, self.cluster.now);
-        for (index, host) in self.cluster.hosts.iter_mut().enumerate() {
+        for (index, host) in host_indexes.clone().zip(&mut self.cluster.hosts[host_indexes]) {
             let node = &mut host.daemon.as_mut().expect("no fault has started").node;
             node.set_time(now);
             for client_index in workload.list_client_indices(index) {
@@ -115,9 +180,6 @@ impl Run<'_> {
                 self.cluster.hosts[workload.get_daemon_index(client_index)].clients.queue_operation(now, operation);
             }
         }
-        let has_joined = self.cluster.wait_until(PHASE_TIMEOUT, |cluster| cluster.is_idle(JOIN_SILENCE));
-        ensure!(has_joined, "the initial joins have not ended in {PHASE_TIMEOUT:?}");
-        Ok(())
     }
 
     /// Runs the schedule and the faults until `deadline`. Returns the number of sends that were ordered meanwhile.

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ordercast_core::Time;
+use ordercast_core::status::Role;
 use ordercast_workload::overrides::Override;
 use ordercast_workload::workload::Workload;
 
 use super::cpu::{Cpu, Thread};
-use super::{HostProfile, LoadOptions, LoadReport, run_load};
+use super::{HostProfile, LoadOptions, LoadReport, record_load, replay_load, run_load};
 
 fn parse_overrides(overrides: &[&str]) -> Vec<Override> {
     overrides.iter().map(|text| text.parse().unwrap()).collect()
@@ -108,6 +109,17 @@ fn result_does_not_depend_on_the_thread_count() {
     assert!(first.retransmission_rate > 0.0);
     let format_figures = |report| format!("{:?}", LoadReport { real_member_item_ns: 0.0, ..report });
     assert_eq!(format_figures(first), format_figures(second));
+}
+
+#[test]
+fn replay_sends_the_recorded_bytes_only_with_the_recorded_options() {
+    let options = build_options(load_profile("cloud", &[]), &["membership_change_rate=100"]);
+    let (_, recording) = record_load(&options, &|_, _| {}).unwrap();
+    for role in [Role::RingMember, Role::Replica] {
+        assert!(!replay_load(&options, &recording, role, &|_, _| {}).unwrap().has_diverged, "role = {role:?}");
+    }
+    let other_options = LoadOptions { profile: load_profile("cloud", &["daemon.iteration_ns=90000"]), ..options };
+    assert!(replay_load(&other_options, &recording, Role::Replica, &|_, _| {}).unwrap().has_diverged);
 }
 
 #[test]
