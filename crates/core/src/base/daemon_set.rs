@@ -26,6 +26,11 @@ fn set_bit(words: &mut Words, slot: Slot) {
     words[index] |= 1 << (slot % 64);
 }
 
+#[inline]
+fn iterate_list(slots: &[Slot]) -> impl Iterator<Item = Slot> + '_ {
+    slots.iter().copied().take_while(|&slot| slot != UNUSED_SLOT)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Slots {
     /// Ascending.
@@ -93,10 +98,26 @@ impl DaemonSet {
         }
     }
 
-    pub fn insert(&mut self, slot: Slot) {
-        if self.contains(slot) {
-            return;
+    #[inline]
+    pub fn intersects(&self, other: &DaemonSet) -> bool {
+        match (&self.0, &other.0) {
+            // The loop over `other` is predictable if the same set is compared with many.
+            (_, Slots::List(slots)) => iterate_list(slots).fold(false, |is_found, slot| is_found | self.contains(slot)),
+            (Slots::List(slots), _) => iterate_list(slots).any(|slot| other.contains(slot)),
+            (Slots::Bitmap(words), Slots::Bitmap(masks)) => {
+                words.iter().zip(&**masks).any(|(word, mask)| word & mask != 0)
+            }
         }
+    }
+
+    #[inline]
+    pub fn insert(&mut self, slot: Slot) {
+        if !self.contains(slot) {
+            self.insert_new_slot(slot);
+        }
+    }
+
+    fn insert_new_slot(&mut self, slot: Slot) {
         match &mut self.0 {
             Slots::List(slots @ [.., UNUSED_SLOT]) => {
                 let mut carried_slot = slot;
@@ -145,9 +166,7 @@ impl DaemonSet {
     #[inline]
     fn set_bits(&self, words: &mut Words) {
         match &self.0 {
-            Slots::List(slots) => {
-                slots.iter().take_while(|&&slot| slot != UNUSED_SLOT).for_each(|&slot| set_bit(words, slot))
-            }
+            Slots::List(slots) => iterate_list(slots).for_each(|slot| set_bit(words, slot)),
             Slots::Bitmap(own_words) => {
                 words.resize(words.len().max(own_words.len()), 0);
                 words.iter_mut().zip(&**own_words).for_each(|(word, own_word)| *word |= own_word);
@@ -185,15 +204,31 @@ impl DaemonSet {
         self.iterate_intersection(self)
     }
 
+    /// Like [`Self::iterate_slots`], in a third of the time.
+    #[inline]
+    pub fn visit_slots(&self, mut visit: impl FnMut(Slot)) {
+        match &self.0 {
+            Slots::List(slots) => iterate_list(slots).for_each(visit),
+            Slots::Bitmap(words) => {
+                for (first_slot, mut bits) in (0..).step_by(64).zip(words.iter().copied()) {
+                    while bits != 0 {
+                        visit((first_slot + bits.trailing_zeros()) as Slot);
+                        bits &= bits - 1;
+                    }
+                }
+            }
+        }
+    }
+
     /// Iterates over the representation, for a digest. It is equal for sets that have had the same changes.
     #[inline]
     pub fn iterate_words(&self) -> impl Iterator<Item = u64> + '_ {
-        let (slots, words): (&[Slot], &[u64]) = match &self.0 {
-            Slots::List(slots) => (slots, &[]),
-            Slots::Bitmap(words) => (&[], words),
+        let pack_slots = |slots: &[Slot]| slots.iter().rfold(0, |word, &slot| word << 16 | u64::from(slot));
+        let (packed_words, words): (_, &[u64]) = match &self.0 {
+            Slots::List(slots) => ([pack_slots(&slots[..4]), pack_slots(&slots[4..8]), pack_slots(&slots[8..])], &[]),
+            Slots::Bitmap(words) => ([0; 3], words),
         };
-        let pack_slots = |slots: &[Slot]| slots.iter().fold(0, |word, &slot| word << 16 | u64::from(slot));
-        slots.chunks(4).map(pack_slots).chain(words.iter().copied())
+        packed_words.into_iter().chain(words.iter().copied())
     }
 }
 
@@ -222,6 +257,10 @@ mod tests {
                 (set, expected)
             });
             assert!(set.iterate_intersection(&other).eq(expected.intersection(&other_expected).copied()));
+            assert_eq!(set.intersects(&other), !expected.is_disjoint(&other_expected));
+            let mut visited_slots = Vec::new();
+            set.visit_slots(|slot| visited_slots.push(slot));
+            assert!(visited_slots.iter().eq(&expected));
             let mut retained = set.clone();
             retained.retain_all(&other);
             assert!(retained.iterate_slots().eq(set.iterate_intersection(&other)));

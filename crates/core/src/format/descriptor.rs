@@ -46,7 +46,7 @@ pub struct PayloadId {
 }
 
 /// The replicas that stored a payload before its descriptor was submitted.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holders {
     /// The slots in the record refer to the daemons at this position.
     pub position: u64,
@@ -149,34 +149,46 @@ pub(crate) fn write_descriptors<'a>(
     }
 }
 
-#[inline]
-fn read_field<'a, T: Deserialize<'a>>(reader: &mut Reader<'a>) -> Result<T, Malformed> {
-    let value;
-    (value, reader.0) = postcard::take_from_bytes(reader.0)?;
-    Ok(value)
+/// Reads an integer in postcard's encoding. That library takes three times as long for one.
+#[inline(always)]
+fn read_varint<T: TryFrom<u64>>(reader: &mut Reader) -> Result<T, Malformed> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = reader.read_u8()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return T::try_from(value).map_err(|_| Malformed);
+        }
+    }
+    Err(Malformed)
 }
 
 /// Calls `visit` with each descriptor in the `body` of a record, up to the first malformed one.
 #[inline]
 pub(crate) fn visit_descriptors(body: &[u8], mut visit: impl FnMut(&Holders, Descriptor)) -> Result<(), Malformed> {
     let reader = &mut Reader(split_message_checksum(body)?.0);
-    let holders = read_field(reader)?;
-    let (mut next_start, mut names) = (None, SmallVec::<[u8; 64]>::from_slice(&[0]));
+    let mut holders = Holders { position: read_varint(reader)?, slots: SmallVec::new() };
+    for _ in 0..read_varint::<usize>(reader)? {
+        holders.slots.push(read_varint(reader)?);
+    }
+    let (mut next_start, mut names) = (None, Vec::with_capacity(64));
+    names.push(0);
     while let Ok(flags) = reader.read_u8() {
         let (origin, seq_offset, previous_checksum) = match flags & HAS_START {
             0 => next_start.ok_or(Malformed)?,
-            _ => (read_field(reader)?, read_field(reader)?, reader.read_array()?),
+            _ => (read_varint(reader)?, read_varint(reader)?, reader.read_array()?),
         };
-        let fragment_count = if flags & HAS_FRAGMENTS == 0 { 0 } else { read_field(reader)? };
+        let fragment_count = if flags & HAS_FRAGMENTS == 0 { 0 } else { read_varint(reader)? };
         let checksums = [previous_checksum, reader.read_array()?];
-        let (connection_offset, byte_count) = (read_field(reader)?, read_field(reader)?);
+        let (connection_offset, byte_count) = (read_varint(reader)?, read_varint(reader)?);
         let (shared_bytes, suffix) = (flags >> FLAG_COUNT, reader.read_name_bytes()?);
         names[0] =
             shared_bytes.checked_add(suffix.len() as u8).filter(|_| shared_bytes <= names[0]).ok_or(Malformed)?;
         names.truncate(1 + usize::from(shared_bytes));
         names.extend_from_slice(suffix);
         if flags & HAS_OTHER_NAMES != 0 {
-            names.extend_from_slice(read_field(reader)?);
+            let other_bytes: usize = read_varint(reader)?;
+            names.extend_from_slice(reader.0.split_off(..other_bytes).ok_or(Malformed)?);
         }
         let descriptor =
             Descriptor { origin, seq_offset, fragment_count, checksums, connection_offset, byte_count, names: &names };

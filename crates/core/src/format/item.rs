@@ -5,16 +5,13 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use ordercast_wire::Reader;
 use ordercast_wire::event::MESSAGE_FRAME;
-use ordercast_wire::frame::{HEADER_BYTES, split_frame, write_frame};
+use ordercast_wire::frame::split_frame;
 use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::DaemonSet;
-use crate::base::digest::{Digest, flip_last_bit};
 use crate::format::datagram::Malformed;
-use crate::format::descriptor::PayloadRef;
 use crate::format::dynamic_settings::SettingsState;
 use crate::format::host_list::HostList;
 use crate::format::readiness::Readiness;
@@ -121,7 +118,7 @@ pub(crate) enum ClusterItem {
         wait_s: u64,
     },
     /// At the daemon's resumption, and after the loss of a replica that has served it: the wrapping sum of
-    /// [`Item::checksum`] over the daemon's earlier items.
+    /// [`compute_item_checksum`] over the daemon's earlier items.
     PositionSum(u64),
     /// Only causes an acknowledgement. See `sequencer/membership/confirmation_rounds.rs`.
     RoundStart,
@@ -171,7 +168,7 @@ pub(crate) struct MemberStateChange {
 /// `fields` and `body` are what follows the position in the frame, split anywhere. The body of a message does not count,
 /// because the sequencer only copies it, and it has a checksum of its own.
 #[inline]
-fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
+pub(crate) fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u8]) -> u64 {
     let body_bytes = match item_type {
         MESSAGE_FRAME => return position,
         SAFE_PAYLOAD_ITEM => body.len().min(size_of::<[u64; 2]>() - size_of_val(fields)),
@@ -184,7 +181,7 @@ fn compute_item_checksum(item_type: u8, position: u64, fields: &[u64], body: &[u
 }
 
 #[inline]
-fn fold_checksum(checksum: u64) -> [u8; 4] {
+pub(crate) fn fold_checksum(checksum: u64) -> [u8; 4] {
     ((checksum >> 32) as u32 ^ checksum as u32).to_le_bytes()
 }
 
@@ -194,7 +191,7 @@ pub(crate) struct ItemFrame<'a> {
     pub position: u64,
     /// The bytes between the position and the checksum.
     pub body: &'a [u8],
-    /// See [`Item::checksum`].
+    /// See [`compute_item_checksum`].
     pub checksum: u64,
 }
 
@@ -214,139 +211,6 @@ impl<'a> ItemFrame<'a> {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Content {
-    /// The frame has the position, the first `field_count` of `fields`, and `body`, which usually is part of a log entry.
-    /// Most replicas never write it.
-    Frame { item_type: u8, field_count: u8, fields: [u64; 2], body: Bytes },
-    /// A message frame whose body is outside the log.
-    Payload(PayloadRef),
-}
-
-/// An item as replicas retain it.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Item {
-    pub position: u64,
-    pub destinations: DaemonSet,
-    /// The [`compute_item_checksum`] at the item's creation, so that a recipient also detects a change during its retention.
-    #[serde(with = "postcard::fixint::le")]
-    pub checksum: u64,
-    content: Content,
-}
-
-impl Item {
-    /// At most two `fields` follow the position in the frame.
-    #[inline]
-    pub fn new(item_type: u8, position: u64, fields: &[u64], body: Bytes, destinations: DaemonSet) -> Self {
-        let (field_count, mut all_fields) = (fields.len() as u8, [0; 2]);
-        all_fields[..fields.len()].copy_from_slice(fields);
-        let checksum = compute_item_checksum(item_type, position, fields, &body);
-        Self {
-            position,
-            destinations,
-            checksum,
-            content: Content::Frame { item_type, field_count, fields: all_fields, body },
-        }
-    }
-
-    /// Wraps a complete `frame` for clients, which starts with `position`.
-    pub fn from_frame(position: u64, frame: &[u8], destinations: DaemonSet) -> Self {
-        let body = Bytes::copy_from_slice(&frame[HEADER_BYTES + size_of::<u64>()..]);
-        Self::new(frame[HEADER_BYTES - 1], position, &[], body, destinations)
-    }
-
-    #[inline]
-    pub fn from_payload(position: u64, payload: PayloadRef, destinations: DaemonSet) -> Self {
-        let checksum = compute_item_checksum(MESSAGE_FRAME, position, &[], &[]);
-        Self { position, destinations, checksum, content: Content::Payload(payload) }
-    }
-
-    #[inline]
-    pub fn get_payload_ref(&self) -> Option<&PayloadRef> {
-        match &self.content {
-            Content::Frame { .. } => None,
-            Content::Payload(payload) => Some(payload),
-        }
-    }
-
-    /// `payload` is what [`Self::get_payload_ref`] names, or empty if that is `None`.
-    #[inline]
-    pub fn write(&self, output: &mut Vec<u8>, payload: &[u8]) {
-        let (item_type, fields, body) = match &self.content {
-            Content::Frame { item_type, field_count, fields, body } => {
-                (*item_type, fields.get(..usize::from(*field_count)).unwrap_or(fields), &body[..])
-            }
-            Content::Payload(_) => (MESSAGE_FRAME, &[][..], payload),
-        };
-        write_frame(output, item_type, |output| {
-            output.extend_from_slice(&self.position.to_le_bytes());
-            fields.iter().for_each(|field| output.extend_from_slice(&field.to_le_bytes()));
-            output.extend_from_slice(body);
-            output.extend_from_slice(&fold_checksum(self.checksum));
-        });
-    }
-
-    /// A message counts with its size and its sender, because the sequencer only copies the rest.
-    #[inline]
-    pub fn hash_content(&self, digest: &mut Digest) {
-        match &self.content {
-            Content::Frame { item_type, fields, body, .. } => {
-                digest.add_words([(body.len() as u64) << 8 | u64::from(*item_type), fields[0], fields[1]]);
-                match *item_type {
-                    MESSAGE_FRAME | SAFE_PAYLOAD_ITEM => digest.add_prefix(body),
-                    _ if body.is_empty() => {}
-                    _ => digest.add_word(crc32fast::hash(body).into()),
-                }
-            }
-            Content::Payload(PayloadRef { id, .. }) => {
-                digest.add_word(id.incarnation);
-                digest.add_word(id.origin_seq);
-            }
-        }
-    }
-
-    pub fn is_message(&self) -> bool {
-        matches!(self.content, Content::Frame { item_type: MESSAGE_FRAME, .. } | Content::Payload(_))
-    }
-
-    /// For tests: changes the body if it is that of a message.
-    pub fn corrupt_message(&mut self) {
-        if let Content::Frame { item_type: MESSAGE_FRAME | SAFE_PAYLOAD_ITEM, body, .. } = &mut self.content {
-            flip_last_bit(body);
-        }
-    }
-
-    /// Copies the body, because a slice would keep its whole log entry allocated.
-    pub fn detach_from_entry(&mut self) {
-        if let Content::Frame { body, .. } = &mut self.content {
-            *body = Bytes::copy_from_slice(body);
-        }
-    }
-
-    /// Like [`Self::get_memory_bytes`], before [`Self::detach_from_entry`]. Each admission repeats every unreleased safe
-    /// payload, and all those items share one body.
-    #[inline]
-    pub fn get_unshared_bytes(&self) -> usize {
-        match &self.content {
-            // The id is the position of the payload's first item.
-            Content::Frame { item_type: SAFE_PAYLOAD_ITEM, fields: [id, _], .. } if *id != self.position => {
-                size_of::<Self>()
-            }
-            _ => self.get_memory_bytes(),
-        }
-    }
-
-    /// A payload outside the log counts too, so that the limits hold on each of its holders.
-    #[inline]
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>()
-            + match &self.content {
-                Content::Frame { body, .. } => body.len(),
-                Content::Payload(payload) => payload.byte_count as usize,
-            }
-    }
-}
-
 /// Tells a daemon which client names it must withhold. A departure with only one step causes none.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum DepartureUpdate {
@@ -361,8 +225,10 @@ pub(crate) enum DepartureUpdate {
 #[cfg(test)]
 mod tests {
     use ordercast_wire::event::VIEW_FRAME;
+    use ordercast_wire::frame::HEADER_BYTES;
 
     use super::*;
+    use crate::format::item_index::ItemIndex;
 
     /// The messages have no body here, because that has its own checksum.
     #[test]
@@ -374,8 +240,9 @@ mod tests {
             (VIEW_FRAME, &[], b"view"),
         ];
         for (item_type, fields, body) in cases {
-            let mut frame = Vec::new();
-            Item::new(item_type, 7, fields, body.into(), DaemonSet::default()).write(&mut frame, &[]);
+            let (mut frame, mut items) = (Vec::new(), ItemIndex::default());
+            items.push_frame(7, DaemonSet::default(), item_type, fields, body.into());
+            items.iterate_items(0).for_each(|item| item.write(&mut frame, &[]));
             assert!(ItemFrame::decode(&frame).is_ok());
             for bit_index in 8 * (HEADER_BYTES - 1)..8 * frame.len() {
                 let mut frame = frame.clone();

@@ -8,6 +8,7 @@ pub(crate) mod dynamic_settings;
 pub(crate) mod group_table;
 pub(crate) mod host_list;
 pub(crate) mod item;
+pub(crate) mod item_index;
 pub(crate) mod lease_duration;
 pub(crate) mod membership_cost;
 pub(crate) mod message_checksum;

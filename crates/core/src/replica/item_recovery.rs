@@ -11,7 +11,7 @@ use ordercast_wire::frame::peek_frame;
 use crate::Time;
 use crate::clients::delivery::Delivery;
 use crate::format::datagram::{Control, Malformed};
-use crate::format::item::Item;
+use crate::format::item_index::Item;
 use crate::format::messages::item_recovery::{ItemChunk, ItemCursor, ItemRequest};
 use crate::format::timeouts::Timeouts;
 use crate::replica::ReplicatedState;
@@ -24,7 +24,7 @@ const MAX_CHUNK_BYTES: usize = 8 << 10;
 /// The missing payloads that one request makes a replica fetch.
 const MAX_FETCH_COUNT: usize = 1024;
 
-fn iterate_missing_items(replicated: &ReplicatedState, cursor: ItemCursor) -> Option<impl Iterator<Item = &Item>> {
+fn iterate_missing_items(replicated: &ReplicatedState, cursor: ItemCursor) -> Option<impl Iterator<Item = Item<'_>>> {
     let sequencer = &replicated.sequencer;
     // A restored daemon can lack items that are freed.
     let slot = sequencer.find_slot(cursor.incarnation)?;
@@ -51,10 +51,9 @@ pub(crate) fn read_chunk(
     while frames.len() < end
         && let Some(item) = items.next()
     {
-        let Some(payload) = item.get_payload_ref().map_or(Some(&[][..]), |payload| payloads.get_payload(payload.id))
-        else {
+        let Some(payload) = item.get_payload_id().map_or(Some(&[][..]), |id| payloads.get_payload(id)) else {
             let needed = [item].into_iter().chain(items).filter_map(|item| item.get_payload_ref());
-            needed.take(MAX_FETCH_COUNT).for_each(|payload| _ = payloads.request_payload(payload));
+            needed.take(MAX_FETCH_COUNT).for_each(|payload| _ = payloads.request_payload(&payload));
             break;
         };
         item.write(&mut frames, payload);

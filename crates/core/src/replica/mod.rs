@@ -25,7 +25,7 @@ use crate::format::checked_frame::read_checked_frame;
 use crate::format::datagram::{ChannelHeader, Control, EntryHeader, Identity, Kind, Malformed, RingMessage};
 use crate::format::descriptor::PayloadId;
 use crate::format::host_list::HostList;
-use crate::format::item::Item;
+use crate::format::item_index::{Item, ItemIndex};
 use crate::format::messages::item_recovery::ItemRequest;
 use crate::format::messages::transfer::get_first_transfer_number;
 use crate::format::record::ControlRecord;
@@ -75,7 +75,7 @@ impl ReplicatedState {
         context: &mut Context,
         ring: &Ring,
         budget_bytes: usize,
-        mut visit_items: impl FnMut(&mut Context, &Sequencer, &[Item]),
+        mut visit_items: impl FnMut(&mut Context, &Sequencer, &ItemIndex),
     ) {
         let mut work_bytes = 0;
         while self.applied_seq < ring.get_deliverable_seq() && work_bytes < budget_bytes && !self.has_corrupt_record {
@@ -94,15 +94,13 @@ impl ReplicatedState {
                 context.counters.applied_record_count += 1;
                 self.entry_offset += record_bytes;
                 work_bytes += record_bytes;
-                for item in &self.sequencer.effects.items[item_count..] {
-                    work_bytes += size_of::<Item>() + item.get_memory_bytes();
-                    self.sequencer.digest.add_item(item);
-                }
-                item_count = self.sequencer.effects.items.len();
+                let items = &self.sequencer.effects.items;
+                work_bytes += items.iterate_items(item_count).map(Item::get_memory_bytes).sum::<usize>();
+                item_count = items.count_items();
             }
             context.counters.applied_item_count += item_count as u64;
             visit_items(context, &self.sequencer, &self.sequencer.effects.items);
-            self.sequencer.effects.items.drain(..).for_each(|item| self.store.push_item(item));
+            self.store.push_items(self.sequencer.effects.items.take_items());
             if self.entry_offset >= entry.len() {
                 (self.applied_seq, self.entry_offset) = (self.applied_seq + 1, 0);
             }

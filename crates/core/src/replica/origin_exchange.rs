@@ -16,19 +16,15 @@ impl NeededPage {
         let (mut seqs, mut end_position, mut is_last) = (Vec::new(), replicated.sequencer.position, true);
         let (sequencer, mut backlogs) = (&replicated.sequencer, Backlogs::default());
         for (index, item) in replicated.store.iterate_after(start_position.saturating_sub(2)).enumerate() {
-            if let Some(payload) = item.get_payload_ref()
-                && payload.id.incarnation == incarnation
+            if let Some((id, byte_count)) = item.get_payload()
+                && id.incarnation == incarnation
                 && item.is_needed(sequencer)
             {
-                seqs.push(payload.id.origin_seq);
+                seqs.push(id.origin_seq);
                 let is_behind = |&slot: &Slot| sequencer.acked_positions[usize::from(slot)] < item.position;
                 for recipient in item.destinations.iterate_intersection(&sequencer.suspended_daemons).filter(is_behind)
                 {
-                    backlogs.add_backlog(Backlog {
-                        recipient,
-                        position: item.position,
-                        byte_count: payload.byte_count.into(),
-                    });
+                    backlogs.add_backlog(Backlog { recipient, position: item.position, byte_count: byte_count.into() });
                 }
             }
             if index == MAX_SCANNED_ITEM_COUNT || seqs.len() == MAX_LISTED_ITEM_COUNT {

@@ -126,7 +126,7 @@ impl Learner {
                 let replicated = ReplicatedState::new(sequencer, self.snapshot_seq, entry_offset, new_voters);
                 self.replicated = Some(ReplicatedState { progress_tracker, ..replicated });
             }
-            Part::Item(item) => self.older_items.as_mut().ok_or(Malformed)?.push_item(item, false),
+            Part::Items(items) => self.older_items.as_mut().ok_or(Malformed)?.import_items(&items),
             Part::ItemsEnd => {
                 let store = &mut self.replicated.as_mut().ok_or(Malformed)?.store;
                 store.archive.prepend_archive(self.older_items.take().ok_or(Malformed)?);

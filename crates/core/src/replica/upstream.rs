@@ -189,14 +189,7 @@ impl Upstream {
         self.feeds.receive_messages(context);
         self.exchange.receive_messages(context, Some(&self.replicated.sequencer));
         self.replicated.apply_entries(context, ring, MAX_APPLIED_BYTES_PER_POLL, |context, sequencer, items| {
-            self.exchange.prepare_items(context, sequencer, items);
-            for item in items {
-                let payload = match item.get_payload_ref() {
-                    Some(payload) => self.exchange.handle_item(context, sequencer, item, payload, &self.streams.served),
-                    None => Some(&[][..]),
-                };
-                self.streams.fan_out_item(now, item, payload);
-            }
+            self.exchange.handle_items(context, sequencer, items, &mut self.streams)
         });
         self.replicated.release_items(context, |id| self.exchange.store.contains_payload(id));
         let (applied_seq, deliverable_seq) = (self.replicated.applied_seq, ring.get_deliverable_seq());

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 
 use super::Sequencer;
+use super::groups::ConnectionKey;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::Malformed;
 use crate::format::descriptor::{Descriptor, Holders, PayloadId, PayloadRef, visit_descriptors};
-use crate::format::item::{Item, ORDERED_ITEM};
+use crate::format::item::ORDERED_ITEM;
 use crate::format::routing::Route;
 
 impl Sequencer {
@@ -38,25 +39,35 @@ impl Sequencer {
         }
         let connection_id = daemon.identity.first_connection_id.wrapping_add(connection_offset);
         let id = PayloadId { incarnation: daemon.identity.incarnation, origin_seq, checksum };
-        let payload = PayloadRef { id, byte_count, holders: holders.clone() };
         if self.safe.has_waiting_records(origin, connection_id) {
+            let payload = PayloadRef { id, byte_count, holders: holders.clone() };
             self.safe.defer_descriptor(origin, connection_id, payload, Bytes::copy_from_slice(names));
         } else {
-            self.order_descriptor(origin, connection_id, payload, names);
+            self.order_payload((origin, connection_id), (id, byte_count), holders, names);
         }
     }
 
-    #[inline]
     pub(super) fn order_descriptor(&mut self, origin: Slot, connection_id: u64, payload: PayloadRef, names: &[u8]) {
+        self.order_payload((origin, connection_id), (payload.id, payload.byte_count), &payload.holders, names);
+    }
+
+    /// Gives the message with the id and the size in `payload` its position, even if it has no recipient.
+    #[inline]
+    fn order_payload(
+        &mut self,
+        (origin, connection_id): ConnectionKey,
+        payload: (PayloadId, u32),
+        holders: &Holders,
+        names: &[u8],
+    ) {
         let destinations = self.route_message(Route::from_names(connection_id, names));
         self.confirmation_rounds.record_request(origin);
         // A message that reaches its origin also confirms the request.
         let reaches_origin = destinations.contains(origin);
-        if !destinations.is_empty() {
-            self.record_holders(&payload.holders);
-            self.position += 1;
-            self.push_item(Item::from_payload(self.position, payload, destinations));
-        }
+        self.record_holders(holders);
+        self.position += 1;
+        let checksum = self.effects.items.push_payload(self.position, destinations, payload, holders);
+        self.record_last_item(checksum);
         if !reaches_origin {
             self.emit_item(ORDERED_ITEM, &[connection_id], Bytes::new(), DaemonSet::from_slot(origin));
         }

@@ -30,7 +30,8 @@ use crate::base::digest::Digest;
 use crate::format::datagram::Malformed;
 use crate::format::group_table::GroupTable;
 use crate::format::host_list::HostList;
-use crate::format::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, Item, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
+use crate::format::item::{CLUSTER_ITEM, ClusterItem, HostListUsers, ORDERED_ITEM, RingState, SAFE_RELEASE_ITEM};
+use crate::format::item_index::ItemIndex;
 use crate::format::readiness::Readiness;
 use crate::format::record::{ControlRecord, RecordType, StateChange, read_checksums, split_origin_record};
 use crate::format::routing::{Route, split_member};
@@ -86,7 +87,7 @@ pub(crate) enum Change {
 /// What the sequencer has produced since the ring member last took it.
 #[derive(Default)]
 pub(crate) struct Effects {
-    pub items: Vec<Item>,
+    pub items: ItemIndex,
     pub changes: Vec<Change>,
     /// The daemons that count for quorum from now on, each with whether only a resumption is the cause.
     pub new_voters: Vec<(Slot, bool)>,
@@ -155,7 +156,6 @@ pub(crate) struct Sequencer {
     tail_decision: TailDecision,
     pub confirmation_rounds: ConfirmationRounds,
     pub stops: Stops,
-    /// The caller adds each item that it takes from `effects`.
     pub digest: Digest,
     pub checkpoints: Checkpoints,
     pub effects: Effects,
@@ -356,7 +356,6 @@ impl Sequencer {
                 // A message that reaches its origin also confirms the request.
                 let reaches_origin = destinations.contains(origin);
                 match safe_id {
-                    _ if destinations.is_empty() => {}
                     Some(safe_id) => self.emit_item(SAFE_RELEASE_ITEM, &[safe_id], Bytes::new(), destinations),
                     None => self.emit_item(MESSAGE_FRAME, &[], body, destinations),
                 }
@@ -380,7 +379,8 @@ impl Sequencer {
     #[inline]
     fn emit_item(&mut self, item_type: u8, fields: &[u64], body: Bytes, destinations: DaemonSet) {
         self.position += 1;
-        self.push_item(Item::new(item_type, self.position, fields, body, destinations));
+        let checksum = self.effects.items.push_frame(self.position, destinations, item_type, fields, body);
+        self.record_last_item(checksum);
     }
 
     /// Emits to the daemon in `slot`, or else to every daemon.

@@ -15,6 +15,7 @@ use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::format::checked_frame::write_message;
 use crate::format::datagram::Kind;
+use crate::format::item_index::ItemIndex;
 use crate::format::messages::transfer::{MAX_STEP_BYTES, Part};
 use crate::format::ring_config::Peer;
 use crate::format::timeouts::Timeouts;
@@ -185,7 +186,7 @@ impl Transfer {
             if let Some(part) = self.parts.pop_front() {
                 write_message(output, &part);
             } else if let Some(item) = items.next() {
-                write_message(output, &Part::Item(item.clone()));
+                write_message(output, &Part::Items(ItemIndex::from_item(item)));
                 positions.start = item.position;
             } else {
                 write_message(output, &Part::ItemsEnd);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::daemon_set::Slot;
 use crate::base::delay_estimator::DelayEstimator;
-use crate::format::item::Item;
+use crate::format::item_index::ItemIndex;
 use crate::format::ring_config::RingConfig;
 
 /// Bytes that either end handles in one poll.
@@ -32,7 +32,7 @@ pub(crate) enum Part {
         /// See `ProgressTracker::list_stall_times`.
         stall_times: Vec<(Slot, Duration)>,
     },
-    Item(Item),
+    Items(ItemIndex),
     ItemsEnd,
     /// Anywhere after `StateEnd`: a committed `seq`. The learner consumes this part once it has applied that entry.
     Checkpoint(u64),

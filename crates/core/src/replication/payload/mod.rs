@@ -25,7 +25,7 @@ use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::descriptor::{PayloadId, PayloadRef};
-use crate::format::item::Item;
+use crate::format::item_index::{Item, ItemIndex};
 use crate::format::messages::origin::Chunk;
 use crate::format::messages::token::Load;
 use crate::format::record::HandoverReport;
@@ -203,46 +203,58 @@ impl PayloadExchange {
         self.fetcher.poll_downloads(context)
     }
 
-    /// Precedes the calls of [`Self::handle_item`] for `items`.
-    pub fn prepare_items(&mut self, context: &Context, sequencer: &Sequencer, items: &[Item]) {
-        let (payloads, mut previous_holders) = (items.iter().filter_map(Item::get_payload_ref), None);
-        self.store.prefetch_entries(payloads.clone().map(|payload| payload.id));
-        for PayloadRef { holders, .. } in payloads {
-            if previous_holders.replace(holders) != Some(holders) && sequencer.are_holders_outdated(holders) {
-                self.replacement.schedule_scan(context);
+    /// Notes the payloads that the new `items` refer to, and appends the items to the `streams` of their destinations.
+    pub fn handle_items(
+        &mut self,
+        context: &mut Context,
+        sequencer: &Sequencer,
+        items: &ItemIndex,
+        streams: &mut Streams,
+    ) {
+        if items.get_holders().iter().any(|holders| sequencer.are_holders_outdated(holders)) {
+            self.replacement.schedule_scan(context);
+        }
+        for item in items.iterate_items(0) {
+            let is_served = item.destinations.intersects(&streams.served);
+            let payload = match item.get_payload_id() {
+                Some(id) => self.order_payload(context, sequencer, item, id, is_served),
+                None => Some(&[][..]),
+            };
+            if is_served {
+                streams.fan_out_item(context.now, item, payload);
             }
         }
     }
 
-    /// Notes that `item` refers to `payload`, and returns the bytes if this replica has them.
-    /// `served` are the daemons whose streams it serves.
+    /// Notes that `item` refers to the payload `id`. If one of its destinations `is_served`, returns the bytes or awaits them.
     #[inline]
-    pub fn handle_item(
+    fn order_payload(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         sequencer: &Sequencer,
-        item: &Item,
-        payload: &PayloadRef,
-        served: &DaemonSet,
+        item: Item,
+        id: PayloadId,
+        is_served: bool,
     ) -> Option<&[u8]> {
-        let is_duty = self.slot.is_some_and(|slot| payload.holders.slots.contains(&slot));
-        let Some((bytes, recipients)) = self.store.mark_ordered(payload.id, is_duty) else {
-            if item.destinations.iterate_intersection(served).next().is_some() {
-                self.fetcher.await_push(context, sequencer, payload);
+        let is_duty = || self.slot.zip(item.get_holders()).is_some_and(|(slot, holders)| holders.slots.contains(&slot));
+        let mut bytes = None;
+        if let Some((entry, recipients)) = self.store.mark_ordered(id, is_duty) {
+            // A join or a move since the first push can have added a destination.
+            let added = recipients.map(|mut recipients| add_recipients(sequencer, item.destinations, &mut recipients));
+            let added = added.filter(|added| !added.is_empty());
+            bytes = (is_served || added.is_some()).then(|| entry.read_bytes()).flatten();
+            if let Some((added, bytes)) = added.zip(bytes) {
+                self.links.push_payload(sequencer, (id, 0), bytes, added.into_iter());
             }
-            return None;
-        };
-        // A join or a move since the first push can have added a destination.
-        if let Some(mut recipients) = recipients {
-            let added = add_recipients(sequencer, &item.destinations, &mut recipients);
-            self.links.push_payload(sequencer, (payload.id, 0), bytes, added.into_iter());
         }
-        Some(bytes)
+        if is_served && bytes.is_none() {
+            self.fetcher.await_push(context, sequencer, &item.get_payload_ref()?);
+        }
+        bytes
     }
 
     /// Frees the payloads of items that no daemon needs any more, and leaves `ids` empty.
     pub fn free_payloads(&mut self, ids: &mut Vec<PayloadId>) {
-        self.store.prefetch_entries(ids.iter().copied());
         for id in ids.drain(..) {
             self.store.remove_payload(id);
             self.fetcher.finish_fetch(id);

@@ -51,12 +51,15 @@ impl Replacement {
         let Some(position) = self.scan_position.take() else { return };
         let (mut previous_holders, mut is_replacement) = (None, false);
         for (index, item) in items.iterate_after(position).take(SCAN_STEP_ITEM_COUNT).enumerate() {
-            if let Some(payload) = item.get_payload_ref() {
-                if previous_holders.replace(&payload.holders) != Some(&payload.holders) {
-                    is_replacement = sequencer.list_replacements(&payload.holders).contains(&slot);
+            if let Some(holders) = item.get_holders() {
+                if previous_holders.replace(holders) != Some(holders) {
+                    is_replacement = sequencer.list_replacements(holders).contains(&slot);
                 }
-                if is_replacement && !store.adopt_payload(payload.id) {
-                    fetcher.request_payload(payload, true);
+                if is_replacement
+                    && let Some(payload) = item.get_payload_ref()
+                    && !store.adopt_payload(payload.id)
+                {
+                    fetcher.request_payload(&payload, true);
                 }
             }
             if index + 1 == SCAN_STEP_ITEM_COUNT {

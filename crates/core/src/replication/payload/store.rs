@@ -3,17 +3,15 @@
 //! A payload that differs from its checksum counts as absent, so a fetch replaces it with another daemon's copy.
 
 use std::cell::Cell;
-use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
-use smallvec::SmallVec;
 
 use crate::Time;
 use crate::base::daemon_set::DaemonSet;
 use crate::base::digest::flip_last_bit;
 use crate::format::descriptor::PayloadId;
+use crate::format::message_checksum::is_message_checksum_valid;
 use crate::replication::stream::PAYLOAD_ENTRY_BYTES;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -32,25 +30,23 @@ enum State {
     },
 }
 
-struct Entry {
+pub(super) struct Entry {
     bytes: Bytes,
     state: State,
     /// While it is unordered: the replicas that this one has sent the payload, if it is the origin's upstream.
     recipients: Option<Box<DaemonSet>>,
-    /// The CRC of `bytes` when they were stored.
-    checksum: u32,
-    /// Whether the last read has found another CRC.
+    /// Whether the last read has found that `bytes` differ from the checksum at their end.
     is_corrupt: Cell<bool>,
 }
 
 impl Entry {
     fn new(bytes: Bytes, state: State) -> Self {
-        Self { checksum: crc32fast::hash(&bytes), bytes, state, recipients: None, is_corrupt: Cell::new(false) }
+        Self { bytes, state, recipients: None, is_corrupt: Cell::new(false) }
     }
 
     #[inline]
-    fn read_bytes(&self) -> Option<&[u8]> {
-        self.is_corrupt.set(crc32fast::hash(&self.bytes) != self.checksum);
+    pub fn read_bytes(&self) -> Option<&[u8]> {
+        self.is_corrupt.set(!is_message_checksum_valid(&self.bytes));
         (!self.is_corrupt.get()).then_some(&self.bytes)
     }
 }
@@ -112,15 +108,6 @@ impl PayloadStore {
         self.entries.get(&id).map(|entry| entry.bytes.clone())
     }
 
-    /// Loads the entries of `ids`, so that their cache misses overlap.
-    #[inline]
-    pub(super) fn prefetch_entries(&self, ids: impl Iterator<Item = PayloadId>) {
-        // Without a comparison of the id, finding the entry reads only the table's control bytes.
-        let find_entry = |id| self.entries.raw_entry().from_hash(self.entries.hasher().hash_one(id), |_| true);
-        let entries: SmallVec<[_; 256]> = ids.filter_map(find_entry).collect();
-        black_box(entries.iter().fold(0, |sum, (id, entry)| sum ^ id.origin_seq as usize ^ entry.bytes.len()));
-    }
-
     pub fn count_payloads(&self) -> usize {
         self.entries.len()
     }
@@ -151,7 +138,7 @@ impl PayloadStore {
         if entry.is_corrupt.get() {
             *entry = create_entry(entry.state);
         }
-        self.order_entry(id, is_duty);
+        self.mark_ordered(id, || is_duty);
     }
 
     pub(super) fn insert_recovered(&mut self, context: &Context, id: PayloadId, bytes: Bytes) {
@@ -165,16 +152,14 @@ impl PayloadStore {
         }
     }
 
-    /// Keeps the payload until [`Self::remove_payload`]. Returns its bytes, and its `recipients` at the first call.
+    /// Keeps the payload until [`Self::remove_payload`]. Returns its entry, and its `recipients` at the first call.
     #[inline]
-    pub(super) fn mark_ordered(&mut self, id: PayloadId, is_duty: bool) -> Option<(&[u8], Option<Box<DaemonSet>>)> {
-        let (entry, recipients) = self.order_entry(id, is_duty)?;
-        Some((entry.read_bytes()?, recipients))
-    }
-
-    #[inline]
-    fn order_entry(&mut self, id: PayloadId, is_duty: bool) -> Option<(&Entry, Option<Box<DaemonSet>>)> {
-        let entry = self.entries.get_mut(&id)?;
+    pub(super) fn mark_ordered(
+        &mut self,
+        id: PayloadId,
+        is_duty: impl FnOnce() -> bool,
+    ) -> Option<(&Entry, Option<Box<DaemonSet>>)> {
+        let (entry, is_duty) = (self.entries.get_mut(&id)?, is_duty());
         let was_duty = matches!(entry.state, State::Ordered { is_duty: true });
         self.duty_count += usize::from(is_duty && !was_duty);
         if let State::Unordered = std::mem::replace(&mut entry.state, State::Ordered { is_duty: is_duty || was_duty }) {
@@ -186,7 +171,7 @@ impl PayloadStore {
 
     /// Makes this replica a holder of `id`, and returns whether it has the payload.
     pub(super) fn adopt_payload(&mut self, id: PayloadId) -> bool {
-        if self.order_entry(id, true).is_some_and(|(entry, _)| !entry.is_corrupt.get()) {
+        if self.mark_ordered(id, || true).is_some_and(|(entry, _)| !entry.is_corrupt.get()) {
             return true;
         }
         let Some(bytes) = self.get_payload(id).map(<[u8]>::to_vec) else { return false };

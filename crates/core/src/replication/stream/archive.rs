@@ -2,55 +2,41 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use super::archive_usage::{Usage, get_archived_bytes};
-use crate::base::daemon_set::Slot;
+use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
-use crate::format::item::Item;
+use crate::format::item_index::{Item, ItemIndex};
 use crate::sequencer::Sequencer;
 
 /// Items that one poll examines. A whole archive would hold up the token for tens of milliseconds.
 const STEP_ITEM_COUNT: usize = 512;
 
-/// The items in one allocation of an [`ItemQueue`].
-const CHUNK_ITEM_COUNT: usize = 256;
+/// The items in one index of an [`ItemQueue`].
+const INDEX_ITEM_COUNT: usize = 256;
 
 /// A queue that grows without moving its items. Doubling one allocation for a whole archive would hold up the token too.
 #[derive(Default)]
 struct ItemQueue {
     /// None of them is empty.
-    chunks: VecDeque<VecDeque<Item>>,
+    indexes: VecDeque<ItemIndex>,
 }
 
 impl ItemQueue {
-    fn push_item(&mut self, item: Item) {
-        match self.chunks.back_mut() {
-            Some(chunk) if chunk.len() < CHUNK_ITEM_COUNT => chunk.push_back(item),
-            _ => {
-                let mut chunk = VecDeque::with_capacity(CHUNK_ITEM_COUNT);
-                chunk.push_back(item);
-                self.chunks.push_back(chunk);
-            }
+    fn push_item(&mut self, item: Item, destinations: DaemonSet, copy_body: impl Fn(&Bytes) -> Bytes) {
+        if self.indexes.back().is_none_or(|items| items.count_items() == INDEX_ITEM_COUNT) {
+            self.indexes.back_mut().into_iter().for_each(ItemIndex::shrink_to_fit);
+            self.indexes.push_back(ItemIndex::with_capacity(INDEX_ITEM_COUNT));
         }
+        self.indexes.back_mut().expect("the queue has an index").copy_item(item, destinations, copy_body);
     }
+}
 
-    fn pop_item(&mut self) -> Option<Item> {
-        let chunk = self.chunks.front_mut()?;
-        let item = chunk.pop_front();
-        if chunk.is_empty() {
-            self.chunks.pop_front();
-        }
-        item
-    }
-
-    fn get_last_position(&self) -> Option<u64> {
-        Some(self.chunks.back()?.back()?.position)
-    }
-
-    /// Starts with the first chunk that has an item after `position`.
-    fn iterate_chunks(&self, position: u64) -> impl Iterator<Item = &VecDeque<Item>> {
-        let is_earlier = |chunk: &VecDeque<Item>| chunk.back().is_some_and(|item| item.position <= position);
-        self.chunks.range(self.chunks.partition_point(is_earlier)..)
-    }
+/// Iterates over the items after `position` in `indexes`, which ascend and are not empty.
+pub(super) fn iterate_indexes_after(indexes: &VecDeque<ItemIndex>, position: u64) -> impl Iterator<Item = Item<'_>> {
+    let start = indexes.partition_point(|items| items.get_last_position() <= position);
+    indexes.range(start..).flat_map(move |items| items.iterate_after(position))
 }
 
 #[derive(Default)]
@@ -72,10 +58,21 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    /// `has_payload` is whether this replica stores a payload of `item` outside the log.
-    pub fn push_item(&mut self, item: Item, has_payload: bool) {
-        self.usage.add_item(get_archived_bytes(&item, has_payload), item.destinations.iterate_slots());
-        self.items.push_item(item);
+    /// `destinations` are the suspended ones of `item`. `has_payload` is whether this replica stores its payload.
+    pub(super) fn push_item(
+        &mut self,
+        item: Item,
+        destinations: DaemonSet,
+        copy_body: impl Fn(&Bytes) -> Bytes,
+        has_payload: bool,
+    ) {
+        self.usage.add_item(get_archived_bytes(item, &destinations, has_payload), destinations.iterate_slots());
+        self.items.push_item(item, destinations, copy_body);
+    }
+
+    /// Appends the items of a snapshot, without their payloads.
+    pub fn import_items(&mut self, items: &ItemIndex) {
+        items.iterate_items(0).for_each(|item| self.push_item(item, item.destinations.clone(), Bytes::clone, false));
     }
 
     /// An upper bound of what this replica stores for the items.
@@ -93,36 +90,35 @@ impl Archive {
     }
 
     #[inline]
-    pub(super) fn record_freed_item(&mut self, item: &Item) {
-        self.freed_payloads.extend(item.get_payload_ref().map(|payload| payload.id));
+    pub(super) fn record_freed_item(&mut self, item: Item) {
+        self.freed_payloads.extend(item.get_payload_id());
     }
 
     /// Takes the items of `older`, which precede those of this archive. Neither has been compacted yet.
     pub fn prepend_archive(&mut self, mut older: Archive) {
-        older.items.chunks.append(&mut self.items.chunks);
+        older.items.indexes.append(&mut self.items.indexes);
         older.usage.byte_count += self.usage.byte_count;
         self.items = older.items;
         self.usage = older.usage;
     }
 
-    /// Iterates over the chunks that have an item after `position`, in order.
-    pub(super) fn iterate_chunks(&self, position: u64) -> impl Iterator<Item = &VecDeque<Item>> {
-        self.kept_items.iterate_chunks(position).chain(self.items.iterate_chunks(position))
+    pub(super) fn iterate_after(&self, position: u64) -> impl Iterator<Item = Item<'_>> {
+        let kept_items = iterate_indexes_after(&self.kept_items.indexes, position);
+        kept_items.chain(iterate_indexes_after(&self.items.indexes, position))
     }
 
-    pub(super) fn into_items(self) -> impl Iterator<Item = Item> {
-        self.kept_items.chunks.into_iter().chain(self.items.chunks).flatten()
+    pub(super) fn into_indexes(self) -> impl Iterator<Item = ItemIndex> {
+        self.kept_items.indexes.into_iter().chain(self.items.indexes)
     }
 
     /// For tests.
     pub fn corrupt_messages(&mut self) {
-        self.kept_items.chunks.iter_mut().chain(&mut self.items.chunks).flatten().for_each(Item::corrupt_message);
+        self.kept_items.indexes.iter_mut().chain(&mut self.items.indexes).for_each(ItemIndex::corrupt_messages);
     }
 
     /// For tests.
     pub fn corrupt_destinations(&mut self) {
-        let mut items = self.kept_items.chunks.iter_mut().chain(&mut self.items.chunks).flatten();
-        items.rfind(|item| item.is_message()).into_iter().for_each(|item| item.destinations = Default::default());
+        self.kept_items.indexes.iter_mut().chain(&mut self.items.indexes).rev().any(ItemIndex::corrupt_destinations);
     }
 
     pub fn is_compacting(&self) -> bool {
@@ -132,7 +128,7 @@ impl Archive {
     /// Starts to free the items that have since been acknowledged, or whose daemons were removed. Unless `is_forced`,
     /// this does nothing while the same daemons remain at the same positions.
     pub fn begin_compaction(&mut self, sequencer: &Sequencer, is_forced: bool) {
-        let last_position = self.items.get_last_position().unwrap_or(0);
+        let last_position = self.items.indexes.back().map_or(0, ItemIndex::get_last_position);
         let positions: Vec<_> = ((0..).zip(sequencer.acked_positions.iter().copied()))
             .filter(|&(slot, position)| position < last_position || sequencer.suspended_daemons.contains(slot))
             .collect();
@@ -153,17 +149,20 @@ impl Archive {
     /// `keeps_payload` returns whether this replica goes on storing the payload of a needed item.
     pub fn continue_compaction(&mut self, sequencer: &Sequencer, mut keeps_payload: impl FnMut(&PayloadRef) -> bool) {
         let Some(mut kept_usage) = self.kept_usage.take() else { return };
-        for _ in 0..STEP_ITEM_COUNT {
-            let Some(item) = self.items.pop_item() else { break };
-            if item.is_needed(sequencer) {
-                let byte_count = get_archived_bytes(&item, item.get_payload_ref().is_some_and(&mut keeps_payload));
-                kept_usage.add_item(byte_count, item.iterate_needing_daemons(sequencer));
-                self.kept_items.push_item(item);
-            } else {
-                self.record_freed_item(&item);
+        for _ in 0..STEP_ITEM_COUNT / INDEX_ITEM_COUNT {
+            let Some(items) = self.items.indexes.pop_front() else { break };
+            for item in items.iterate_items(0) {
+                if item.is_needed(sequencer) {
+                    let has_payload = item.get_payload_ref().is_some_and(|payload| keeps_payload(&payload));
+                    let byte_count = get_archived_bytes(item, item.destinations, has_payload);
+                    kept_usage.add_item(byte_count, item.iterate_needing_daemons(sequencer));
+                    self.kept_items.push_item(item, item.destinations.clone(), Bytes::clone);
+                } else {
+                    self.record_freed_item(item);
+                }
             }
         }
-        if !self.items.chunks.is_empty() {
+        if !self.items.indexes.is_empty() {
             self.kept_usage = Some(kept_usage);
             return;
         }
@@ -173,17 +172,17 @@ impl Archive {
     }
 }
 
-impl Item {
+impl<'a> Item<'a> {
     /// Iterates over the destinations that have not acknowledged it.
-    pub fn iterate_needing_daemons<'a>(&'a self, sequencer: &'a Sequencer) -> impl Iterator<Item = Slot> + 'a {
-        let get_acked_position = |slot: &Slot| sequencer.acked_positions.get(usize::from(*slot));
+    pub fn iterate_needing_daemons(self, sequencer: &'a Sequencer) -> impl Iterator<Item = Slot> + 'a {
+        let get_acked_position = move |slot: &Slot| sequencer.acked_positions.get(usize::from(*slot));
         self.destinations
             .iterate_slots()
             .filter(move |slot| get_acked_position(slot).is_some_and(|&acked| acked < self.position))
     }
 
     #[inline]
-    pub fn is_needed(&self, sequencer: &Sequencer) -> bool {
+    pub fn is_needed(self, sequencer: &Sequencer) -> bool {
         self.iterate_needing_daemons(sequencer).next().is_some()
     }
 }

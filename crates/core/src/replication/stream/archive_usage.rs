@@ -2,22 +2,22 @@
 
 use std::cmp::Reverse;
 
-use crate::base::daemon_set::Slot;
-use crate::format::item::Item;
+use crate::base::daemon_set::{DaemonSet, Slot};
+use crate::format::item_index::Item;
 
 /// The allocator's header for an item's body, and its reference count.
 pub(super) const BODY_OVERHEAD_BYTES: usize = 48;
 /// A holder's entry for one payload, while its hash table doubles and the old table still exists.
 pub(crate) const PAYLOAD_ENTRY_BYTES: usize = 256;
 
-/// What `item` counts against `retention_bytes`. A payload outside the log counts only if this replica `has_payload`.
-pub(super) fn get_archived_bytes(item: &Item, has_payload: bool) -> usize {
-    let word_count = if item.destinations.is_bitmap() { 4 + item.destinations.iterate_words().count() } else { 0 };
+/// What `item` with `destinations` counts against `retention_bytes`. A payload counts only if this replica `has_payload`.
+pub(super) fn get_archived_bytes(item: Item, destinations: &DaemonSet, has_payload: bool) -> usize {
+    let word_count = if destinations.is_bitmap() { 4 + destinations.iterate_words().count() } else { 0 };
     let byte_count = item.get_memory_bytes() + BODY_OVERHEAD_BYTES + word_count * size_of::<u64>();
-    match item.get_payload_ref() {
+    match item.get_payload() {
         None => byte_count,
         Some(_) if has_payload => byte_count + PAYLOAD_ENTRY_BYTES,
-        Some(payload) => byte_count - payload.byte_count as usize,
+        Some((_, payload_bytes)) => byte_count - payload_bytes as usize,
     }
 }
 

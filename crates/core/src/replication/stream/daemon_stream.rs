@@ -186,7 +186,7 @@ impl DaemonStream {
             }
             if item.destinations.contains(self.attachment.slot) {
                 let Some(output) = self.channel.sender.reserve_frame() else { return false };
-                let id = item.get_payload_ref().map(|payload| payload.id);
+                let id = item.get_payload_id();
                 let Some(payload) = id.map_or(Some(&[][..]), |id| payloads.get_payload(id)) else {
                     let since = backlog.awaited_payload.map_or(now, |awaited| awaited.since);
                     backlog.awaited_payload = id.map(|id| AwaitedPayload { id, is_lost: payloads.is_lost(id), since });
@@ -343,8 +343,8 @@ impl DaemonStream {
 fn request_payloads(store: &ItemStore, position: u64, slot: Slot, payloads: &mut impl PayloadSource) {
     let items = store.iterate_after(position).take(MAX_PREFETCHED_ITEM_COUNT);
     let mut needed = items.filter(|item| item.destinations.contains(slot)).filter_map(|item| item.get_payload_ref());
-    if needed.next().is_some_and(|payload| payloads.request_payload(payload)) {
-        needed.for_each(|payload| _ = payloads.request_payload(payload));
+    if needed.next().is_some_and(|payload| payloads.request_payload(&payload)) {
+        needed.for_each(|payload| _ = payloads.request_payload(&payload));
     }
 }
 

@@ -15,7 +15,7 @@ use ordercast_wire::frame::{peek_frame, split_frame};
 use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::descriptor::{PayloadId, PayloadRef};
-use crate::format::item::Item;
+use crate::format::item_index::Item;
 use crate::format::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::format::rollback::Watermark;
 use crate::format::timeouts::Timeouts;
@@ -144,7 +144,7 @@ impl Streams {
 
     /// Appends a new item to the streams of its destinations. `payload` is as in [`Item::write`], or `None` if it is missing.
     #[inline]
-    pub fn fan_out_item(&mut self, now: Time, item: &Item, payload: Option<&[u8]>) {
+    pub fn fan_out_item(&mut self, now: Time, item: Item, payload: Option<&[u8]>) {
         for slot in item.destinations.iterate_intersection(&self.served) {
             let stream = &mut self.streams[usize::from(self.indexes[usize::from(slot)])];
             if stream.backlog.is_none() {

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::archive::Archive;
+use bytes::Bytes;
+
+use super::archive::{Archive, iterate_indexes_after};
 use crate::format::descriptor::PayloadId;
-use crate::format::item::Item;
+use crate::format::item_index::{Item, ItemIndex};
 use crate::sequencer::Sequencer;
 
 /// The items that one poll releases, which is more than one poll adds. A suspension can release 100 MB, and copying
@@ -15,59 +17,63 @@ const MAX_RELEASED_BYTES_PER_POLL: usize = 1 << 20;
 pub(crate) struct ItemStore {
     /// Its items precede `recent`.
     pub archive: Archive,
-    recent: VecDeque<Item>,
+    /// One for each step in which the log was applied. None of them is empty.
+    recent: VecDeque<ItemIndex>,
+    /// The items of `recent` up to this position are freed or archived. They are all in its first index.
+    released_position: u64,
     pub recent_bytes: usize,
 }
 
 impl ItemStore {
     #[inline]
-    pub fn push_item(&mut self, item: Item) {
+    pub fn push_items(&mut self, items: ItemIndex) {
+        let Some(first) = items.iterate_items(0).next() else { return };
         // `iterate_after` searches by position.
-        assert!(self.recent.back().is_none_or(|last| last.position < item.position));
-        self.recent_bytes += item.get_unshared_bytes();
-        self.recent.push_back(item);
+        assert!(self.recent.back().map_or(self.released_position, ItemIndex::get_last_position) < first.position);
+        self.recent_bytes += items.iterate_items(0).map(Item::get_unshared_bytes).sum::<usize>();
+        self.recent.push_back(items);
     }
 
     pub fn from_archive(archive: Archive) -> Self {
         Self { archive, ..Self::default() }
     }
 
-    /// Each element frees one item.
+    /// Has one element for each item. The first of an index frees that.
     pub fn into_garbage(self) -> impl Iterator<Item = ()> {
-        self.archive.into_items().chain(self.recent).map(drop)
+        self.archive.into_indexes().chain(self.recent).flat_map(|items| std::iter::repeat_n((), items.count_items()))
     }
 
-    pub fn iterate_after(&self, position: u64) -> impl Iterator<Item = &Item> {
-        (self.archive.iterate_chunks(position).chain([&self.recent]))
-            .flat_map(move |items| items.range(items.partition_point(|item| item.position <= position)..))
+    pub fn iterate_after(&self, position: u64) -> impl Iterator<Item = Item<'_>> {
+        let recent_items = iterate_indexes_after(&self.recent, position.max(self.released_position));
+        self.archive.iterate_after(position).chain(recent_items)
     }
 
     /// Frees or archives the items that every active daemon has acknowledged. Returns whether a further step is due.
     pub fn release_items(&mut self, sequencer: &Sequencer, has_payload: impl Fn(PayloadId) -> bool) -> bool {
-        let (mut work_bytes, mut released_count) = (0, 0);
-        let has_suspended = !sequencer.suspended_daemons.is_empty();
-        let is_acked = |item: &Item| item.position <= sequencer.acked_floor;
-        for item in &mut self.recent {
-            if !is_acked(item) || work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
-                break;
+        let (mut work_bytes, has_suspended) = (0, !sequencer.suspended_daemons.is_empty());
+        while let Some(items) = self.recent.front().filter(|_| self.released_position < sequencer.acked_floor) {
+            for item in items.iterate_after(self.released_position) {
+                if item.position > sequencer.acked_floor || work_bytes >= MAX_RELEASED_BYTES_PER_POLL {
+                    return item.position <= sequencer.acked_floor;
+                }
+                self.released_position = item.position;
+                self.recent_bytes -= item.get_unshared_bytes();
+                work_bytes += item.get_memory_bytes();
+                if has_suspended && item.is_needed(sequencer) {
+                    let mut destinations = item.destinations.clone();
+                    destinations.retain_all(&sequencer.suspended_daemons);
+                    // A slice would keep its whole log entry allocated.
+                    let copy_body = |body: &Bytes| Bytes::copy_from_slice(body);
+                    let has_payload = item.get_payload_id().is_some_and(&has_payload);
+                    self.archive.push_item(item, destinations, copy_body, has_payload);
+                } else {
+                    self.archive.record_freed_item(item);
+                }
             }
-            released_count += 1;
-            self.recent_bytes -= item.get_unshared_bytes();
-            work_bytes += item.get_memory_bytes();
-            if has_suspended {
-                item.destinations.retain_all(&sequencer.suspended_daemons);
-            }
-            if has_suspended && item.is_needed(sequencer) {
-                item.detach_from_entry();
-                self.archive
-                    .push_item(item.clone(), item.get_payload_ref().is_some_and(|payload| has_payload(payload.id)));
-            } else {
-                self.archive.record_freed_item(item);
-            }
+            self.recent.pop_front();
+            assert_eq!(self.recent.is_empty(), self.recent_bytes == 0);
         }
-        self.recent.drain(..released_count);
-        assert_eq!(self.recent.is_empty(), self.recent_bytes == 0);
-        self.recent.front().is_some_and(is_acked)
+        false
     }
 }
 

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use compact_str::CompactString;
 use hashbrown::HashSet;
-use ordercast_wire::event::{Member, Members, View, ViewCause};
+use ordercast_wire::event::{Member, Members, VIEW_FRAME, View, ViewCause};
+use ordercast_wire::frame::HEADER_BYTES;
 use ordercast_wire::reader::{Reader, write_name};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use super::integrity::group_checksum::MembershipHasher;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::base::member_list::{MemberList, locate_members};
 use crate::format::datagram::Malformed;
-use crate::format::item::{ClusterItem, Item, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, MemberStateChange};
+use crate::format::item::{ClusterItem, JOIN_REFUSED_ITEM, MEMBER_LIST_ITEM, MemberStateChange};
 use crate::format::membership_cost::{DEFAULT_GROUP_TABLE_BYTES, get_membership_cost};
 use crate::format::routing::{Route, parse_direct_name};
 
@@ -263,11 +264,11 @@ impl Sequencer {
     }
 
     fn emit_view(&mut self, group: &str, cause: ViewCause, changed: &[u8], destinations: DaemonSet) {
-        self.position += 1;
         let mut frame = Vec::with_capacity(32 + group.len() + changed.len());
-        let (position, generation) = (self.position, self.generation);
+        let (position, generation) = (self.position + 1, self.generation);
         View { position, generation, cause, group, changed: Members(changed), snapshot: Members::default() }
             .write(&mut frame);
-        self.push_item(Item::from_frame(position, &frame, destinations));
+        let body = Bytes::copy_from_slice(&frame[HEADER_BYTES + size_of::<u64>()..]);
+        self.emit_item(VIEW_FRAME, &[], body, destinations);
     }
 }

@@ -1,13 +1,13 @@
 //! What the sequencer's [`Digest`] covers: its output and its state.
 
 use crate::base::digest::Digest;
-use crate::format::item::Item;
+use crate::format::item_index::Item;
 use crate::sequencer::Sequencer;
 
 impl Digest {
     /// Each item has a hash of its own, so that only one multiplication depends on the previous item.
     #[inline]
-    pub fn add_item(&mut self, item: &Item) {
+    pub fn add_item(&mut self, item: Item) {
         let mut digest = Self(item.position);
         digest.add_words(item.destinations.iterate_words());
         item.hash_content(&mut digest);
@@ -42,21 +42,24 @@ mod tests {
     use std::collections::BTreeSet;
 
     use bytes::Bytes;
-    use ordercast_wire::event::MESSAGE_FRAME;
+    use ordercast_wire::event::{MESSAGE_FRAME, VIEW_FRAME};
 
     use super::*;
     use crate::base::daemon_set::{DaemonSet, Slot};
-    use crate::format::descriptor::{Holders, PayloadId, PayloadRef};
+    use crate::format::descriptor::{Holders, PayloadId};
     use crate::format::item::{CLUSTER_ITEM, ORDERED_ITEM, SAFE_RELEASE_ITEM};
+    use crate::format::item_index::ItemIndex;
 
-    fn build_item(item_type: u8, position: u64, fields: &[u64], body: &'static [u8], slot: Slot) -> Item {
-        Item::new(item_type, position, fields, Bytes::from_static(body), DaemonSet::from_slot(slot))
+    fn build_item(item_type: u8, position: u64, fields: &[u64], body: &'static [u8], slot: Slot) -> ItemIndex {
+        let mut items = ItemIndex::default();
+        items.push_frame(position, DaemonSet::from_slot(slot), item_type, fields, Bytes::from_static(body));
+        items
     }
 
-    fn build_payload_item(incarnation: u64, origin_seq: u64) -> Item {
-        let (id, holders) =
-            (PayloadId { incarnation, origin_seq, checksum: 0 }, Holders { position: 0, slots: Default::default() });
-        Item::from_payload(1, PayloadRef { id, byte_count: 100, holders }, DaemonSet::from_slot(0))
+    fn build_payload_item(incarnation: u64, origin_seq: u64) -> ItemIndex {
+        let (mut items, id) = (ItemIndex::default(), PayloadId { incarnation, origin_seq, checksum: 0 });
+        items.push_payload(1, DaemonSet::from_slot(0), (id, 100), &Holders::default());
+        items
     }
 
     #[test]
@@ -73,15 +76,15 @@ mod tests {
             build_item(MESSAGE_FRAME, 1, &[], b"sender 1 longer text", 0),
             build_item(CLUSTER_ITEM, 1, &[], b"a long body, 1, of an event", 0),
             build_item(CLUSTER_ITEM, 1, &[], b"a long body, 2, of an event", 0),
-            Item::from_frame(1, b"a long frame, 1, of a view", DaemonSet::from_slot(0)),
-            Item::from_frame(1, b"a long frame, 2, of a view", DaemonSet::from_slot(0)),
+            build_item(VIEW_FRAME, 1, &[], b"a long frame, 1, of a view", 0),
+            build_item(VIEW_FRAME, 1, &[], b"a long frame, 2, of a view", 0),
             build_payload_item(1, 1),
             build_payload_item(1, 2),
             build_payload_item(2, 1),
         ];
-        let hash_item = |item| {
+        let hash_item = |items: &ItemIndex| {
             let mut digest = Digest::default();
-            digest.add_item(item);
+            items.iterate_items(0).for_each(|item| digest.add_item(item));
             digest.0
         };
         assert_eq!(BTreeSet::from_iter(items.iter().map(hash_item)).len(), items.len());

@@ -3,17 +3,21 @@
 //! The digests do not cover a replica that diverges and fails before its next report.
 
 use crate::base::daemon_set::Slot;
-use crate::format::item::{ClusterItem, Item};
+use crate::format::item::ClusterItem;
 use crate::sequencer::Sequencer;
 
 impl Sequencer {
+    /// Adds the last item, which has `checksum`, to the digest and to the sums of its destinations.
     #[inline]
-    pub(in crate::sequencer) fn push_item(&mut self, item: Item) {
-        for slot in item.destinations.iterate_slots() {
-            let sum = &mut self.position_sums[usize::from(slot)];
-            *sum = sum.wrapping_add(item.checksum);
+    pub(in crate::sequencer) fn record_last_item(&mut self, checksum: u64) {
+        let items = &self.effects.items;
+        for item in items.iterate_items(items.count_items() - 1) {
+            self.digest.add_item(item);
+            item.destinations.visit_slots(|slot| {
+                let sum = &mut self.position_sums[usize::from(slot)];
+                *sum = sum.wrapping_add(checksum);
+            });
         }
-        self.effects.items.push(item);
     }
 
     /// Takes `slot` out of the replicas, so that no further digest report is expected of it. The daemons that it still

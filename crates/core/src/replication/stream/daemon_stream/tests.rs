@@ -3,7 +3,7 @@ use crate::base::daemon_set::DaemonSet;
 use crate::format::datagram::Identity;
 use crate::format::descriptor::{Holders, PayloadId, PayloadRef};
 use crate::format::host_list::HostList;
-use crate::format::item::Item;
+use crate::format::item_index::ItemIndex;
 use crate::format::record::ControlRecord;
 
 struct FreedPayloads;
@@ -28,8 +28,9 @@ pub(crate) fn build_sequencer_and_store() -> (Sequencer, ItemStore) {
     sequencer.apply_control(ControlRecord::Admit(Identity::build_for_test(1)));
     let (position, mut store) = (sequencer.position, ItemStore::default());
     let id = PayloadId { incarnation: 1, origin_seq: 0, checksum: 0 };
-    let payload = PayloadRef { id, byte_count: 100, holders: Holders { position, slots: Default::default() } };
-    store.push_item(Item::from_payload(position, payload, DaemonSet::from_slot(0)));
+    let mut items = ItemIndex::default();
+    items.push_payload(position, DaemonSet::from_slot(0), (id, 100), &Holders { position, ..Holders::default() });
+    store.push_items(items);
     (sequencer, store)
 }
 

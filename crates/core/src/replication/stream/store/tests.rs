@@ -1,11 +1,9 @@
-use bytes::Bytes;
-
 use super::*;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::host_list::HostList;
 
 const BODY_BYTES: usize = 4000;
-const ITEM_BYTES: usize = size_of::<Item>() + BODY_BYTES;
+const ITEM_BYTES: usize = crate::format::item_index::ITEM_BYTES + BODY_BYTES;
 const ARCHIVED_BYTES: usize = ITEM_BYTES + crate::replication::stream::archive_usage::BODY_OVERHEAD_BYTES;
 /// About 8 MiB.
 const ITEM_COUNT: u64 = 2000;
@@ -18,10 +16,14 @@ fn build_body(position: u64) -> Bytes {
 }
 
 fn build_store() -> ItemStore {
-    let mut store = ItemStore::default();
+    let (mut store, mut items) = (ItemStore::default(), ItemIndex::default());
     for position in 1..=ITEM_COUNT {
         let destinations = [0].into_iter().chain((position % 2 == 0).then_some(LAGGING_SLOT)).collect();
-        store.push_item(Item::new(0, position, &[], build_body(position), destinations));
+        items.push_frame(position, destinations, 0, &[], build_body(position));
+        // Steps and acknowledgements end within these indexes, and one step is smaller than an index.
+        if position % 400 == 0 {
+            store.push_items(items.take_items());
+        }
     }
     store
 }
@@ -111,15 +113,18 @@ fn steps_during_a_compaction_keep_the_order() {
 }
 
 fn push_items(archive: &mut Archive, positions: impl Iterator<Item = u64>) {
+    let mut items = ItemIndex::default();
     for position in positions {
-        archive.push_item(Item::new(0, position, &[], Bytes::new(), DaemonSet::from_slot(LAGGING_SLOT)), false);
+        items.push_frame(position, DaemonSet::from_slot(LAGGING_SLOT), 0, &[], Bytes::new());
     }
+    archive.import_items(&items);
 }
 
 #[test]
 fn archive_grows_without_moving_its_items() {
     let mut store = ItemStore::default();
-    let get_first_address = |store: &ItemStore| store.iterate_after(0).next().map(std::ptr::from_ref);
+    let get_first_address =
+        |store: &ItemStore| store.iterate_after(0).next().map(|item| std::ptr::from_ref(item.destinations));
     push_items(&mut store.archive, 1..=1);
     let initial_address = get_first_address(&store);
     push_items(&mut store.archive, 2..=100_000);

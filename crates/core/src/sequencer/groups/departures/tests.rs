@@ -31,14 +31,14 @@ fn build_sequencer() -> Sequencer {
         let slot = admit_daemon(&mut sequencer, number);
         (0..GROUP_COUNT).for_each(|index| join_group(&mut sequencer, slot, connection_id, &format!("g{index:05}")));
     }
-    sequencer.effects.items.clear();
+    sequencer.effects.items.take_items();
     sequencer
 }
 
 /// Takes the new items, and returns the group and the cause of each view among them.
 fn take_views(sequencer: &mut Sequencer) -> Vec<(String, ViewCause)> {
     let mut views = Vec::new();
-    for item in sequencer.effects.items.drain(..) {
+    for item in sequencer.effects.items.take_items().iterate_items(0) {
         let mut frame = Vec::new();
         item.write(&mut frame, &[]);
         frame.truncate(frame.len() - size_of::<u32>());
@@ -72,7 +72,7 @@ fn suspension_and_resumption_emit_no_item_for_a_group() {
         let previous_position = sequencer.position;
         sequencer.change_state(change, &DaemonSet::from_slot(1));
         assert!(sequencer.position - previous_position > GROUP_COUNT as u64);
-        assert!(sequencer.effects.items.drain(..).count() < 10);
+        assert!(sequencer.effects.items.take_items().count_items() < 10);
     }
 }
 
@@ -97,7 +97,7 @@ fn slot_of_a_removed_daemon_gets_no_message_and_is_reused_after_the_last_step() 
     let destinations = sequencer.route_message(crate::format::routing::Route::from_names(0, b"\x06g19999"));
     assert_eq!(Vec::from_iter(destinations.iterate_slots()), [0]);
     assert_eq!(admit_daemon(&mut sequencer, 3), 2);
-    sequencer.effects.items.clear();
+    sequencer.effects.items.take_items();
     views.extend(take_later_views(&mut sequencer));
     assert!(views == list_expected_views(ViewCause::DaemonStopped));
     assert_eq!(admit_daemon(&mut sequencer, 4), 1);
@@ -107,7 +107,7 @@ fn slot_of_a_removed_daemon_gets_no_message_and_is_reused_after_the_last_step() 
 fn join_follows_the_removal_of_ended_connections_from_its_group() {
     let mut sequencer = build_sequencer();
     sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &[LARGE_ID])).unwrap();
-    sequencer.effects.items.clear();
+    sequencer.effects.items.take_items();
     join_group(&mut sequencer, 1, LARGE_ID + 1, "g19999");
     assert_eq!(
         take_views(&mut sequencer),
@@ -124,7 +124,7 @@ fn safe_message_follows_the_removal_of_ended_connections_from_its_group() {
     Member { connection_id: OBSERVER_ID, is_suspended: false, name: "client@daemon" }.write(&mut body);
     ordercast_wire::request::Content::write(&mut body, ordercast_wire::request::Service::Safe, &["g19999"], b"");
     sequencer.defer_record(0, OBSERVER_ID, crate::format::record::RecordType::Message, body.into(), true);
-    sequencer.effects.items.clear();
+    sequencer.effects.items.take_items();
     (sequencer.has_quorum, sequencer.acked_floor) = (true, sequencer.position);
     sequencer.release_safe_messages();
     assert_eq!(take_views(&mut sequencer), [("g19999".into(), ViewCause::DaemonStopped)]);
@@ -136,7 +136,7 @@ fn take_updates(sequencer: &mut Sequencer) -> Vec<(Slot, DepartureUpdate, usize)
         sequencer.apply_control(ControlRecord::ContinueDepartures);
     }
     let mut updates = Vec::new();
-    for item in sequencer.effects.items.drain(..) {
+    for item in sequencer.effects.items.take_items().iterate_items(0) {
         let mut frame = Vec::new();
         item.write(&mut frame, &[]);
         frame.truncate(frame.len() - size_of::<u32>());
@@ -171,7 +171,7 @@ fn only_the_successor_of_a_removed_daemon_waits_for_its_last_view() {
         let mut sequencer = build_sequencer();
         if has_disconnected {
             sequencer.remove_connections(1, &encode_disconnects(ViewCause::Disconnect, &[LARGE_ID])).unwrap();
-            sequencer.effects.items.clear();
+            sequencer.effects.items.take_items();
         }
         let name = sequencer.get_daemon(1).identity.name.clone();
         sequencer.change_state(StateChange::Remove(RemovalReason::RemovalTimeout), &DaemonSet::from_slot(1));

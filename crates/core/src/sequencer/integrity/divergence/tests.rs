@@ -72,9 +72,9 @@ fn former_leaf_of_a_lost_replica_gets_a_sum_unless_a_matching_report_covers_its_
         move_leaf(&mut sequencer, 2);
         run_checkpoint(&mut sequencer, &[], if is_covered { &[1, 2, 3] } else { &[2, 3] });
         let leaf_slot = sequencer.find_slot(LEAF).unwrap();
-        sequencer.effects.items.clear();
+        sequencer.effects.items.take_items();
         sequencer.end_replication(sequencer.find_slot(1).unwrap());
-        let items = sequencer.effects.items.iter().filter(|item| item.destinations.contains(leaf_slot));
+        let items = sequencer.effects.items.iterate_items(0).filter(|item| item.destinations.contains(leaf_slot));
         assert_eq!(items.count(), usize::from(!is_covered));
     }
 }
