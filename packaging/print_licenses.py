@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
-"""Prints the license notices of the third-party crates in the `ordercast` binary, and of the C code in them."""
+"""Usage: print_licenses.py [PACKAGE]
+
+Prints the license notices of the third-party crates in PACKAGE, by default `ordercast-cli`, and of their C code.
+"""
 
 import json
 import re
 import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -15,11 +19,11 @@ def run_cargo(*arguments: str) -> str:
     return subprocess.check_output(["cargo", *arguments, "--locked"], cwd=REPOSITORY, encoding="utf-8")
 
 
-def print_licenses() -> None:
-    tree = run_cargo("tree", "--package=ordercast-cli", "--edges=normal,no-proc-macro", "--prefix=none")
+def print_licenses(package_name: str = "ordercast-cli") -> None:
+    tree = run_cargo("tree", f"--package={package_name}", "--edges=normal,no-proc-macro", "--prefix=none")
     linked_crates = {" ".join(line.split()[:2]) for line in tree.splitlines()}
     crates_by_notice: defaultdict[str, list[str]] = defaultdict(list)
-    print("The ordercast binary contains these crates. Their license notices follow the list.\n")
+    print("This Ordercast package contains these crates. Their license notices follow the list.\n")
     for package in json.loads(run_cargo("metadata", "--format-version=1"))["packages"]:
         crate = f"{package['name']} v{package['version']}"
         if crate in linked_crates and package["source"] is not None:
@@ -32,4 +36,4 @@ def print_licenses() -> None:
 
 
 if __name__ == "__main__":
-    print_licenses()
+    print_licenses(*sys.argv[1:])

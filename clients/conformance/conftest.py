@@ -30,8 +30,8 @@ def pytest_collection_modifyitems(items):
 
 def pytest_terminal_summary(terminalreporter):
     for manifest in MANIFESTS:
-        if programs := manifest.list_missing_programs():
-            terminalreporter.write_line(f"Skipped clients/{manifest.path.parent.name}, which needs {programs}.")
+        if tools := manifest.list_missing_tools():
+            terminalreporter.write_line(f"Skipped clients/{manifest.path.parent.name}, which needs {', '.join(tools)}.")
 
 
 @pytest.fixture(scope="session")

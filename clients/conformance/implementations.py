@@ -5,7 +5,7 @@ import json
 import shlex
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
@@ -22,9 +22,13 @@ class Manifest:
     programs: list[str]
     build: list[str]
     implementations: dict[str, list[str]]
+    libraries: list[str] = field(default_factory=list)
 
-    def list_missing_programs(self) -> list[str]:
-        return [program for program in self.programs if shutil.which(program) is None]
+    def list_missing_tools(self) -> list[str]:
+        missing_programs = [program for program in self.programs if shutil.which(program) is None]
+        return missing_programs or [
+            name for name in self.libraries if subprocess.call(["pkg-config", "--exists", name])
+        ]
 
 
 MANIFESTS = [
@@ -33,7 +37,7 @@ MANIFESTS = [
 
 
 def collect_features() -> dict[str, frozenset[str]]:
-    """Returns the features of each implementation whose programs are installed."""
+    """Returns the features of each implementation whose tools are installed."""
     features = {
         name: BACKLOG_FEATURES | ({"elections", "shared_memory" if "shared-memory" in name else "socket"})
         for name in (
@@ -49,7 +53,7 @@ def collect_features() -> dict[str, frozenset[str]]:
         for name, declared_features in manifest.implementations.items():
             if unknown_features := set(declared_features) - FEATURES:
                 raise ValueError(f"{manifest.path} declares {sorted(unknown_features)}, expected {sorted(FEATURES)}")
-            if not manifest.list_missing_programs():
+            if not manifest.list_missing_tools():
                 features[name] = frozenset(declared_features)
     return features
 

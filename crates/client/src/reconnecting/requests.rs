@@ -38,6 +38,15 @@ impl ReconnectingConnection {
         self.retry_refusals(timeout, |this| this.send(service, groups, payload))
     }
 
+    /// Like [`Connection::wait_until_sendable`], for a retry of any refused request. It also returns `Ok` without an open
+    /// connection, where the retry has its own result.
+    pub fn wait_until_sendable(&mut self, timeout: Option<Duration>) -> Result<()> {
+        match self.connection.as_mut().map_or(Ok(()), |connection| connection.wait_until_sendable(timeout)) {
+            Err(error) if error.is_ending() => Ok(()),
+            result => result,
+        }
+    }
+
     /// Like [`Connection::is_flushed`], for the requests of the current connection.
     pub fn is_flushed(&mut self) -> Result<bool> {
         match self.run_request(Connection::is_flushed) {
