@@ -8,6 +8,7 @@ mod data_path;
 mod escape;
 mod groups;
 mod hosts;
+mod init_process;
 mod lines;
 mod listen;
 mod output;
@@ -65,6 +66,10 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    // Those two have their own handlers, which first stop their child processes.
+    if !matches!(command, Command::Cluster(_) | Command::Bench(_)) {
+        init_process::restore_default_signal_actions()?;
+    }
     match command {
         Command::Cluster(args) => return ordercast_bench::run_cluster(args),
         Command::Bench(args) => return ordercast_bench::run_bench(*args),

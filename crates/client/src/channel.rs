@@ -70,10 +70,14 @@ impl Channel {
             Transport::Socket => Carrier::Socket(Box::new(SocketChannel::new(welcome)?)),
             Transport::SharedMemory => {
                 let descriptor_count = descriptors.len();
-                let descriptors = descriptors.try_into().map_err(|_| {
+                let descriptors = descriptors.try_into().map_err(|_received_descriptors| {
+                    let advice = match stream.try_clone() {
+                        Ok(_) => "the sandbox has not passed the others, so",
+                        Err(_) => "raise this process's descriptor limit, or",
+                    };
                     io::Error::other(format!(
                         "received {descriptor_count} of {DESCRIPTOR_COUNT} shared-memory descriptors: \
-                         raise this process's descriptor limit, or use Transport::Socket"
+                         {advice} use Transport::Socket"
                     ))
                 })?;
                 Carrier::SharedMemory(ClientChannel::new(descriptors)?)

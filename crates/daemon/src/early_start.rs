@@ -14,30 +14,33 @@ use crate::ip_version::has_admitted_peer;
 /// The second load begins after this time, and its lookups have this timeout.
 const EARLY_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// `load_config` takes the timeout of its lookups. The complete load continues during the early one, so no start is later.
+/// `load_config` takes the timeout of its lookups. The complete load continues during the early one.
 pub fn load_early_config(
     load_config: impl Fn(Duration) -> anyhow::Result<Config> + Clone + Send + 'static,
 ) -> anyhow::Result<Config> {
     let (sender, receiver) = mpsc::sync_channel(2);
-    let spawn_load = move |timeout, is_usable: fn(&anyhow::Result<Config>) -> bool| {
+    let spawn_load = move |timeout| {
         let (sender, load_config) = (sender.clone(), load_config.clone());
         thread::Builder::new().name("load".to_owned()).spawn(move || {
             // This thread can outlast the start, and the daemon's own threads must receive every signal.
             _ = SigSet::all().thread_block();
-            let result = load_config(timeout);
-            if is_usable(&result) {
-                _ = sender.send(result);
-            }
+            _ = sender.send((timeout, load_config(timeout)));
         })
     };
-    spawn_load(LOOKUP_TIMEOUT, |_| true)?;
-    if let Ok(result) = receiver.recv_timeout(EARLY_LOOKUP_TIMEOUT) {
+    spawn_load(LOOKUP_TIMEOUT)?;
+    if let Ok((_, result)) = receiver.recv_timeout(EARLY_LOOKUP_TIMEOUT) {
         return result;
     }
     // Without a further thread, the complete load still ends.
-    _ = spawn_load(EARLY_LOOKUP_TIMEOUT, |result| result.as_ref().is_ok_and(can_start_early));
+    _ = spawn_load(EARLY_LOOKUP_TIMEOUT);
     drop(spawn_load);
-    receiver.recv()?
+    loop {
+        // The survey binds the daemon's port, so it runs on this thread, and has ended before the start.
+        let (timeout, result) = receiver.recv()?;
+        if timeout == LOOKUP_TIMEOUT || result.as_ref().is_ok_and(can_start_early) {
+            return result;
+        }
+    }
 }
 
 fn can_start_early(config: &Config) -> bool {

@@ -86,7 +86,10 @@ pub fn has_admitted_peer(config: &Config) -> bool {
 
 /// Ends at the first peer that is admitted. A socket that cannot be bound gets no answer.
 fn survey_peers(config: &Config, addresses: &VersionAddresses) -> PeerState {
-    let Ok(mut network) = Network::bind_sockets(&config.build_auxiliary_config((addresses.own_address.ip(), 0).into()))
+    // A firewall may pass only the daemon's port. Another one is needed while the daemon itself has that.
+    let bind_sockets = |address| Network::bind_sockets(&config.build_auxiliary_config(address));
+    let Ok(mut network) =
+        bind_sockets(addresses.own_address).or_else(|_| bind_sockets((addresses.own_address.ip(), 0).into()))
     else {
         return PeerState::Silent;
     };

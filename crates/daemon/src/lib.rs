@@ -1,5 +1,6 @@
 //! Ordercast's daemon: the sockets, timers, encryption, configuration and metrics around `ordercast_core::Node`.
 
+mod address_wait;
 pub mod admin;
 mod build_info;
 mod clients;
@@ -19,6 +20,7 @@ mod reload_signal;
 mod reload_wait;
 mod resolver;
 mod survey;
+mod systemd;
 
 #[cfg(feature = "next-version")]
 pub use build_info::enable_next_version;

@@ -7,12 +7,15 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
+use nix::unistd::close;
 use ordercast_core::status::Role;
 use sd_notify::NotifyState;
 
+use crate::address_wait::wait_for_addresses;
 use crate::config::{Config, ConfigSource};
 use crate::event_loop::{Controller, EventLoop};
 use crate::ip_version::{load_start_config, monitor_ip_version};
@@ -20,8 +23,9 @@ use crate::logging::start_logging;
 use crate::monitoring::{HttpServer, bind_metrics_listener};
 use crate::reload_signal::ReloadSignal;
 use crate::reload_wait::ReloadWait;
+use crate::systemd::{notify_stopping, notify_systemd};
 
-const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const DESCRIPTORS_PER_CLIENT: usize = 4;
 const STOP_TIMEOUT_EXTENSION: Duration = Duration::from_secs(30);
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,11 +39,12 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     SigSet::from(Signal::SIGHUP).thread_block()?;
     // A client's queue that exceeds RLIMIT_FSIZE then fails with EFBIG, instead of ending the process.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
-    let config = load_start_config(&source)?;
+    let config = wait_for_addresses(&source)?;
     let stop_signals = Signal::SIGTERM | Signal::SIGINT;
     stop_signals.thread_block()?;
     let _log_guard = start_logging(config.file.log_level)?;
     raise_resource_limits();
+    let max_client_count = config.file.limits.max_client_count;
     let (mut event_loop, _http_server, remote) = bind_daemon(source, config)?;
 
     let controller = event_loop.get_controller();
@@ -86,7 +91,7 @@ pub fn run_daemon(source: ConfigSource, release_free_memory: fn()) -> anyhow::Re
     })?;
     // Readiness does not wait for a quorum: the first hosts of a cold start would time out.
     notify_systemd(&[NotifyState::Ready]);
-    unshare_descriptor_table();
+    unshare_descriptor_table(max_client_count);
     event_loop.run_until_stopped()
 }
 
@@ -204,35 +209,24 @@ fn join_thread(thread: JoinHandle<anyhow::Result<()>>) -> anyhow::Result<()> {
     thread.join().map_err(|_| anyhow!("the daemon's thread panicked"))?
 }
 
-/// Does nothing unless systemd has started the process.
-fn notify_systemd(states: &[NotifyState<'_>]) {
-    if let Err(error) = sd_notify::notify(states) {
-        tracing::warn!(%error, "cannot notify systemd");
-    }
-}
-
-/// A notification blocks while systemd's socket is full, which must not prevent the stop.
-fn notify_stopping() {
-    let (sender, receiver) = mpsc::sync_channel(1);
-    _ = spawn_thread("notify", move || {
-        notify_systemd(&[NotifyState::Stopping]);
-        _ = sender.send(());
-    });
-    _ = receiver.recv_timeout(NOTIFICATION_TIMEOUT);
-}
-
 /// Gives the calling thread its own copy of the descriptor table. A descriptor that it opens later is unusable in the
 /// threads that exist now, and the reverse, so calls into the event loop must not pass descriptors.
 ///
 /// With a shared table, each system call changes the file's reference count, and each growth of the table waits for an
 /// RCU grace period. See `journal/cache-misses.md`.
-fn unshare_descriptor_table() {
+/// Docker's default seccomp profile denies the call. The shared table then grows once, before any client connects.
+fn unshare_descriptor_table(max_client_count: usize) {
     if let Err(error) = unshare(CloneFlags::CLONE_FILES) {
         tracing::info!(%error, "cannot give the event loop its own descriptor table");
+        let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(soft_limit, _)| soft_limit);
+        let descriptor_count = limit.min(max_client_count.saturating_mul(DESCRIPTORS_PER_CLIENT) as u64);
+        if let Ok(descriptor) = fcntl(std::io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(descriptor_count as i32 - 1)) {
+            _ = close(descriptor);
+        }
     }
 }
 
-/// A client needs up to 4 descriptors, and the usual soft limit is 1,024. Its queues count as files.
+/// The usual soft limit is 1,024 descriptors. A client's queues count as files.
 fn raise_resource_limits() {
     for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_FSIZE] {
         if let Err(error) = getrlimit(resource).and_then(|(_, hard_limit)| setrlimit(resource, hard_limit, hard_limit))

@@ -6,6 +6,7 @@ mod bench;
 mod clocks;
 mod commands;
 mod configuration;
+mod containers;
 mod diagnosis;
 mod field_failures;
 mod host_changes;

@@ -1,7 +1,5 @@
 //! DNS records, addresses and path MTUs that change while the daemons run.
 
-use std::path::Path;
-
 use nix::sys::signal::Signal;
 use ordercast::{Connection, Error, Service};
 
@@ -40,15 +38,8 @@ fn reload_refuses_names_that_are_rewritten_as_addresses_while_none_resolves() {
 #[test]
 #[should_panic(expected = "bug 1129")]
 fn restart_without_a_name_does_not_wait_for_a_slow_lookup() {
-    let cluster = RoutedCluster::start("").filter(|_| Path::new("/etc/resolv.conf").is_file());
+    let cluster = RoutedCluster::start("").filter(RoutedCluster::delay_lookups);
     let mut cluster = cluster.expect("skipped the test of bug 1129, which needs namespaces and /etc/resolv.conf");
-    cluster.run_script(
-        "ip route add blackhole 10.0.9.9
-        printf 'nameserver 10.0.9.9\\noptions timeout:30 attempts:1\\n' > /run/resolv.conf
-        echo 'hosts: files dns' > /run/nsswitch.conf
-        mount --bind /run/resolv.conf /etc/resolv.conf
-        mount --bind /run/nsswitch.conf /etc/nsswitch.conf",
-    );
     cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n");
     cluster.start_daemon(1);
     let outcome = cluster.run_command(1, &["wait", "--timeout", "10s"]);

@@ -16,7 +16,11 @@ pub struct Credentials {
 
 pub fn read_credentials(stream: &UnixStream) -> nix::Result<Credentials> {
     let credentials = getsockopt(stream, sockopt::PeerCredentials)?;
-    let mut gids = read_supplementary_groups(stream)?;
+    // Rules only allow, so a client without its supplementary groups gets no more than it should.
+    let mut gids = read_supplementary_groups(stream).unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read SO_PEERGROUPS, so access rules ignore this client's supplementary groups");
+        Vec::new()
+    });
     gids.push(credentials.gid());
     Ok(Credentials { uid: credentials.uid(), gids })
 }

@@ -36,6 +36,17 @@ pub(super) struct UnidentifiedHost {
     /// The first entry that has an address, or else the first one.
     pub first_name: String,
     pub has_address: bool,
+    has_failed_lookup: bool,
+}
+
+/// A name has no record now, but can have one later.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct FailedLookup(String);
+
+/// Whether a later load can succeed although the file is unchanged.
+pub(crate) fn is_lookup_failure(error: &anyhow::Error) -> bool {
+    error.is::<FailedLookup>() || error.downcast_ref().is_some_and(|host: &UnidentifiedHost| host.has_failed_lookup)
 }
 
 /// The addresses of one IP version.
@@ -75,7 +86,7 @@ impl Entry<'_> {
         &self,
         select: impl Fn(&[SocketAddr]) -> anyhow::Result<SocketAddr>,
     ) -> anyhow::Result<SocketAddr> {
-        let candidates = self.candidates.as_deref().map_err(|error| anyhow!("{error}"));
+        let candidates = self.candidates.as_deref().map_err(|error| anyhow!(FailedLookup(error.to_string())));
         candidates.and_then(select).with_context(|| self.description.clone())
     }
 }
@@ -414,9 +425,10 @@ fn find_own_index(
     let unresolved_index = (0..entries.len()).find(|index| addresses[*index].is_err() && has_host_name(index));
     let first_index = addresses.iter().position(Result::is_ok);
     let first_name = entries[first_index.unwrap_or(0)].name.to_owned();
-    let reject = |reason| {
-        anyhow!(UnidentifiedHost { reason, first_name: first_name.clone(), has_address: first_index.is_some() })
-    };
+    let has_address = first_index.is_some();
+    let has_failed_lookup = addresses.iter().any(|address| address.as_ref().is_err_and(is_lookup_failure));
+    let reject =
+        |reason| anyhow!(UnidentifiedHost { reason, first_name: first_name.clone(), has_address, has_failed_lookup });
     let index = match (&named_indexes[..], unresolved_index, &local_indexes[..]) {
         ([index], ..) => Ok(*index),
         // The retired host's record can have been deleted.

@@ -24,7 +24,7 @@ pub(crate) use addresses::{
 use anyhow::{Context, anyhow, bail, ensure};
 pub use file::{ConfigFile, DEFAULT_PORT, HostEntry, LimitsSection, LogLevel, RingSize, ShaperSection, TuningSection};
 use hosts::LOOKUP_GRACE_PERIOD;
-pub(crate) use hosts::{VersionAddresses, is_local, is_name_certain, is_unassigned};
+pub(crate) use hosts::{VersionAddresses, is_local, is_lookup_failure, is_name_certain, is_unassigned};
 pub use keys::{ClusterKey, create_key_file, generate_key};
 use ordercast_core::{Settings, Tuning};
 use ordercast_wire::lease::{MAX_LEASE, MIN_LEASE};

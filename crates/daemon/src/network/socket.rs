@@ -17,23 +17,27 @@ pub struct SocketOptions {
 pub fn create_socket(address: SocketAddr, options: SocketOptions) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     let set_option = |level, name, value| set_integer_option(socket.as_fd(), level, name, value);
+    // The daemon works without each of these options, which a sandbox can reject.
+    let report_failure = |option: &str, result: io::Result<()>| {
+        if let Err(error) = result {
+            tracing::info!(option, %error, "cannot set an optional socket option");
+        }
+    };
     // The forced options exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
-    for (forced, capped) in [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)] {
-        let size = options.buffer_bytes as _;
-        set_option(libc::SOL_SOCKET, forced, size).or_else(|_| set_option(libc::SOL_SOCKET, capped, size))?;
-    }
+    let set_size = |name| set_option(libc::SOL_SOCKET, name, options.buffer_bytes as _);
+    report_failure("SO_RCVBUF", set_size(libc::SO_RCVBUFFORCE).or_else(|_| set_size(libc::SO_RCVBUF)));
+    report_failure("SO_SNDBUF", set_size(libc::SO_SNDBUFFORCE).or_else(|_| set_size(libc::SO_SNDBUF)));
     // The kernel caches a lower path MTU for 10 minutes, however soon the path is repaired. This mode ignores that
     // cache, and lets an IPv4 router fragment. See `journal/network-changes.md`.
-    match address {
-        SocketAddr::V4(_) => set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT)?,
-        SocketAddr::V6(_) => set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_OMIT)?,
+    let result = match address {
+        SocketAddr::V4(_) => set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT),
+        SocketAddr::V6(_) => set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_OMIT),
+    };
+    report_failure("IP_MTU_DISCOVER", result);
+    if options.uses_offload {
+        report_failure("UDP_GRO", set_option(libc::SOL_UDP, libc::UDP_GRO, 1));
     }
-    if options.uses_offload
-        && let Err(error) = set_option(libc::SOL_UDP, libc::UDP_GRO, 1)
-    {
-        tracing::info!(%error, "the kernel has no UDP GRO, so datagrams are received separately");
-    }
-    set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
+    report_failure("SO_TIMESTAMPNS", set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1));
     Ok(socket)
 }
 

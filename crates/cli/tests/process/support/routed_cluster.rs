@@ -85,6 +85,21 @@ impl RoutedCluster {
         fs::write(self.directory.path().join("hosts"), text).unwrap();
     }
 
+    /// Makes each lookup of a name without a record take 30 s. Returns whether that is possible on this machine.
+    pub fn delay_lookups(&self) -> bool {
+        if !fs::exists("/etc/resolv.conf").unwrap() {
+            return false;
+        }
+        self.run_script(
+            "ip route add blackhole 10.0.9.9
+            printf 'nameserver 10.0.9.9\\noptions timeout:30 attempts:1\\n' > /run/resolv.conf
+            echo 'hosts: files dns' > /run/nsswitch.conf
+            mount --bind /run/resolv.conf /etc/resolv.conf
+            mount --bind /run/nsswitch.conf /etc/nsswitch.conf",
+        );
+        true
+    }
+
     /// Adds top-level keys to the file of all hosts.
     pub fn append_settings(&self, settings: &str) {
         let path = self.directory.path().join("ordercast.toml");

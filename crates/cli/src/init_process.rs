@@ -1,0 +1,17 @@
+//! Running as process 1 of a PID namespace, for which the kernel omits each signal's default action.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+
+/// Makes the terminating signals end process 1, with the status that a shell would report. A blocked one stays pending.
+pub fn restore_default_signal_actions() -> io::Result<()> {
+    if std::process::id() == 1 {
+        for signal in [SIGHUP, SIGINT, SIGQUIT, SIGTERM] {
+            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::new(AtomicBool::new(true)))?;
+        }
+    }
+    Ok(())
+}

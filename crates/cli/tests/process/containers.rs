@@ -1,0 +1,100 @@
+//! Conditions of containers: process 1, late DNS records and addresses, strict firewalls and sandboxes.
+
+use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::process::Command;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use ordercast::Connection;
+use tempfile::TempDir;
+
+use crate::support::{
+    EXECUTABLE, Process, RoutedCluster, TIMEOUT, TestCluster, build_command, wait_for_value, wait_until,
+};
+
+const RETRY_MESSAGE: &str = "retrying for up to";
+
+fn build_init_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--net", "--pid", "--fork", "--kill-child"]).args(arguments);
+    command
+}
+
+#[test]
+fn stop_signal_ends_a_starting_daemon_that_is_process_1() {
+    if !build_init_command(&["true"]).output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped a test that needs user and PID namespaces");
+    }
+    let directory = TempDir::new().unwrap();
+    ordercast_daemon::create_key_file(&directory.path().join("key")).unwrap();
+    fs::write(directory.path().join("ordercast.toml"), "key_file = 'key'\nname = 'h1'\nhosts = ['h1']").unwrap();
+    let mut command = build_init_command(&[EXECUTABLE, "daemon", "--config", "ordercast.toml"]);
+    let mut parent = Process::start(command.current_dir(&directory));
+    parent.wait_for_stderr(RETRY_MESSAGE);
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", parent.child.id())).unwrap();
+    kill(Pid::from_raw(children.trim().parse().unwrap()), Signal::SIGTERM).unwrap();
+    assert_eq!(parent.wait_for_exit().status.code(), Some(128 + Signal::SIGTERM as i32));
+}
+
+#[test]
+fn daemons_wait_for_their_own_records_and_addresses() {
+    let Some(mut cluster) = RoutedCluster::create("") else { return };
+    cluster.publish_records("10.0.2.102 h2\n");
+    cluster.start_daemon(1);
+    cluster.daemons[0].as_ref().unwrap().wait_for_stderr(RETRY_MESSAGE);
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.102 h2\n10.0.3.2 h3\n");
+    cluster.start_daemon(3);
+    cluster.wait_for_daemons(&[1, 3]);
+    cluster.append_settings("name = 'h2'");
+    cluster.start_daemon(2);
+    cluster.daemons[1].as_ref().unwrap().wait_for_stderr("no interface of this machine has it");
+    cluster.change_address(2, 102);
+    cluster.wait_for_daemons(&[1, 2, 3]);
+}
+
+#[test]
+fn early_start_needs_only_the_documented_port() {
+    let Some(mut cluster) = RoutedCluster::start("") else { return };
+    if !cluster.delay_lookups() {
+        return eprintln!("skipped a test that needs /etc/resolv.conf");
+    }
+    cluster.run_script("ip rule add ipproto udp dport 32768-60999 blackhole");
+    cluster.publish_records("10.0.1.2 h1\n10.0.2.2 h2\n");
+    cluster.append_settings("name = 'h1'");
+    cluster.start_daemon(1);
+    cluster.run_command(1, &["wait", "--timeout", "10s"]).expect_success();
+}
+
+#[test]
+fn daemon_serves_clients_without_optional_kernel_features() {
+    let cluster = TestCluster::start(1, &[]);
+    let library_path = cluster.compile_library("sandbox", include_str!("sandbox.c"));
+    let [config_path, socket_path] = ["sandbox.toml", "sandbox.sock"].map(|name| library_path.with_file_name(name));
+    fs::write(&config_path, "hosts = []\nmetrics_address = 'off'\naccess = [{ join = [''] }]").unwrap();
+    let mut command = build_command(&["daemon", "--config"]);
+    command.arg(config_path).arg("--socket").arg(&socket_path).env("LD_PRELOAD", library_path);
+    let daemon = Process::start(&mut command);
+    let mut connection = wait_for_value("the daemon to accept clients", || Connection::connect(&socket_path).ok());
+    connection.join("g").unwrap();
+    connection.flush(Some(TIMEOUT)).unwrap();
+    daemon.wait_for_stderr("SO_PEERGROUPS");
+    wait_until("the descriptor table to grow", || {
+        let status = fs::read_to_string(format!("/proc/{}/status", daemon.child.id())).unwrap();
+        status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap().trim().parse::<u32>().unwrap() >= 1024
+    });
+}
+
+#[test]
+fn readiness_reaches_an_abstract_socket() {
+    let directory = TempDir::new().unwrap();
+    let name = directory.path().to_str().unwrap();
+    let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = build_command(&["daemon", "--socket"]);
+    let _daemon = Process::start(command.arg(directory.path().join("d.sock")).env("NOTIFY_SOCKET", format!("@{name}")));
+    let mut buffer = [0; 64];
+    let byte_count = socket.recv(&mut buffer).unwrap();
+    assert_eq!(&buffer[..byte_count], b"READY=1\n");
+}
