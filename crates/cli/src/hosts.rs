@@ -18,6 +18,8 @@ struct HostRow {
     error: Option<String>,
     #[serde(flatten)]
     summary: Option<DaemonSummary>,
+    /// The leader's score for it.
+    score: Option<u32>,
     /// What the queried daemon knows about it, and what differs from that daemon.
     notes: Vec<&'static str>,
 }
@@ -26,7 +28,7 @@ impl HostRow {
     fn new(SurveyEntry { name, address, result }: SurveyEntry) -> Self {
         let error = result.as_ref().err().map(SurveyError::to_string);
         let summary = if let Ok(Report::Summary(summary)) = result { Some(*summary) } else { None };
-        Self { name, address, error, summary, notes: Vec::new() }
+        Self { name, address, error, summary, score: None, notes: Vec::new() }
     }
 
     fn format_cells(&self) -> String {
@@ -48,7 +50,8 @@ impl HostRow {
         let problems = self.summary.iter().flat_map(|summary| &summary.problems);
         let problems = problems.map(|problem| escape_message(problem).replace('\n', " "));
         let notes: Vec<_> = self.notes.iter().map(|&note| note.to_owned()).chain(problems).collect();
-        format!("{}\t{address}\t{cells}\t{}", escape_text(&self.name), notes.join("; "))
+        let score = self.score.map_or("-".to_owned(), |score| score.to_string());
+        format!("{}\t{address}\t{cells}\t{score}\t{}", escape_text(&self.name), notes.join("; "))
     }
 }
 
@@ -72,7 +75,10 @@ pub fn run_hosts(args: ReportArgs) -> anyhow::Result<()> {
     let mut rows: Vec<_> = args.daemon.query_survey(Topic::Summary)?.into_iter().map(HostRow::new).collect();
     let own_summary = rows.iter().find(|row| row.name == status.name).and_then(|row| row.summary.clone());
     let suspensions: BTreeMap<_, _> = status.daemons.iter().map(|daemon| (&daemon.name, daemon.is_suspended)).collect();
+    let summaries = rows.iter_mut().filter_map(|row| row.summary.as_mut());
+    let scores = BTreeMap::from_iter(summaries.flat_map(|summary| std::mem::take(&mut summary.host_scores)));
     for row in &mut rows {
+        row.score = scores.get(&row.name).copied();
         row.notes.extend(match suspensions.get(&row.name) {
             None if status.generation.is_some() && !status.is_outdated => Some("absent"),
             Some(true) => Some("suspended"),
@@ -85,7 +91,8 @@ pub fn run_hosts(args: ReportArgs) -> anyhow::Result<()> {
     if args.json {
         return write_json(&rows);
     }
-    let header = "DAEMON\tADDRESS\tSTATE\tROLE\tVERSION\tBUILD\tPROTOCOL\tKEYS\tHOSTS\tCLIENTS\tNOTES".to_owned();
+    let header =
+        "DAEMON\tADDRESS\tSTATE\tROLE\tVERSION\tBUILD\tPROTOCOL\tKEYS\tHOSTS\tCLIENTS\tSCORE\tNOTES".to_owned();
     write_table([header].into_iter().chain(rows.iter().map(HostRow::format_cells)))
 }
 

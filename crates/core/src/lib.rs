@@ -38,6 +38,7 @@ mod transport;
 pub use base::time::Time;
 pub use clients::submission::{ConnectError, JoinError};
 pub use format::config::{Config, Host, Presence, Settings, Tuning};
+pub use format::cpu_metrics::{CpuMetrics, CpuSample};
 pub use format::datagram::{DATAGRAM_KINDS, DatagramLimit, describe_datagram, get_datagram_kind};
 pub use format::descriptor::PayloadId;
 pub use format::dynamic_settings::DynamicSettings;

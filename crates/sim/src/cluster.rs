@@ -52,6 +52,8 @@ pub struct Cluster {
     pub copy_backlogs: Vec<CopyBacklog>,
     /// The hosts whose daemons report a client that has yet to take its backlog.
     pub client_backlog_hosts: Vec<HostIndex>,
+    /// By host, the `CpuSample::reference_time`. While it is empty, no daemon has a sample, and all have equal scores.
+    pub reference_times: Vec<Duration>,
     pub(crate) now: Time,
     pub(crate) hosts: Vec<HostState>,
     pub(crate) transport: Transport,
@@ -81,6 +83,7 @@ impl Cluster {
         Self {
             events: Vec::new(),
             client_backlog_hosts: Vec::new(),
+            reference_times: Vec::new(),
             copy_backlogs: vec![CopyBacklog::Low; parameters.host_count],
             now: Time(0),
             hosts: (0..parameters.host_count).map(build_host).collect(),

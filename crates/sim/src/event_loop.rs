@@ -101,6 +101,7 @@ impl Cluster {
             has_client_backlog: self.client_backlog_hosts.contains(&host),
             output_count: 0,
         };
+        self.reference_times.get(host).inspect(|&&reference_time| process.poll_cpu_sample(now, reference_time));
         let local_time = process.get_local_time(now);
         let read_budget = if std::mem::take(&mut process.skips_next_read) { 0 } else { self.parameters.read_budget };
         let mut read_count = 0;

@@ -5,10 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ordercast_core::{Config, InputDeferral, Node, Time};
+use ordercast_core::{Config, CpuSample, InputDeferral, Node, Time};
 
 use crate::random::draw_element;
 use crate::transport::Datagram;
+
+/// That of the daemon.
+pub(crate) const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Process {
     pub node: Node,
@@ -30,6 +33,7 @@ pub(crate) struct Process {
     pub is_restored: bool,
     /// On the simulator's clock.
     pub deferral: InputDeferral,
+    cpu_sample_at: Time,
 }
 
 impl Process {
@@ -50,11 +54,19 @@ impl Process {
             is_stopping: false,
             is_restored: false,
             deferral: InputDeferral::default(),
+            cpu_sample_at: now,
         }
     }
 
     pub fn get_local_time(&self, now: Time) -> Time {
         Time(now.0.wrapping_add(self.clock_offset))
+    }
+
+    pub fn poll_cpu_sample(&mut self, now: Time, reference_time: Duration) {
+        if now >= self.cpu_sample_at {
+            self.cpu_sample_at = now + CPU_SAMPLE_INTERVAL;
+            self.node.record_cpu_sample(self.get_local_time(now), CpuSample { reference_time, ..CpuSample::default() });
+        }
     }
 
     pub fn omit_time(&mut self, duration: Duration) {

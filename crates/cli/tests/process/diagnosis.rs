@@ -38,6 +38,16 @@ fn wait_for_row(cluster: &TestCluster, index: usize, arguments: &[&str], name: &
     })
 }
 
+/// The daemons share one host, which is thus the median.
+#[test]
+fn hosts_shows_each_score_and_its_inputs() {
+    let cluster = TestCluster::start(5, &["ring_size=3"]);
+    for name in ["daemon-1", "daemon-2", "daemon-5"] {
+        let row = wait_for_row(&cluster, 1, &["hosts"], name, json!({"score": 100, "host_scores": null}));
+        assert!(row["cpu"]["reference_ns"].as_u64().unwrap() > 0, "{row}");
+    }
+}
+
 #[test]
 fn status_without_a_quorum_names_the_hosts_that_answer() {
     let mut cluster = TestCluster::start(5, &["removal_timeout_ms=2000"]);

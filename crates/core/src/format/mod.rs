@@ -2,6 +2,7 @@
 
 pub(crate) mod checked_frame;
 pub(crate) mod config;
+pub(crate) mod cpu_metrics;
 pub(crate) mod datagram;
 pub(crate) mod descriptor;
 pub(crate) mod dynamic_settings;

@@ -264,6 +264,8 @@ pub(crate) enum ControlRecord {
     SettleSpread {
         host_count: usize,
     },
+    /// These followers have no leaves from now on, and relay no log.
+    SetWeakFollowers(DaemonSet),
     /// Ends the wait for further votes on the previous generation's tail.
     ProposeTail,
     AcknowledgeFloor(AckFloor),

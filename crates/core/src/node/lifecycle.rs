@@ -7,6 +7,7 @@ use ordercast_wire::event::NoticeReason;
 
 use crate::Time;
 use crate::clients::submission::Clients;
+use crate::controller::placement::CpuMeter;
 use crate::format::config::Presence;
 use crate::format::datagram::{Control, Datagram, Kind, Malformed, Reassembly};
 use crate::format::host_list::HostList;
@@ -36,6 +37,7 @@ pub(crate) struct Lifecycle {
     pub hosts: HostList,
     pub admission: Admission,
     pub clients: Clients,
+    pub cpu_meter: CpuMeter,
     pub stop: Option<Stop>,
     /// Whether the daemon is in contact with a working ring that has a quorum.
     pub is_available: bool,
@@ -61,6 +63,7 @@ impl Lifecycle {
             hosts,
             admission,
             clients,
+            cpu_meter: CpuMeter::default(),
             stop: None,
             is_available: false,
             available_at: now,
@@ -189,6 +192,7 @@ impl Lifecycle {
                 error.report_cause(context);
                 participant.is_removed = true;
             }
+            participant.poll_cpu_report(context, &mut self.cpu_meter);
             if participant.has_quorum() {
                 self.available_at = self.available_at.max(participant.heard_at).max(participant.confirmed_at);
                 self.is_available =

@@ -2,6 +2,7 @@
 
 mod absence_timer;
 pub(crate) mod admission;
+mod cpu_scores;
 pub(crate) mod discovery;
 pub(crate) mod host_change;
 pub(crate) mod lifecycle;
@@ -171,6 +172,7 @@ impl Node {
             ..deferral
         };
         self.expected_at = (deadline + self.paused).max(now);
+        self.lifecycle.cpu_meter.record_poll(now, self.expected_at);
         self.expected_at
     }
 
@@ -188,6 +190,7 @@ impl Node {
 
     /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
     pub fn record_read_delay(&mut self, delay: Duration) {
+        self.lifecycle.cpu_meter.record_read_delay(delay);
         self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;
     }
 

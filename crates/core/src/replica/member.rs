@@ -31,7 +31,7 @@ const CONTROL_RECORD_BYTES: usize = 512;
 pub(crate) struct Member {
     pub ring: Ring,
     pub upstream: Upstream,
-    pub(super) planner: Planner,
+    pub planner: Planner,
     pub(super) circulation: Circulation,
     pub(super) reformation: Reformation,
     forwarding: Forwarding,

@@ -289,6 +289,7 @@ impl Sequencer {
                 self.reattach_daemon(attachment.slot, upstream)
             }
             ControlRecord::AddFollowers(attachments) => self.add_followers(&attachments),
+            ControlRecord::SetWeakFollowers(slots) => self.set_weak_followers(slots),
             ControlRecord::RingChange(change) => self.change_ring(change),
             ControlRecord::Checkpoint(number) => self.add_checkpoint(number),
             ControlRecord::ReportDigest(report) => self.compare_digest(report),

@@ -1,10 +1,11 @@
 //! What one daemon asks all others on behalf of an operator.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ordercast_core::DynamicSettings;
+use ordercast_core::{CpuMetrics, DynamicSettings};
 use serde::{Deserialize, Serialize};
 
 use super::{BuildInfo, ClientStatus, GroupTraffic, Role, State};
@@ -69,6 +70,12 @@ pub struct DaemonSummary {
     pub proposed_settings: DynamicSettings,
     pub client_count: u64,
     pub slow_reader_count: u64,
+    /// The inputs of this daemon's score.
+    #[serde(default)]
+    pub cpu: Option<CpuMetrics>,
+    /// The scores of all daemons by name, if this daemon leads the ring.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub host_scores: BTreeMap<String, u32>,
     /// A refused reload, a refusal of this daemon, and why it cannot serve.
     pub problems: Vec<String>,
 }

@@ -137,6 +137,8 @@ impl EventLoop {
             proposed_settings: self.config.node.settings.get_dynamic_settings(),
             client_count: counters.client_count,
             slow_reader_count: counters.slow_reader_count,
+            cpu: self.node.get_cpu_metrics(),
+            host_scores: self.node.get_host_scores(),
             problems,
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ordercast_core::Time;
 
+use super::cpu_sampler::CpuSampler;
 use super::{CHECK_AGE_DIVISOR, EventLoop};
 use crate::clients::PREDECESSOR_FAULT;
 use crate::config::MISSING_ACCESS_RULES;
@@ -15,6 +16,7 @@ pub(super) struct Maintenance {
     pub due_at: Time,
     /// Why the daemon cannot serve clients, whatever its state in the cluster.
     pub faults: Vec<String>,
+    cpu_sampler: CpuSampler,
     confirmation_count: u64,
     /// Consecutive checks at which requests were pending and none had been ordered. A pause counts as one.
     stalled_check_count: u32,
@@ -25,6 +27,7 @@ impl EventLoop {
     pub(super) fn run_maintenance(&mut self, now: Time) {
         self.maintenance.due_at = now + MAINTENANCE_INTERVAL;
         self.refresh_addresses(now);
+        self.maintenance.cpu_sampler.poll_sample(now, &mut self.node);
         self.history.path.update_snapshots(now - self.started_at);
         self.lease_file.store_limit(self.node.get_lease_limit(), now);
         let listener_fault = self.clients.repair_listener().err().map(|error| format!("{error:#}"));

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod control;
+mod cpu_sampler;
 mod diagnosis;
 mod group_listing;
 mod lease_file;

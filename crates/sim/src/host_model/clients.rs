@@ -224,10 +224,10 @@ impl Clients {
             return;
         }
         self.totals.delivery_count += 1;
-        let is_targeted = environment.targeted_hosts.iter().any(|&host| {
+        let is_targeted = !environment.targeted_hosts.is_empty() && {
             let (_, origin_name) = message.sender.name.split_once('@').expect("a sender's name has its daemon's");
-            host == self.host || host == parse_host_name(origin_name)
-        });
+            [self.host, parse_host_name(origin_name)].iter().any(|host| environment.targeted_hosts.contains(host))
+        };
         if !is_targeted {
             self.unread_samples.push_back((message.content.service, scheduled_at));
             self.open_wake_up.sample_count += 1;

@@ -108,6 +108,16 @@ impl ModelCluster {
         Self { now: Time(0), hosts, environment, recording: None, replay: None }
     }
 
+    /// Starts the pauses of the profile on evenly spaced hosts, which include the founder.
+    pub fn begin_pauses(&mut self) {
+        let (profile, host_count) = (&self.environment.profile.cpu, self.hosts.len());
+        let pausing_count = (profile.pausing_share.min(1.0) * host_count as f64).round() as usize;
+        for host in (0..pausing_count).map(|index| index * host_count / pausing_count) {
+            self.hosts[host].cpu.begin_pauses(self.now, profile);
+            self.environment.targeted_hosts.push(host);
+        }
+    }
+
     pub fn run_until(&mut self, deadline: Time) {
         let step = Duration::from_micros(self.environment.profile.network.zone_delay_us);
         while self.now < deadline {

@@ -4,10 +4,14 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ordercast_core::Time;
+use ordercast_core::{CpuSample, Time};
 use ordercast_workload::random::draw_exponential;
 
 use super::profile::CpuProfile;
+
+/// The time of the daemon's fixed computation on a median host, and the range of a factor that varies between samples.
+const REFERENCE_TIME: Duration = Duration::from_micros(5);
+const REFERENCE_NOISE_RATIO: f64 = 1.3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Thread {
@@ -26,6 +30,10 @@ pub(super) struct CpuUsage {
 
 pub(super) struct Cpu {
     pub usage: CpuUsage,
+    /// The counters that the operating system would have. Unlike `usage`, they are never reset.
+    totals: CpuSample,
+    /// The start of the first pause of all threads, their length, and their period.
+    pauses: (Time, Duration, Duration),
     /// The end of each core's last job.
     core_ends: Vec<Time>,
     /// The end of each thread's last job.
@@ -76,6 +84,8 @@ impl Cpu {
     pub fn new(profile: &CpuProfile, mut rng: Rng) -> Self {
         Self {
             usage: CpuUsage::default(),
+            totals: CpuSample::default(),
+            pauses: (Time::NEVER, Duration::ZERO, Duration::ZERO),
             core_ends: vec![Time(0); profile.core_count],
             thread_ends: [Time(0); 3],
             core_index: 0,
@@ -86,6 +96,31 @@ impl Cpu {
         }
     }
 
+    pub fn read_sample(&mut self, now: Time) -> CpuSample {
+        let noise = REFERENCE_NOISE_RATIO.powf(self.rng.f64() - 0.5);
+        CpuSample {
+            reference_time: REFERENCE_TIME.mul_f64(self.cost_factor * noise),
+            uptime: now - Time(0),
+            ..self.totals
+        }
+    }
+
+    /// Starts the pauses of `profile` within one period after `now`. No counter shows them.
+    pub fn begin_pauses(&mut self, now: Time, profile: &CpuProfile) {
+        let [length, period] = [profile.pause_ms, profile.pause_period_ms].map(Duration::from_millis);
+        self.pauses = (now + period.mul_f64(self.rng.f64()), length, period);
+    }
+
+    /// Returns the first time from `time` outside the pauses.
+    #[inline]
+    fn skip_pause(&self, time: Time) -> Time {
+        let (first_start, length, period) = self.pauses;
+        if time < first_start {
+            return time;
+        }
+        time + length.saturating_sub(Duration::from_nanos((time.0 - first_start.0) % period.as_nanos() as u64))
+    }
+
     pub fn get_thread_end(&self, thread: Thread) -> Time {
         self.thread_ends[thread as usize]
     }
@@ -94,9 +129,13 @@ impl Cpu {
     #[inline]
     pub fn begin_job(&mut self, thread: Thread, ready_at: Time, deadline: Time) -> Option<Time> {
         let (core_end, core_index) = self.core_ends.iter().copied().zip(0..).min().expect("core_count is positive");
-        let start = ready_at.max(self.get_thread_end(thread)).max(core_end);
+        let runnable_at = ready_at.max(self.get_thread_end(thread));
+        let start = self.skip_pause(runnable_at.max(core_end));
         if start >= deadline {
             return None;
+        }
+        if thread == Thread::Daemon {
+            self.totals.run_queue_time += core_end - runnable_at;
         }
         self.core_index = core_index;
         self.thread = thread;
@@ -110,6 +149,9 @@ impl Cpu {
     pub fn run_work(&mut self, cost_ns: f64) -> Time {
         let work_time = self.occupy_core(cost_ns);
         self.usage.work_times[self.thread as usize] += work_time;
+        if self.thread == Thread::Daemon {
+            self.totals.run_time += work_time;
+        }
         self.thread_ends[self.thread as usize] = self.core_ends[self.core_index];
         self.core_ends[self.core_index]
     }
@@ -127,6 +169,8 @@ impl Cpu {
         let work_ns = cost_ns * self.cost_factor;
         let stall_ns = self.stalls.draw_stall_ns(work_ns) as u64;
         self.usage.steal_time += Duration::from_nanos(stall_ns);
+        self.totals.steal_time += Duration::from_nanos(stall_ns);
+        self.totals.busy_time += Duration::from_nanos(work_ns as u64);
         self.core_ends[self.core_index].0 += work_ns as u64 + stall_ns;
         Duration::from_nanos(work_ns as u64)
     }

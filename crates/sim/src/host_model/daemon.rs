@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::output::ModelOutput;
 use crate::network::get_host_address;
+use crate::process::CPU_SAMPLE_INTERVAL;
 
 /// One iteration stops reading once it has handled this many bytes.
 const MAX_READ_BYTES: usize = 512 << 10;
@@ -21,6 +22,7 @@ pub(super) struct Daemon {
     /// The CPU time on the simulating machine of its iterations as a replica.
     pub real_time: Duration,
     deadline: Time,
+    cpu_sample_at: Time,
     /// Draws the lost datagrams.
     rng: Rng,
 }
@@ -28,7 +30,7 @@ pub(super) struct Daemon {
 impl Daemon {
     pub fn new(config: Config, now: Time, mut rng: Rng) -> Self {
         let node = Node::new(config, rng.u64(..), now);
-        Self { node, counters: Counters::default(), real_time: Duration::ZERO, deadline: now, rng }
+        Self { node, counters: Counters::default(), real_time: Duration::ZERO, deadline: now, cpu_sample_at: now, rng }
     }
 
     /// Returns from when it has work, if its socket and its clients have input from these times.
@@ -44,6 +46,10 @@ impl Daemon {
         let real_start = (self.node.get_role() != Role::Leaf).then(read_thread_cpu_time);
         let (now, environment) = (output.now, output.environment);
         let costs = &environment.profile.daemon;
+        if now >= self.cpu_sample_at {
+            self.cpu_sample_at = now + CPU_SAMPLE_INTERVAL;
+            self.node.record_cpu_sample(now, output.cpu.read_sample(now));
+        }
         self.read_datagrams(output);
         self.node.set_time(now);
         output.cost_ns += costs.request_ns * output.clients.submit_requests(environment, now, &mut self.node) as f64;

@@ -33,11 +33,11 @@ pub(super) struct Host {
     pub daemon: Option<Daemon>,
     pub clients: Clients,
     pub output_state: OutputState,
+    pub cpu: Cpu,
     /// The daemon does not run before this time.
     pub paused_until: Time,
     index: HostIndex,
     config: Config,
-    cpu: Cpu,
     interface: Interface,
     /// The daemon's role and counters at the start of the measured interval, unless that process has ended.
     interval_start: Option<(Role, Counters)>,

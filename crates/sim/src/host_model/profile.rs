@@ -36,6 +36,11 @@ pub(super) struct CpuProfile {
     /// Each order of magnitude between these has the same share of the stalled time.
     pub min_stall_us: f64,
     pub max_stall_us: f64,
+    /// From the start of the load, this share of the hosts stops all threads for `pause_ms` in each `pause_period_ms`.
+    /// The latencies omit their clients.
+    pub pausing_share: f64,
+    pub pause_ms: u64,
+    pub pause_period_ms: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -137,6 +142,7 @@ impl HostProfile {
             ("cpu.speed_ratio", cpu.speed_ratio, 1.0),
             ("cpu.min_stall_us", cpu.min_stall_us, 1.0),
             ("cpu.max_stall_us", cpu.max_stall_us, cpu.min_stall_us + 1.0),
+            ("cpu.pause_period_ms", cpu.pause_period_ms as f64, cpu.pause_ms as f64 + 1.0),
             ("network.zone_count", network.zone_count as f64, 1.0),
             ("network.zone_delay_us", network.zone_delay_us as f64, 10.0),
             ("network.cross_zone_delay_us", network.cross_zone_delay_us as f64, network.zone_delay_us as f64),

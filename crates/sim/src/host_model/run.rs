@@ -158,6 +158,7 @@ impl<'a> Run<'a> {
         let interval_start = self.cluster.now + Duration::from_secs_f64(workload.warmup_s);
         self.cluster.environment.load_start = self.cluster.now;
         self.cluster.environment.measured_interval = interval_start..interval_start + duration;
+        self.cluster.begin_pauses();
         self.apply_load(interval_start, "warm-up")?;
         self.cluster.hosts.iter_mut().for_each(|host| host.begin_interval());
         let ordered_count = self.apply_load(interval_start + duration, "measured")?;

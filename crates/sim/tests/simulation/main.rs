@@ -21,6 +21,7 @@ mod generation_continuity;
 mod graceful_stop;
 mod group_table_limit;
 mod host_changes;
+mod host_scores;
 mod intake_fairness;
 mod large_group_tables;
 mod large_ring;

@@ -32,7 +32,7 @@ const MAX_MISSED_REPORT_COUNT: u64 = 5;
 /// A follower whose feed is silent reports only once per [`Timeouts::IDLE_PING_INTERVAL`], in which another sends up to six.
 const MAX_MISSED_FOLLOWER_REPORT_COUNT: u64 = 6;
 
-fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
+pub(crate) fn compute_median(values: impl Iterator<Item = u32>) -> u32 {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or(0)
@@ -65,6 +65,10 @@ struct Report {
     load_period: Range<Time>,
     /// A `send_rate` that it has had in that period without a queue, after a whole window of pings, and the highest since.
     steady_rates: Option<(u32, u32)>,
+    /// The part of its score above half of the threshold.
+    excess_lateness: u32,
+    /// Whether its score is above the threshold, whatever its load explains.
+    is_late: bool,
     /// Since when the score has been above the threshold.
     excess_since: Option<Time>,
     is_slow: bool,
@@ -114,10 +118,13 @@ impl SlowReplicaDetector {
         (report.lateness, report.number) = (lateness, self.report_count);
     }
 
-    /// Orders the followers as candidates for the ring. One without a report is last.
-    pub fn get_score(&self, context: &Context, slot: Slot) -> u32 {
-        let tolerated_delay = context.get_duration(Timeouts::FOLLOWER_LATENESS);
-        self.reports.get(&slot).map_or(u32::MAX, |report| report.lateness.sustained.compute_score(tolerated_delay))
+    /// Returns by how much a replica is later than is usual, as of the last [`Self::list_slow_replicas`].
+    pub fn get_excess_lateness(&self, slot: Slot) -> u32 {
+        self.reports.get(&slot).map_or(0, |report| report.excess_lateness)
+    }
+
+    pub fn is_late(&self, slot: Slot) -> bool {
+        self.reports.get(&slot).is_some_and(|report| report.is_late)
     }
 
     /// Returns the slow replicas, the worst first. On a busy ring, even a member that is barely slow limits the rate.
@@ -164,6 +171,8 @@ impl SlowReplicaDetector {
                     report.record_unusual_load(context, tolerated_delay);
                 }
                 let (score, was_slow) = (sustained.compute_score(tolerated_delay), report.is_slow);
+                report.excess_lateness = score.saturating_sub(threshold / 2);
+                report.is_late = score > threshold;
                 let is_lossy = 2 * sustained.compute_loss_score() > score;
                 let common_score = if is_saturated { MEDIAN_FACTOR * median_score } else { 0 };
                 let common_delay = tolerated_delay * common_score / TOLERATED_SCORE;
@@ -171,8 +180,18 @@ impl SlowReplicaDetector {
                     score > threshold && !report.does_load_explain_delay(context, tolerated_delay, common_delay);
                 report.excess_since = report.excess_since.or(Some(context.now)).filter(|_| is_excessive);
                 let is_bottleneck = is_ring_busy && score > 3 * median_score;
-                let is_marginal = !is_follower && !is_bottleneck && !is_lossy && score < 2 * threshold;
-                let min_duration = context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION) * u32::from(is_marginal);
+                let delay = Duration::from_micros(sustained.delay_us.into());
+                let min_duration = match is_follower {
+                    _ if is_lossy => Duration::ZERO,
+                    // It first loses its leaves, and its next window of pings shows whether that has sufficed.
+                    true if delay < context.get_duration(Timeouts::LOADED_LATENESS) / 2 => {
+                        context.get_duration(Timeouts::PING_WINDOW) * 3 / 2
+                    }
+                    false if !is_bottleneck && score < 2 * threshold => {
+                        context.get_duration(Timeouts::MARGINAL_LATENESS_DURATION)
+                    }
+                    _ => Duration::ZERO,
+                };
                 report.is_slow = report.excess_since.is_some_and(|since| context.now - since >= min_duration)
                     || (was_slow && score > threshold / 2);
                 if report.is_slow && !was_slow {

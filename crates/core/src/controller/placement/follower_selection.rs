@@ -3,6 +3,7 @@
 use hashbrown::{HashMap, HashSet};
 
 use super::demotions::Demotions;
+use super::scores::Scores;
 use crate::Config;
 use crate::base::daemon_set::Slot;
 use crate::base::failure_domains::count_by_domain;
@@ -46,8 +47,8 @@ pub(super) fn can_spare_replica(config: &Config, sequencer: &Sequencer) -> bool 
     sequencer.replicas.holders.iterate_slots().count() > replica_count - replica_count.div_ceil(6)
 }
 
-/// Returns the followers beyond the replica count, from the failure domains with the most replicas.
-pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -> Vec<Slot> {
+/// Returns the followers beyond the replica count: the worst of the failure domains with the most replicas.
+pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer, scores: &Scores) -> Vec<Slot> {
     let mut followers = Vec::from_iter(sequencer.replicas.followers.iterate_slots());
     if followers.is_empty() {
         return followers;
@@ -63,7 +64,8 @@ pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -
     let get_domain = |slot| sequencer.get_follower_domain(slot);
     let mut counts = count_by_domain(&replicas, get_domain);
     let select_next = || {
-        let index = (0..followers.len()).max_by_key(|&index| counts[&get_domain(followers[index])])?;
+        let rank_follower = |slot| (counts[&get_domain(slot)], scores.get_score(slot));
+        let index = (0..followers.len()).max_by_key(|&index| rank_follower(followers[index]))?;
         *counts.get_mut(&get_domain(followers[index]))? -= 1;
         Some(followers.remove(index))
     };
@@ -74,7 +76,7 @@ pub(super) fn select_surplus_followers(config: &Config, sequencer: &Sequencer) -
 fn select_respread_followers(
     context: &Context,
     sequencer: &Sequencer,
-    demotions: &Demotions,
+    (scores, demotions): (&Scores, &Demotions),
     max_count: usize,
 ) -> Vec<Slot> {
     let get_domain = |slot| sequencer.get_follower_domain(slot);
@@ -91,7 +93,8 @@ fn select_respread_followers(
         let index = (0..followers.len()).max_by_key(|&index| count_replicas(followers[index]))?;
         let surplus = followers.remove(index);
         let leaves = sequencer.iterate_daemons().filter(is_candidate).map(|(slot, _)| slot);
-        let leaf = leaves.filter(|&slot| !hosts.contains(&get_host(slot))).min_by_key(|&slot| count_replicas(slot))?;
+        let leaves = leaves.filter(|&slot| !hosts.contains(&get_host(slot)));
+        let leaf = leaves.min_by_key(|&slot| (count_replicas(slot), scores.get_score(slot)))?;
         if count_replicas(surplus) < count_replicas(leaf) + MIN_DOMAIN_IMBALANCE {
             return None;
         }
@@ -103,11 +106,11 @@ fn select_respread_followers(
     std::iter::from_fn(select_next).take(max_count).collect()
 }
 
-/// Returns the leaves to send a snapshot now, preferring the hosts and failure domains with the fewest replicas.
+/// Returns the leaves to send a snapshot now: the best of the hosts and failure domains with the fewest replicas.
 pub(super) fn select_followers(
     context: &Context,
     sequencer: &Sequencer,
-    demotions: &Demotions,
+    (scores, demotions): (&Scores, &Demotions),
     is_lagging: impl Fn(Slot) -> bool,
 ) -> Vec<Slot> {
     let replica_count = compute_replica_count(context.config);
@@ -121,7 +124,7 @@ pub(super) fn select_followers(
         false => MAX_LEARNER_COUNT,
     };
     if present_count == replica_count && leaving_count == 0 {
-        return select_respread_followers(context, sequencer, demotions, max_learner_count);
+        return select_respread_followers(context, sequencer, (scores, demotions), max_learner_count);
     }
     let max_count = replica_count.saturating_sub(present_count - leaving_count).min(max_learner_count);
     if max_count == 0 {
@@ -159,6 +162,7 @@ pub(super) fn select_followers(
                 // A promotion restarts its stream, and the wait after which it would be suspended.
                 is_lagging(slot),
                 domain_counts.get(&sequencer.get_follower_domain(slot)).copied(),
+                scores.get_score(slot),
             )
         };
         let Some(index) = (0..candidates.len()).min_by_key(rank_candidate) else { break };

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use super::LeaderState;
 use super::demotions::Demotions;
+use super::exchanges::Exchanges;
 use super::follower_selection::{can_spare_replica, select_followers, select_surplus_followers};
 use super::promotion_checks::{CheckResults, PromotionChecks};
 use super::retirements::Retirements;
 use super::ring_spread::{
     Vacancies, get_label, needs_reordering, order_members, remove_surplus_members, select_respread,
 };
+use super::scores::Scores;
 use super::transfer::{Snapshot, Transfer, poll_export};
 use crate::Time;
 use crate::base::daemon_set::Slot;
@@ -53,6 +55,8 @@ pub(crate) struct Planner {
     transfer_count: u64,
     snapshot_bytes: usize,
     pub demotions: Demotions,
+    pub scores: Scores,
+    exchanges: Exchanges,
     retirements: Retirements,
     pub slow_replicas: SlowReplicaDetector,
     stalled_members: StalledMemberDetector,
@@ -105,8 +109,9 @@ pub(crate) fn select_spare_host(sequencer: &Sequencer, current: &RingConfig, mem
 
 impl Planner {
     pub fn begin_epoch(&mut self) {
-        let had_slow_member = self.slow_since.is_some();
-        *self = Self { demotions: std::mem::take(&mut self.demotions), had_slow_member, ..Self::default() };
+        let Self { demotions, scores, mut exchanges, slow_since, .. } = std::mem::take(self);
+        exchanges.ring_pairs.clear();
+        *self = Self { demotions, scores, exchanges, had_slow_member: slow_since.is_some(), ..Self::default() };
     }
 
     /// The log must keep the entries after this one for the learners.
@@ -159,11 +164,19 @@ impl Planner {
         }
         let retired = self.retirements.list_due_slots(context, sequencer);
         let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
+        let surplus = select_surplus_followers(context.config, sequencer, &self.scores);
+        // The request for the surplus is repeated until it is applied, and other scores would demote further followers.
+        if surplus.is_empty() && self.scores.update_scores(context, sequencer, &self.slow_replicas) {
+            let slots = self.scores.select_weak_followers(context.now, sequencer);
+            if !slots.iterate_slots().eq(sequencer.replicas.weak_followers.iterate_slots()) {
+                leader.leaf_detector.queue_request(ControlRecord::SetWeakFollowers(slots));
+            }
+        }
+        let has_surplus = !surplus.is_empty();
         // A former follower keeps its payloads until the other replicas have copied them.
-        for (reason, slots) in [
-            (DemotionReason::Retired, retired_followers.collect()),
-            (DemotionReason::Surplus, select_surplus_followers(context.config, sequencer)),
-        ] {
+        for (reason, slots) in
+            [(DemotionReason::Retired, retired_followers.collect()), (DemotionReason::Surplus, surplus)]
+        {
             if !slots.is_empty() {
                 let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
                 leader
@@ -200,8 +213,14 @@ impl Planner {
             && context.now - *self.started_at.get_or_insert(context.now)
                 < context.get_duration(Timeouts::PROMOTION_DELAY);
         let can_promote = sequencer.has_quorum && !is_recovering && !sequencer.is_exporting();
-        let candidates =
+        let mut candidates =
             if can_promote { self.select_learners(context, sequencer, &members, faulty) } else { Vec::new() };
+        let is_ring_settled = members.len() == ring.get_member_count() && candidates.is_empty();
+        if !is_ring_settled || !sequencer.has_quorum || is_recovering {
+            self.exchanges.record_failure(context.now, sequencer);
+        }
+        self.exchanges.ring_pairs.retain(|&(slot, _)| sequencer.replicas.followers.contains(slot));
+        candidates.extend(self.exchanges.ring_pairs.iter().map(|&(slot, _)| get_peer(sequencer.get_daemon(slot))));
         let is_follower = |peer: &Peer| {
             sequencer.find_slot(peer.incarnation).is_some_and(|slot| sequencer.replicas.followers.contains(slot))
         };
@@ -227,8 +246,7 @@ impl Planner {
                 if let Some(record) = self.find_settled_spread(context, sequencer, &members) {
                     leader.leaf_detector.queue_request(record);
                 }
-                let slots =
-                    select_followers(context, sequencer, &self.demotions, |slot| self.is_lagging(sequencer, slot));
+                let slots = self.select_new_followers(context, sequencer, has_surplus);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
                 self.is_adding_followers = !learners.is_empty();
             }
@@ -252,6 +270,13 @@ impl Planner {
         ready.extend(promoted);
         if ready.is_empty() && is_waiting_for_check && results.failed.len() < candidates.len() {
             return None;
+        }
+        for (successor, member) in std::mem::take(&mut self.exchanges.ring_pairs) {
+            if ready.contains(&get_peer(sequencer.get_daemon(successor))) {
+                members.retain(|peer| sequencer.find_slot(peer.incarnation) != Some(member));
+            } else if results.failed.is_empty() && ready.is_empty() {
+                self.exchanges.ring_pairs.push((successor, member));
+            }
         }
         members.extend(&ready);
         // A faulty member waits for its replacement indefinitely, and a leaving one while a replacement is possible.
@@ -307,6 +332,17 @@ impl Planner {
         }
         order_members(&context.config.settings, sequencer, &mut members);
         Some(Plan { min_member_count: min_member_count.min(members.len()), members, reason, witness })
+    }
+
+    /// Returns the leaves that fill the vacancies among the followers, or else those that replace worse followers.
+    fn select_new_followers(&mut self, context: &Context, sequencer: &Sequencer, has_surplus: bool) -> Vec<Slot> {
+        let keeps_up = |slot: Slot| sequencer.acked_positions[usize::from(slot)] >= self.sampled_positions[0];
+        let history = (&self.scores, &self.demotions);
+        let slots = select_followers(context, sequencer, history, |slot| !keeps_up(slot));
+        if !slots.is_empty() || has_surplus {
+            return slots;
+        }
+        self.exchanges.poll_step(context, sequencer, history, keeps_up)
     }
 
     /// Returns whether a stopping member must leave without a replacement.
@@ -549,11 +585,8 @@ impl Planner {
                 let is_domain_affected = affected_domains.contains(daemon.identity.failure_domain.as_str());
                 let is_lagging = self.is_lagging_follower(sequencer, slot);
                 let (misfit, distance) = vacancies.rate_candidate(sequencer, slot);
-                let failure_rank = (
-                    daemon.failure_count,
-                    self.slow_replicas.get_score(context, slot),
-                    self.demotions.get_last_time(slot),
-                );
+                let failure_rank =
+                    (daemon.failure_count, self.scores.get_score(slot), self.demotions.get_last_time(slot));
                 let retry_rank = (
                     self.demotions.get_failed_check_time(context.now, daemon.identity.incarnation),
                     disconnected_domains.contains(daemon.identity.failure_domain.as_str()),

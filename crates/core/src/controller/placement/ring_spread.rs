@@ -10,6 +10,9 @@ use crate::base::failure_domains::{count_by_domain, interleave_domains};
 use crate::format::ring_config::Peer;
 use crate::sequencer::{HostOrder, Sequencer};
 
+/// Without labels, no exchange of a member lets the failure of a zone with this share of the hosts stop the ring.
+const MIN_TOLERATED_ZONE_PERCENT: usize = 45;
+
 pub(super) fn get_label(sequencer: &Sequencer, peer: Peer) -> &str {
     sequencer.find_slot(peer.incarnation).map_or("", |slot| sequencer.get_label(slot))
 }
@@ -71,6 +74,29 @@ pub(super) fn select_respread(order: &HostOrder, members: &[Slot], candidates: &
             > order.compute_tolerated_zone_size(&order.compute_target_ring(members, ring_size));
     target_ring.retain(|slot| is_better && !members.contains(slot));
     target_ring
+}
+
+/// Whether the ring of `members` is spread as well with `successor` at `index`.
+pub(super) fn preserves_spread(sequencer: &Sequencer, members: &[Slot], index: usize, successor: Slot) -> bool {
+    let Some(order) = sequencer.replicas.spread.get_host_order() else {
+        let others = [&members[..index], &members[index + 1..]].concat();
+        let count_others =
+            |slot| others.iter().filter(|&&other| sequencer.get_label(other) == sequencer.get_label(slot)).count();
+        return count_others(successor) <= count_others(members[index]);
+    };
+    // A larger deficit would start a respread.
+    let host_count = order.count_hosts();
+    let min_zone_size = (host_count * MIN_TOLERATED_ZONE_PERCENT)
+        .div_ceil(100)
+        .max((host_count.saturating_sub(1) / 2).saturating_sub(2 * compute_margin(host_count)));
+    let mut next_members = members.to_vec();
+    next_members[index] = successor;
+    let mut targets = TargetRanks::new(host_count, members.len());
+    let other_ranks = members.iter().filter(|&&slot| slot != members[index]).map(|&slot| order.get_rank(slot));
+    targets.remove_occupied(&Vec::from_iter(other_ranks));
+    targets.get_distance(order.get_rank(successor)) <= compute_margin(host_count)
+        && order.compute_tolerated_zone_size(&next_members)
+            >= min_zone_size.min(order.compute_tolerated_zone_size(members))
 }
 
 /// Keeps the `ring_size` of `members` that are spread best.

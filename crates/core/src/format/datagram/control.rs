@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{DatagramLimit, ProbeTag, Suffix};
 use crate::Settings;
 use crate::base::daemon_set::DaemonSet;
+use crate::format::cpu_metrics::CpuMetrics;
 use crate::format::dynamic_settings::{SettingsProposal, TimeoutRaise};
 use crate::format::messages::admission::{Applicant, Claim, GenerationReply, RefusalReply, RivalMessage};
 use crate::format::messages::item_recovery::{ItemChunk, ItemRequest};
@@ -227,6 +228,11 @@ pub(crate) enum Control {
         position: u64,
     },
     OtherGeneration(Box<GenerationReply>),
+    /// From any daemon to the leader.
+    CpuReport {
+        incarnation: u64,
+        metrics: CpuMetrics,
+    },
     Rival(RivalMessage),
     Shortcut(Shortcut),
 }

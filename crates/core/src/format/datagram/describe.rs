@@ -55,7 +55,7 @@ fn get_control_kind(message: &Control) -> &'static str {
         Control::Ping(_) => "Ping",
         Control::QueueProbe(_) => "QueueProbe",
         Control::LimitProbe { .. } | Control::LimitReply(_) => "LimitProbe",
-        Control::LatenessReport { .. } => "LatenessReport",
+        Control::LatenessReport { .. } | Control::CpuReport { .. } => "LatenessReport",
         Control::Decided(_) => "Decided",
         Control::ItemRequest(_) | Control::ItemChunk(_) => "Reattach",
         Control::PromotionCheck(_) => "Offer",

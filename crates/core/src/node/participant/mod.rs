@@ -1,5 +1,6 @@
 //! One incarnation of a daemon, from its request for admission until it leaves the generation.
 
+mod cpu_reports;
 mod origin_messages;
 mod replacement_survey;
 
@@ -336,6 +337,7 @@ impl Participant {
                 context.counters.malformed_datagram_count +=
                     u64::from(member.upstream.feeds.handle_shortcut(shortcut).is_err())
             }
+            (Control::CpuReport { incarnation, metrics }, _) => self.handle_cpu_report(incarnation, metrics),
             (Control::Removed { incarnation }, _) => self.is_removed |= incarnation == self.identity.incarnation,
             (Control::Admitted { incarnation }, _) if incarnation == self.identity.incarnation => {
                 self.confirmed_at = context.now

@@ -30,7 +30,9 @@ pub(crate) struct Feed {
 pub(crate) struct Replicas {
     /// The replicas outside the ring. None is suspended.
     pub followers: DaemonSet,
-    /// Those and the ring members.
+    /// Those that the leader has found too weak for leaves and for relaying the log.
+    pub weak_followers: DaemonSet,
+    /// The followers and the ring members.
     pub all: DaemonSet,
     pub holders: HolderTable,
     pub spread: Spread,
@@ -59,6 +61,13 @@ impl Sequencer {
                 self.begin_replication(slot);
             }
         }
+        self.update_topology();
+    }
+
+    pub(in crate::sequencer) fn set_weak_followers(&mut self, mut slots: DaemonSet) {
+        slots.retain_all(&self.replicas.followers);
+        self.is_topology_stale |= !slots.iterate_slots().eq(self.replicas.weak_followers.iterate_slots());
+        self.replicas.weak_followers = slots;
         self.update_topology();
     }
 
@@ -115,6 +124,8 @@ impl Sequencer {
 
     /// Keeps each feed whose feeder still qualifies. A new epoch may also move a feed from one member to another.
     pub(in crate::sequencer) fn assign_feeders(&mut self, is_new_epoch: bool) {
+        self.replicas.weak_followers.retain_all(&self.replicas.followers);
+        let weak_followers = self.replicas.weak_followers.clone();
         let followers = Vec::from_iter(self.replicas.followers.iterate_slots());
         let list_fed = |sequencer: &Self, feeder: u64| {
             let is_fed = |&slot: &Slot| sequencer.get_daemon(slot).feed.is_some_and(|feed| feed.feeder == feeder);
@@ -128,15 +139,21 @@ impl Sequencer {
         }
         let is_direct = |members: &[(u64, Vec<Slot>)], slot| members.iter().any(|(_, fed)| fed.contains(&slot));
         let count_fed = |sequencer: &Self, slot| list_fed(sequencer, get_incarnation(sequencer, slot)).len();
+        // A weak relay leaves its member's feed to one of its followers.
+        for (_, fed) in &mut members {
+            fed.retain(|&slot| !weak_followers.contains(slot) || count_fed(self, slot) == 0);
+        }
         // Followers that feed others come first, because they need a member.
         let mut others = Vec::from_iter(followers.iter().copied().filter(|&slot| !is_direct(&members, slot)));
-        others.sort_by_cached_key(|&slot| count_fed(self, slot) == 0);
+        others.sort_by_cached_key(|&slot| (weak_followers.contains(slot), count_fed(self, slot) == 0));
         for slot in others {
             let feeder = self.get_daemon(slot).feed.and_then(|feed| self.find_slot(feed.feeder));
-            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder)) {
+            if feeder.is_some_and(|feeder| self.replicas.followers.contains(feeder) && !weak_followers.contains(feeder))
+            {
                 continue;
             }
             let relays = members.iter().flat_map(|(_, fed)| fed.iter().copied());
+            let relays = relays.filter(|&relay| !weak_followers.contains(relay));
             // It is `None` for a feeder without a failure, and highest for that of the latest one.
             let rank_failure =
                 |feeder| self.get_daemon(slot).failed_feeders.iter().rev().position(|&each| each == feeder);

@@ -100,8 +100,9 @@ impl Sequencer {
                 leaves: Vec::new(),
             }
         };
-        let followers =
+        let mut followers =
             Vec::from_iter(self.replicas.followers.iterate_slots().filter(|&slot| !self.stops.is_stopping(slot)));
+        followers.retain(|&slot| !self.replicas.weak_followers.contains(slot));
         let members = self.ring_members.iter().filter(|_| self.are_members_upstreams() || followers.is_empty());
         let followers = followers.iter().map(|&slot| &self.get_daemon(slot).identity.incarnation);
         let upstreams = members.chain(followers).map(create_upstream);
