@@ -7,8 +7,9 @@ import resource
 import socket
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
+import ordercast
 import pytest
 
 from support import TIMEOUT, ClientError
@@ -125,6 +126,20 @@ def test_views_and_current_members(start_cluster, connect_client):
     second.close()
     assert [first.receive_event()["cause"] for _ in range(2)] == ["join", "disconnect"]
     assert first.get_member_names("g") == ["first@d0"]
+
+
+def test_view_that_needs_fragments_has_every_member(start_cluster, connect_client):
+    (socket_path,) = start_cluster().socket_paths
+    names = [f"{index:064}" for index in range(450)]
+    with ExitStack() as stack:
+        for name in names:
+            member = stack.enter_context(ordercast.connect(socket_path, name=name))
+            member.join("g")
+            member.flush(TIMEOUT)
+        client = connect_client(socket_path, name="last")
+        expected_names = [f"{name}@d0" for name in [*names, "last"]]
+        assert [member["name"] for member in client.join_group("g")["snapshot"]] == expected_names
+        assert client.get_member_names("g") == expected_names
 
 
 def test_repeated_join_and_leave_have_no_effect(start_cluster, connect_client):
@@ -261,6 +276,20 @@ def test_refused_send_is_never_delivered(start_cluster, connect_client, payload_
     assert list(iter(client.receive_payload, b"marker")) == payloads
 
 
+@pytest.mark.parametrize("command", ["connect", "open"])
+def test_sender_obtains_credit_behind_its_unreceived_events(start_cluster, connect_client, command):
+    (socket_path,) = start_cluster(settings="[limits]\nsend_buffer_bytes = 131072").socket_paths
+    client = connect_client(socket_path, command=command)
+    client.run_command("join", group="g")
+    client.receive_type("view")
+    # They fill the send window 30 times, and exceed the socket's buffer.
+    payloads = [create_payload(index, 20_000) for index in range(100)]
+    for payload in payloads:
+        client.send(["g"], payload)
+    client.flush()
+    assert [client.receive_payload() for _ in payloads] == payloads
+
+
 def test_full_daemon_refuses_other_senders(start_cluster, connect_client):
     cluster = start_cluster(3, "[limits]\nsend_buffer_bytes = 131072")
     receiver, *senders = (connect_client(cluster.socket_paths[0]) for _ in range(5))
@@ -362,6 +391,21 @@ def test_backlog_outlasts_a_stopped_daemon(start_cluster, connect_client):
         assert [reader.receive_payload() for _ in payloads] == payloads
     assert readers[0].receive_until_error()[1].reason == "daemon_stopped"
     assert readers[1].receive_type("connection_lost")["cause"]["reason"] == "daemon_stopped"
+
+
+@pytest.mark.requires_any("backlog_file", "read_ahead")
+def test_message_whose_fragments_span_the_stop_arrives_intact(start_cluster, connect_client):
+    cluster = start_cluster()
+    sender, reader = connect_client(cluster.socket_paths[0]), connect_client(cluster.socket_paths[0])
+    reader.join_group("g")
+    payloads = [random.Random(seed).randbytes(MAX_PAYLOAD_BYTES) for seed in range(2)]
+    for payload in payloads:
+        sender.send(["g"], payload)
+    sender.close()
+    cluster.processes[0].terminate()
+    assert cluster.processes[0].wait(TIMEOUT) == 0
+    received, error = reader.receive_until_error()
+    assert (received == payloads, error.reason) == (True, "daemon_stopped")
 
 
 @pytest.mark.parametrize("implementation", ["rust-socket"])
