@@ -17,6 +17,7 @@ import type { ConnectionEvent, Refusal } from "./events.js";
 import { encodeFlush, FrameType, getCostBytes, getFrameType } from "./frames.js";
 import { Queue } from "./queue.js";
 import type { Session } from "./session.js";
+import { isTimeSliceUsed } from "./time-slice.js";
 import { type ConnectTarget, type Listener, Transport } from "./transport.js";
 import { PendingCall, validateWaitOptions, type WaitOptions } from "./waits.js";
 
@@ -111,7 +112,8 @@ export class Channel {
       this.#queuedBytes += getQueuedBytes(request);
       if (this.#requests.length === 1) {
         if (this.#transport.isSenderReadDue) this.#transport.readSocket();
-        this.advanceRequests();
+        if (isTimeSliceUsed()) setImmediate(() => this.advanceRequests());
+        else this.advanceRequests();
       }
       call.startWait(
         options,
@@ -128,16 +130,16 @@ export class Channel {
 
   /** See `Session.takeEvent`. */
   takeEvent(): ConnectionEvent | undefined {
+    const earlierError = this.session.endError;
     try {
       return this.session.takeEvent();
     } finally {
       const { endError } = this.session;
-      if (endError === undefined) {
-        this.#transport.updateReading();
-      } else if (!this.#transport.isWriteClosed) {
+      if (endError !== undefined && endError !== earlierError) {
         this.#transport.endConnection(endError);
         this.advanceRequests();
       }
+      this.#transport.updateReading();
     }
   }
 

@@ -72,11 +72,15 @@ export class Closer {
     if (this.#result !== undefined) return this.#result.catch(() => {});
     this.#result = this.#waitForConfirmation({ timeoutMs, signal }).finally(() => {
       this.connection.disconnect();
-      openClosers.delete(this);
+      this.cancelCloseAtExit();
       // Node reports the rejection of a send without a handler only once no microtask remains.
       return waitForEventLoop();
     });
     return this.#result;
+  }
+
+  cancelCloseAtExit(): void {
+    openClosers.delete(this);
   }
 
   /** Settles a waiting `close` if its result is known. */
@@ -108,7 +112,12 @@ export class Closer {
         this.#channel?.pollSocket();
         call.reject(createTimeoutError(options.timeoutMs));
       };
-      this.#channel = this.connection.beginClose();
+      try {
+        this.#channel = this.connection.beginClose();
+      } catch (error) {
+        recordSendFailure(error);
+        throw error;
+      }
       this.#call = call;
       this.checkProgress();
       if (options.signal?.aborted) call.reject(options.signal.reason);

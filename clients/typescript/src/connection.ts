@@ -148,6 +148,7 @@ export class Connection implements AsyncIterable<ConnectionEvent>, AsyncDisposab
     const { endError } = this.#channel.session;
     if (event !== undefined || endError === undefined) return event;
     this.#channel.isEndReported = true;
+    this.#closer.cancelCloseAtExit();
     throw endError;
   }
 }

@@ -2,6 +2,7 @@
 
 import { ClosedError, TimeoutError } from "./errors.js";
 import { Queue } from "./queue.js";
+import { isTimeSliceUsed } from "./time-slice.js";
 import { PendingCall, validateWaitOptions, type WaitOptions } from "./waits.js";
 
 export interface EventSource<Event> {
@@ -28,8 +29,9 @@ export class Receiver<Event> {
   receiveEvent(options: WaitOptions): Promise<Event> {
     try {
       validateWaitOptions(options);
-      const event = this.#calls.length === 0 ? this.#takeEvent() : undefined;
-      return event === undefined ? this.#waitForEvent(options) : Promise.resolve(event);
+      const mustYield = isTimeSliceUsed();
+      const event = this.#calls.length === 0 && !mustYield ? this.#takeEvent() : undefined;
+      return event === undefined ? this.#waitForEvent(options, mustYield) : Promise.resolve(event);
     } catch (error) {
       return Promise.reject(error);
     }
@@ -71,7 +73,7 @@ export class Receiver<Event> {
     }
   }
 
-  #waitForEvent(options: WaitOptions): Promise<Event> {
+  #waitForEvent(options: WaitOptions, mustYield: boolean): Promise<Event> {
     return new Promise((resolve, reject) => {
       const call = new PendingCall(resolve, reject);
       const withdrawCall = (error: unknown) => {
@@ -89,7 +91,8 @@ export class Receiver<Event> {
         });
       };
       this.#calls.push(call);
-      this.serveCalls();
+      if (mustYield) setImmediate(() => this.serveCalls());
+      else this.serveCalls();
       call.startWait(options, expireCall, withdrawCall);
     });
   }

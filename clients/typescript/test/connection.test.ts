@@ -99,6 +99,24 @@ test("a flush fails at the receive limit, which loses no event", async (context)
   for (const payload of payloads) assert.equal(await receivePayload(connection.receive()), payload);
 });
 
+test("loops of sends and of receives let the event loop run", async (context) => {
+  const [connection, peer] = await connectToMock(context);
+  const callCount = 10;
+  peer.socket.write(Buffer.concat(Array.from({ length: callCount + 1 }, (_, index) => encodeMessage(index, ""))));
+  await connection.receive();
+  for (const call of [() => connection.receive(), () => connection.send("g", "")]) {
+    let hasEventLoopRun = false;
+    setImmediate(() => {
+      hasEventLoopRun = true;
+    });
+    for (let index = 0; index < callCount; index++) {
+      await call();
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+    }
+    assert.ok(hasEventLoopRun);
+  }
+});
+
 test("iteration ends at close, and throws at any other end", async (context) => {
   const [closedConnection] = await connectToMock(context);
   const result = closedConnection[Symbol.asyncIterator]().next();
