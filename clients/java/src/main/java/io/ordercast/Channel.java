@@ -120,15 +120,15 @@ final class Channel {
 
   /** See {@link Session#takeEvent}. */
   Event takeEvent() throws SendDeniedException {
+    OrdercastException endError = session.endError;
     try {
       return session.takeEvent();
     } finally {
-      if (session.endError == null) {
-        transport.updateOperations();
-      } else if (!transport.isWriteClosed() || !requests.isEmpty()) {
+      if (session.endError != endError) {
         transport.endConnection(session.endError);
         advanceRequests();
       }
+      transport.updateOperations();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 /** Times one operation, and prints the seconds. See "Interfaces" in docs/benchmark.md. */
 public final class MeasureClient {
   private static final String GROUP = "measure";
+  private static final long WARM_UP_NANOS = 2_000_000_000;
 
   private final ConnectOptions options;
   private final Service service;
@@ -32,7 +33,13 @@ public final class MeasureClient {
    * Takes {@code SOCKET_PATH java round-trip|send|receive|join AGREED|SAFE PAYLOAD_BYTES COUNT}.
    */
   public static void main(String[] arguments) throws OrdercastException, InterruptedException {
-    System.out.println(new MeasureClient(arguments).timeOperation(arguments[2], GROUP) / 1e9);
+    MeasureClient client = new MeasureClient(arguments);
+    // The warm-up loads and compiles the classes, and grows the heap.
+    long startTime = System.nanoTime();
+    while (System.nanoTime() - startTime < WARM_UP_NANOS) {
+      client.timeOperation(arguments[2], "warm-up");
+    }
+    System.out.println(client.timeOperation(arguments[2], GROUP) / 1e9);
   }
 
   /** Returns nanoseconds. */
