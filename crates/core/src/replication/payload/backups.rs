@@ -8,6 +8,7 @@
 //! substitutes come first from the upstream's own column, to which it sends batches anyway.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
@@ -19,11 +20,14 @@ use crate::transport::context::Context;
 
 /// The least time for which a backup may lag behind the first one that has answered.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(5);
+/// How long a backup is avoided after its late answer, as a multiple of the time since its bypass.
+const AVOIDANCE_PER_LATENESS: u32 = 3;
 
 pub(super) struct Candidate {
     pub slot: Slot,
     pub address: SocketAddr,
-    avoided_until: Time,
+    /// From its last bypass.
+    avoidance: Range<Time>,
     /// Whether it is a ring member that takes no payloads while the followers suffice.
     is_spare: bool,
 }
@@ -55,9 +59,9 @@ impl Backups {
         spares.rotate_left(spare_index);
         let create_candidate = |&slot: &Slot| {
             let previous = self.candidates.iter().find(|candidate| candidate.slot == slot);
-            let avoided_until = previous.map_or(Time(0), |candidate| candidate.avoided_until);
+            let avoidance = previous.map_or(Time(0)..Time(0), |candidate| candidate.avoidance.clone());
             let is_spare = spares.contains(&slot);
-            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoided_until, is_spare }
+            Candidate { slot, address: sequencer.get_daemon(slot).identity.address, avoidance, is_spare }
         };
         let mut slots = [after, before].concat();
         let other_groups = slots.get_mut(group_size..).unwrap_or_default();
@@ -72,7 +76,7 @@ impl Backups {
     /// Returns the best candidate that `is_usable` accepts. Avoided ones come after the others, and spares last.
     pub fn select_backup(&self, now: Time, mut is_usable: impl FnMut(Slot) -> bool) -> Option<&Candidate> {
         let iterate_rank = |rank| {
-            self.candidates.iter().filter(move |candidate| (candidate.is_spare, candidate.avoided_until > now) == rank)
+            self.candidates.iter().filter(move |candidate| (candidate.is_spare, candidate.avoidance.end > now) == rank)
         };
         let ranks = [(false, false), (false, true), (true, false), (true, true)];
         ranks.into_iter().flat_map(iterate_rank).find(|candidate| is_usable(candidate.slot))
@@ -80,7 +84,16 @@ impl Backups {
 
     pub fn avoid_backup(&mut self, context: &Context, slot: Slot) {
         if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.slot == slot) {
-            candidate.avoided_until = context.now + context.get_duration(Timeouts::BACKUP_AVOIDANCE);
+            let start = if candidate.avoidance.end > context.now { candidate.avoidance.start } else { context.now };
+            candidate.avoidance = start..context.now + context.get_duration(Timeouts::BACKUP_AVOIDANCE);
+        }
+    }
+
+    /// A backup that has answered is avoided only in proportion to its lateness. Its substitute needs further links, and
+    /// one short stall predicts no other.
+    pub fn record_answer(&mut self, now: Time, peer: SocketAddr) {
+        if let Some(Candidate { avoidance, .. }) = self.candidates.iter_mut().find(|each| each.address == peer) {
+            avoidance.end = avoidance.end.min(now + AVOIDANCE_PER_LATENESS * (now - avoidance.start));
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! The holders of a group tend to fail together. So a batch with a recipient also goes to an *extra replica*, which answers
 //! like a backup. Nothing waits for the pushes: they travel while the ring orders the descriptors.
+//!
+//! A small batch goes to a second extra replica too, so that its release need not wait for the slowest answer. It stays
+//! until that answer arrives or is late, and an extra replica then pushes the late backup's column.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,8 +23,10 @@ use crate::format::message_checksum::is_message_checksum_valid;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
 
-/// A batch is released without a further copy after this many extra replicas have been late.
+/// A batch is released without a further copy after this many extra replicas were late.
 const MAX_EXTRA_REPLICA_COUNT: u8 = 3;
+/// A further copy of a larger batch would take longer than the stalls that it avoids.
+const MAX_HEDGED_BYTES: usize = 64 << 10;
 
 /// What a batch uses of its replica.
 pub(super) struct Peers<'a> {
@@ -72,6 +77,7 @@ pub(super) struct Batch {
     first_ack_delay: Option<Duration>,
     /// How many further extra replicas may be tried, with the present one. It is zero if the batch needs none.
     extra_attempt_count: u8,
+    pub is_released: bool,
 }
 
 impl Batch {
@@ -115,6 +121,7 @@ impl Batch {
             copies,
             first_ack_delay: None,
             extra_attempt_count: 0,
+            is_released: false,
         };
         for message in batch.submissions.iter_mut().filter_map(|submission| submission.message.as_mut()) {
             if let Some(recipients) = peers.store.insert_own(message.id, position, &message.payload) {
@@ -127,7 +134,8 @@ impl Batch {
             }
         }
         let own_column = batch.copies.first().and_then(|copy| copy.column);
-        batch.send_copies(context, peers, backups);
+        let is_hedged = batch.extra_attempt_count > 0 && byte_count <= MAX_HEDGED_BYTES;
+        batch.add_copies(context, peers, backups, batch.count_required_copies(context) + usize::from(is_hedged));
         for message in batch.iterate_messages() {
             let recipients = batch.select_recipients(backups, message, own_column);
             peers.links.push_payload(sequencer, (message.id, position), &message.payload, recipients);
@@ -163,7 +171,11 @@ impl Batch {
     }
 
     pub fn is_awaiting_backups(&self) -> bool {
-        self.copies.iter().any(|copy| copy.state != CopyState::Held)
+        !self.is_released && self.copies.iter().any(|copy| copy.state != CopyState::Held)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_released && self.count_copies(is_expected) == self.count_copies(is_held)
     }
 
     /// If this is the first answer that is not late, returns when its copy was sent. A delay since the first copy would
@@ -196,9 +208,9 @@ impl Batch {
         context.counters.backup_bypass_count += 1;
     }
 
-    /// Sends the payloads to further replicas, until the holders and the extra replica have them or are not late.
+    /// Replaces the copies that are late.
     pub fn send_copies(&mut self, context: &mut Context, peers: &mut Peers, backups: &mut Backups) {
-        let (now, sequencer, copy_count) = (context.now, peers.sequencer, context.config.settings.commit_copies);
+        let sequencer = peers.sequencer;
         self.copies.retain(|copy| sequencer.is_holder_since(copy.slot, self.position));
         // Until one has arrived, further copies of a large batch would only divide a slow link among more.
         let copied_bytes = if self.first_ack_delay.is_none() { self.byte_count * self.copies.len() } else { 0 };
@@ -211,11 +223,30 @@ impl Batch {
                 self.bypass_copy(context, backups, index);
             }
         }
+        if !self.is_released {
+            self.add_copies(context, peers, backups, self.count_required_copies(context));
+        }
+        while let Some(column) =
+            self.copies.iter().filter_map(|copy| copy.column).find(|&each| self.is_column_free(each))
+            && let Some(index) = self.copies.iter().position(|copy| is_held(copy.state) && copy.column.is_none())
+        {
+            self.copies[index].column = Some(column);
+            self.send_copy(peers, backups, &self.copies[index]);
+        }
+    }
+
+    fn is_column_free(&self, column: u8) -> bool {
+        self.copies.iter().all(|copy| !is_expected(copy.state) || copy.column != Some(column))
+    }
+
+    /// Sends the payloads to further replicas, until `target_count` have them or are not late, and include the holders.
+    fn add_copies(&mut self, context: &mut Context, peers: &mut Peers, backups: &Backups, target_count: usize) {
+        let (now, sequencer, copy_count) = (context.now, peers.sequencer, context.config.settings.commit_copies);
         let previous_count = self.copies.len();
         while self.iterate_messages().next().is_some() && !sequencer.replicas.followers.is_empty() {
             let holders = self.select_holders(sequencer, copy_count, is_expected);
             let needs_holder = holders.len() < copy_count;
-            if !needs_holder && self.count_copies(is_expected) >= self.count_required_copies(context) {
+            if !needs_holder && self.count_copies(is_expected) >= target_count {
                 break;
             }
             let is_usable = |slot| {
@@ -226,25 +257,23 @@ impl Batch {
             };
             let Some(&Candidate { slot, address, .. }) = backups.select_backup(now, is_usable) else { break };
             // A substitute takes over the pushes of the backup that it replaces.
-            let is_free =
-                |&column: &u8| self.copies.iter().all(|copy| !is_expected(copy.state) || copy.column != Some(column));
-            let column = [backups.get_column(slot)].into_iter().chain((0..=u8::MAX).take(copy_count)).find(is_free);
+            let mut columns = [backups.get_column(slot)].into_iter().chain((0..=u8::MAX).take(copy_count));
+            let column = columns.find(|&column| self.is_column_free(column));
             self.copies.push(BackupCopy { slot, address, column, state: CopyState::Sent(now) });
         }
         for copy in &self.copies[previous_count..] {
-            let link = peers.links.get_link(sequencer, copy.slot);
-            for message @ Message { id, payload, .. } in self.iterate_messages() {
-                let recipients = self.select_recipients(backups, message, copy.column).collect();
-                link.queue_message(&LinkMessage::Payload {
-                    id: *id,
-                    position: self.position,
-                    recipients,
-                    bytes: payload,
-                });
-            }
-            link.send_now(&LinkMessage::BackupRequest(self.number));
+            self.send_copy(peers, backups, copy);
             context.wake_at(backups.get_bypass_time(context, now, self.first_ack_delay));
         }
+    }
+
+    fn send_copy(&self, peers: &mut Peers, backups: &Backups, copy: &BackupCopy) {
+        let link = peers.links.get_link(peers.sequencer, copy.slot);
+        for message @ Message { id, payload, .. } in self.iterate_messages() {
+            let recipients = self.select_recipients(backups, message, copy.column).collect();
+            link.queue_message(&LinkMessage::Payload { id: *id, position: self.position, recipients, bytes: payload });
+        }
+        link.send_now(&LinkMessage::BackupRequest(self.number));
     }
 
     /// Iterates over the recipients of `message` in `column`, other than those with a copy.

@@ -89,6 +89,7 @@ impl Intake {
     }
 
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
+        self.backups.record_answer(context.now, peer);
         let Ok(index) = self.batches.binary_search_by_key(&number, |batch| batch.number) else { return };
         let batch = &mut self.batches[index];
         if let Some(sent_at) = batch.record_ack(context.now, peer) {
@@ -124,15 +125,14 @@ impl Intake {
             batch.send_copies(context, peers, &mut self.backups);
         }
         let mut blocked_origins = SmallVec::<[u64; 16]>::new();
-        self.batches.retain(|batch| {
-            if !batch.origins.iter().any(|origin| blocked_origins.contains(origin))
-                && batch.release_records(context, peers.sequencer, self.released.get_tail())
-            {
-                return false;
+        for batch in self.batches.iter_mut().filter(|batch| !batch.is_released) {
+            batch.is_released = !batch.origins.iter().any(|origin| blocked_origins.contains(origin))
+                && batch.release_records(context, peers.sequencer, self.released.get_tail());
+            if !batch.is_released {
+                blocked_origins.extend_from_slice(&batch.origins);
             }
-            blocked_origins.extend_from_slice(&batch.origins);
-            true
-        });
+        }
+        self.batches.retain(|batch| !batch.is_finished());
         self.meter.observe_batches(context, self.batch_count, &self.batches, self.unordered.len());
     }
 

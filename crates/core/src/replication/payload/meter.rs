@@ -17,16 +17,16 @@ pub(super) struct IntakeMeter {
 }
 
 impl IntakeMeter {
-    /// Of the `batch_count` batches so far, `unreleased` are in the intake, and the last `unordered_count` have no position.
+    /// Of the `batch_count` batches so far, `batches` are in the intake, and the last `unordered_count` have no position.
     /// A batch counts as passing a stage once all earlier ones have, because those usually hold back its origins.
     pub fn observe_batches(
         &mut self,
         context: &mut Context,
         batch_count: u64,
-        unreleased: &VecDeque<Batch>,
+        batches: &VecDeque<Batch>,
         unordered_count: usize,
     ) {
-        let released_count = unreleased.front().map_or(batch_count, |batch| batch.number);
+        let released_count = batches.iter().find(|batch| !batch.is_released).map_or(batch_count, |batch| batch.number);
         self.backups.observe_queue(context, Stage::Backups, batch_count, released_count);
         self.ordering.observe_queue(context, Stage::Ordering, released_count, batch_count - unordered_count as u64);
         self.backpressure

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ordercast_core::status::State;
-use ordercast_sim::{Fault, Filter, HostIndex, HostSet, LinkCapacity, LinkRule, Parameters, Simulation};
+use ordercast_sim::{Cluster, Fault, Filter, HostIndex, HostSet, LinkCapacity, LinkRule, Parameters, Simulation};
 use ordercast_wire::limits::MAX_PAYLOAD_BYTES;
 use ordercast_wire::request::Service;
 
@@ -90,6 +90,30 @@ fn late_backup_is_bypassed_without_a_change_of_roles() {
         let max_wait = list_waits(&outcome, sender, recipient).into_iter().max().unwrap();
         assert!(max_wait < 40 * MILLISECOND, "a message waited {max_wait:?}");
     }
+}
+
+/// Each replica is a recipient's upstream, so every column has pushes.
+#[test]
+fn silent_backup_delays_no_descriptor_and_causes_no_fetch() {
+    let mut cluster = ReplicaCluster::start_default();
+    let (sender, silent_host) = (cluster.sender, cluster.holders[1]);
+    let hosts = Vec::from_iter(cluster.followers.iter().copied().filter(|&host| host != silent_host));
+    let recipients = Vec::from_iter(hosts.iter().map(|&host| cluster.add_recipient(host)));
+    let measure_wait = |cluster: &mut ReplicaCluster| {
+        cluster.send_agreed_messages(1, 1000);
+        let has_position = |cluster: &Cluster| cluster.count_unordered_requests(sender.connection) == 0;
+        let wait = cluster.simulation.wait_until("the message has a position", SECOND, has_position);
+        cluster.run_for(100 * MILLISECOND);
+        wait
+    };
+    let usual_wait = measure_wait(&mut cluster);
+    cluster.block_payloads(&[silent_host]);
+    let wait = measure_wait(&mut cluster);
+    assert!(wait < usual_wait + 2 * MILLISECOND, "wait = {wait:?}, usual_wait = {usual_wait:?}");
+    assert_eq!(cluster.get_counters(sender.upstream).backup_bypass_count, 1);
+    assert_eq!(hosts.iter().map(|&host| cluster.get_counters(host).payload_fetch_count).sum::<u64>(), 0);
+    let outcome = cluster.finish_run();
+    recipients.into_iter().for_each(|recipient| assert_delivery_count(&outcome, sender, recipient, 2));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::support::{BLOCKED, MILLISECOND, SECOND};
 pub const MESSAGE_COUNT: usize = 20;
 
 /// Orders messages for a paused leaf of the sender's upstream, and crashes the sender's daemon. Only the holders and
-/// one extra replica then have their payloads, and `holders` includes that.
+/// two extra replicas then have their payloads, and `holders` includes those.
 pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     let mut cluster = ReplicaCluster::start_default();
     let recipient = add_local_recipient(&mut cluster);
@@ -20,9 +20,9 @@ pub fn retain_messages() -> (ReplicaCluster, Client, FaultId) {
     cluster.wait_until_ordered(cluster.sender);
     cluster.run_for(100 * MILLISECOND);
     let mut extra_hosts = cluster.simulation.cluster.list_payload_hosts();
-    assert_eq!(extra_hosts.len(), cluster.holders.len() + 1);
+    assert_eq!(extra_hosts.len(), cluster.holders.len() + 2);
     extra_hosts.retain(|host| !cluster.holders.contains(host));
-    assert_eq!(extra_hosts.len(), 1);
+    assert_eq!(extra_hosts.len(), 2);
     cluster.holders.extend(extra_hosts);
     cluster.inject_fault(Fault::Crash(vec![cluster.sender.host]));
     (cluster, recipient, pause)
