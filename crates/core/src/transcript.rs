@@ -11,6 +11,7 @@ use std::time::Duration;
 use ordercast_wire::event::NoticeReason;
 
 use crate::format::status::{Counters, Event};
+use crate::transport::batch_pacer::BatchPacer;
 use crate::transport::context::Context;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
@@ -71,6 +72,7 @@ pub(crate) struct Environment {
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
     path_monitor: PathMonitor,
+    batch_pacer: BatchPacer,
 }
 
 impl Default for Environment {
@@ -95,6 +97,7 @@ impl Default for Environment {
             random: fastrand::Rng::with_seed(0),
             retransmission_limit,
             path_monitor: PathMonitor::default(),
+            batch_pacer: BatchPacer::default(),
         }
     }
 }
@@ -106,7 +109,6 @@ impl Environment {
             paused: Duration::ZERO,
             omitted: Duration::ZERO,
             deadline: Time::NEVER,
-            read_delay: Duration::ZERO,
             deferral: InputDeferral::default(),
             config: &self.config,
             output: &mut self.output,
@@ -114,6 +116,7 @@ impl Environment {
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
             path_monitor: &mut self.path_monitor,
+            batch_pacer: &mut self.batch_pacer,
         }
     }
 

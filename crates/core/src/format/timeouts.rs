@@ -242,8 +242,6 @@ impl Timeouts {
 
 /// Payloads.
 impl Timeouts {
-    /// Between two batches of an intake.
-    pub const MAX_INTAKE_INTERVAL: Timeout = Timeout::from_millis(5);
     /// How long a batch without a position counts toward the intake's window.
     pub const UNORDERED_BATCH_LIFETIME: Timeout = Timeout::from_millis(300);
     /// How long a late backup is the last choice.

@@ -34,6 +34,7 @@ use crate::node::host_change::{HostChangeError, find_mismatch};
 use crate::node::lifecycle::{Lifecycle, Phase};
 use crate::node::stop::{ClusterStopError, Stop};
 use crate::replica::{Replica, Upstream, estimate_voter_wait};
+use crate::transport::batch_pacer::BatchPacer;
 use crate::transport::context::Context;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
@@ -41,9 +42,6 @@ use crate::{
     AwaitedPayload, ClientKey, Config, Corruption, Host, InputDeferral, Output, PayloadId, Settings,
     SettingsChangeError, Time,
 };
-
-/// A longer delay is a pause or a step of the clock, and counts as this.
-const MAX_READ_DELAY: Duration = Duration::from_millis(5);
 
 /// Exceeds every lease, and keeps the sum of repeated clock steps far from overflow.
 const MAX_OMITTED_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -63,6 +61,7 @@ pub struct Node {
     random: fastrand::Rng,
     retransmission_limit: RetransmissionLimit,
     path_monitor: PathMonitor,
+    batch_pacer: BatchPacer,
     /// The total time for which this process was paused. No timer counts it, so a pause causes no suspicion.
     paused: Duration,
     /// See [`Context::omitted`].
@@ -71,7 +70,6 @@ pub struct Node {
     skipped_time: Duration,
     /// The latest time at which the next call is expected.
     expected_at: Time,
-    read_delay: Duration,
     deferral: InputDeferral,
     reassembly: Reassembly,
     lifecycle: Lifecycle,
@@ -92,11 +90,11 @@ impl Node {
             random,
             retransmission_limit: RetransmissionLimit::default(),
             path_monitor: PathMonitor::default(),
+            batch_pacer: BatchPacer::default(),
             paused: Duration::ZERO,
             omitted: Duration::ZERO,
             skipped_time: Duration::ZERO,
             expected_at: now,
-            read_delay: Duration::ZERO,
             deferral: InputDeferral::default(),
             reassembly: Reassembly::default(),
             lifecycle,
@@ -119,7 +117,6 @@ impl Node {
             paused: self.paused,
             omitted: self.omitted,
             deadline: Time::NEVER,
-            read_delay: self.read_delay,
             deferral: InputDeferral::default(),
             config: &self.config,
             output,
@@ -127,6 +124,7 @@ impl Node {
             random: &mut self.random,
             retransmission_limit: &mut self.retransmission_limit,
             path_monitor: &mut self.path_monitor,
+            batch_pacer: &mut self.batch_pacer,
         };
         action(&mut self.lifecycle, &mut self.reassembly, &mut context);
         self.omitted = context.omitted;
@@ -188,10 +186,9 @@ impl Node {
         self.lifecycle.clients.record_send_delay(now, delay);
     }
 
-    /// Reports how long a datagram has waited in the socket. The average tells how scarce CPU time is on this host.
+    /// Reports how long a datagram has waited in the socket. A long wait counts toward this host's score.
     pub fn record_read_delay(&mut self, delay: Duration) {
         self.lifecycle.cpu_meter.record_read_delay(delay);
-        self.read_delay = (15 * self.read_delay + delay.min(MAX_READ_DELAY)) / 16;
     }
 
     /// Reports that another clock has advanced by `duration` more than the one that gives `now`. The host may have been

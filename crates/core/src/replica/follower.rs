@@ -7,7 +7,6 @@ use std::time::Duration;
 use ordercast_wire::frame::peek_frame;
 
 use super::upstream::Upstream;
-use crate::Time;
 use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{ChannelHeader, Control, Kind, Malformed};
 use crate::format::messages::log::{RecordRun, Shortcut};
@@ -15,9 +14,7 @@ use crate::format::record::{ControlRecord, is_record_corrupt};
 use crate::format::ring_config::RingConfig;
 use crate::format::routing::iterate_records;
 use crate::format::timeouts::Timeouts;
-use crate::replication::feed::{
-    DownMessage, FULL_RUN_BYTES, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data,
-};
+use crate::replication::feed::{DownMessage, FULL_RUN_BYTES, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage};
 use crate::ring::Ring;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;
@@ -30,7 +27,6 @@ const MAX_SHORTCUT_BACKLOG_BYTES: usize = 16 << 10;
 /// The follower's end of one feed.
 struct Source {
     channel: Channel,
-    send_at: Time,
     /// The total size of the client records in the channel, and of those that the feeder has taken.
     submitted_bytes: u64,
     taken_bytes: u64,
@@ -44,7 +40,7 @@ impl Source {
     fn new(feeder: SocketAddr, incarnation: u64, number: u64, aru: u64) -> Self {
         let mut channel = Channel::new(Kind::FeedUp, feeder, incarnation, number);
         write_message(channel.sender.get_tail(), &UpMessage::Follow(aru));
-        Self { channel, send_at: Time(0), submitted_bytes: 0, taken_bytes: 0, has_status: false, min_acked_offset: 0 }
+        Self { channel, submitted_bytes: 0, taken_bytes: 0, has_status: false, min_acked_offset: 0 }
     }
 
     fn write_run(&mut self, run: RecordRun) {
@@ -151,7 +147,7 @@ impl Follower {
         if self.is_source_current() {
             self.write_messages(context);
         }
-        send_paced_data(context, &mut self.source.channel, &mut self.source.send_at);
+        self.source.channel.poll_batches(context, context.get_batch_interval(2));
         // A follower without a working ring stays silent, so that its leaves look for another upstream.
         if self.is_working(context) && self.source.has_status {
             self.upstream.serve_daemons(context, &self.ring, &self.status.conditions, self.status.visit_count);
@@ -207,7 +203,7 @@ impl Follower {
             self.upstream.has_control_records() || (self.source.count_free_bytes() > 0 && self.upstream.has_records());
         if !(has_records || is_report_due)
             || self.source.channel.sender.is_window_full()
-            || !context.check_deadline(self.source.send_at)
+            || !context.check_deadline(self.source.channel.get_batch_time())
         {
             return;
         }

@@ -7,6 +7,7 @@ use crate::format::datagram::{Control, write_control};
 use crate::format::lease_duration::get_max_lease_duration;
 use crate::format::status::Counters;
 use crate::format::timeouts::{Timeout, Timeouts};
+use crate::transport::batch_pacer::BatchPacer;
 use crate::transport::path_monitor::PathMonitor;
 use crate::transport::retransmission_limit::RetransmissionLimit;
 use crate::{Config, InputDeferral, Output, Time};
@@ -20,8 +21,6 @@ pub(crate) struct Context<'a> {
     pub omitted: Duration,
     /// The earliest time at which a state machine must be polled again.
     pub deadline: Time,
-    /// See [`Node::record_read_delay`](crate::Node::record_read_delay).
-    pub read_delay: Duration,
     pub deferral: InputDeferral,
     pub config: &'a Config,
     pub output: &'a mut dyn Output,
@@ -29,6 +28,7 @@ pub(crate) struct Context<'a> {
     pub random: &'a mut fastrand::Rng,
     pub retransmission_limit: &'a mut RetransmissionLimit,
     pub path_monitor: &'a mut PathMonitor,
+    pub batch_pacer: &'a mut BatchPacer,
 }
 
 impl Context<'_> {
@@ -104,6 +104,7 @@ impl Context<'_> {
 
     pub fn broadcast_control(&mut self, destinations: &[SocketAddr], message: &Control) {
         if !destinations.is_empty() {
+            self.batch_pacer.record_batches(self.now, destinations.len());
             self.output.begin_datagrams(destinations);
             write_control(message, &self.config.settings, self.get_datagram_bytes(), self.output);
         }

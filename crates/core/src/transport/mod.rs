@@ -1,5 +1,6 @@
 //! Sends datagrams, and provides reliable channels between two daemons.
 
+pub(crate) mod batch_pacer;
 pub(crate) mod channel;
 pub(crate) mod context;
 pub(crate) mod founder_load;

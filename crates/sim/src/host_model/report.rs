@@ -67,6 +67,8 @@ pub struct LatencyQuantiles {
 pub struct RoleUsage {
     pub host_count: usize,
     pub batch_rate: [f64; 2],
+    /// A batch of over 64 KB counts once for each such part.
+    pub received_batch_rate: [f64; 2],
     pub sent_mbit_s: [f64; 2],
     pub received_mbit_s: [f64; 2],
     pub daemon_cores: [f64; 2],
@@ -168,6 +170,7 @@ impl RoleUsage {
         Self {
             host_count: usages.len(),
             batch_rate: summarize_rates(&|usage| usage.path.batch_counts.values().sum::<u64>() as f64),
+            received_batch_rate: summarize_rates(&|usage| usage.interface.read_count as f64),
             sent_mbit_s: summarize_rates(&|usage| usage.interface.sent_bytes as f64 * 8e-6),
             received_mbit_s: summarize_rates(&|usage| usage.interface.received_bytes as f64 * 8e-6),
             daemon_cores: summarize_cores(Thread::Daemon),
@@ -213,7 +216,8 @@ impl LoadReport {
             .map(|(name, index)| format!("{} {name}", roles[index].host_count));
         writeln!(output, "\n{:<20} {members:>16} {replicas:>16} {leaves:>16}", "median / max host")?;
         for (name, digit_count, values) in [
-            ("batches/s", 0, roles.map(|usage| usage.batch_rate)),
+            ("batches/s out", 0, roles.map(|usage| usage.batch_rate)),
+            ("batches/s in", 0, roles.map(|usage| usage.received_batch_rate)),
             ("Mbit/s out", 0, roles.map(|usage| usage.sent_mbit_s)),
             ("Mbit/s in", 0, roles.map(|usage| usage.received_mbit_s)),
             ("cores: daemon", 2, roles.map(|usage| usage.daemon_cores)),

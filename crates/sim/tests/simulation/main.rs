@@ -3,6 +3,7 @@
 //! Set `ORDERCAST_SIM_TRACE` to `events`, `clients` or `datagrams` to print the course of a scripted test.
 
 mod access_requirement;
+mod batch_intervals;
 mod broken_links;
 mod bursts;
 mod cluster_identity;

@@ -96,8 +96,10 @@ pub(crate) struct ChannelHeader {
     pub returned_mark: U16,
     /// From an upstream, the round of its quorum lease. From a leaf, the last such value that it has received.
     pub lease_round: U16,
-    /// From an upstream: the time until its next batch if it paces them, and otherwise zero.
-    /// From a leaf: how long datagrams wait until it reads them.
+    /// The sender's wrapping clock, and the last such value that it has received plus the time since then, or zero.
+    pub timestamp: U16,
+    pub returned_timestamp: U16,
+    /// The time until the sender's next batch if it paces them, and otherwise zero.
     pub pacing_us: U16,
     /// From a leaf: whether it gets items faster than it can deliver them to its clients.
     pub delivery_state: DeliveryState,

@@ -507,7 +507,6 @@ impl Participant {
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.
             let batch_interval = Duration::from_micros(uplink.received_pacing_us.into());
-            uplink.pacing_us = context.read_delay.as_micros() as u16;
             context.deferral.requests_until = self.heard_at + 2 * batch_interval;
             if delay > context.get_duration(Timeouts::REQUEST_BACKLOG_AGE) && clients.pending_request_count > 0 {
                 context.deferral.requests_until =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ordercast_wire::frame::peek_frame;
 
 use super::records::RecordQueue;
-use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage, send_paced_data};
+use super::{ControlRecords, DownMessage, FeedReport, FeedStatus, RECORD_WINDOW_BYTES, UpMessage};
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::peak_delay::PeakDelay;
@@ -42,7 +42,6 @@ pub(super) struct FollowerFeed {
     sent_epoch: u32,
     /// The last status in the channel, with its `taken_bytes` and its time.
     sent_status: Option<(FeedStatus, u64, Time)>,
-    send_at: Time,
     heartbeat_at: Time,
     pub records: RecordQueue,
     pub report: FeedReport,
@@ -72,7 +71,6 @@ impl FollowerFeed {
             is_entry_missing: false,
             sent_epoch: 0,
             sent_status: None,
-            send_at: now,
             heartbeat_at: now,
             records: RecordQueue::default(),
             report: FeedReport::default(),
@@ -139,7 +137,7 @@ impl FollowerFeed {
             self.sent_status = Some((*status, taken_bytes, context.now));
             context.wake_at(context.now + context.get_duration(Timeouts::IDLE_STATUS_INTERVAL));
         }
-        send_paced_data(context, &mut self.channel, &mut self.send_at);
+        self.channel.poll_batches(context, context.get_batch_interval(1));
         // Its answer is short, so it passes a path that loses the acknowledgements in longer datagrams.
         if self
             .channel

@@ -7,7 +7,6 @@ mod records;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use ordercast_wire::limits::MAX_DAEMON_COUNT;
 use serde::{Deserialize, Serialize};
@@ -31,8 +30,6 @@ pub(crate) const RECORD_WINDOW_BYTES: u64 = 512 << 10;
 
 /// A feeder takes only complete runs. A longer one would turn a slow transfer into a burst on the ring.
 pub(crate) const FULL_RUN_BYTES: usize = 16 << 10;
-
-const MAX_SEND_INTERVAL: Duration = Duration::from_micros(2500);
 
 /// What a feeder tells its followers about the ring.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -73,16 +70,6 @@ pub(crate) enum UpMessage {
     /// These need neither a lease nor room in the ring's window.
     ControlRecords(Vec<ControlRecord>),
     Report(FeedReport),
-}
-
-/// Sends the data of one end of a feed, at most once per round trip. `send_at` is the earliest time for that.
-pub(crate) fn send_paced_data(context: &mut Context, channel: &mut Channel, send_at: &mut Time) {
-    if channel.sender.get_sendable_bytes() > 0 && context.check_deadline(*send_at) {
-        channel.send_data(context);
-        let interval = channel.sender.round_trip.get_min() + 2 * context.read_delay;
-        *send_at = context.now + interval.min(MAX_SEND_INTERVAL);
-    }
-    channel.poll_timers(context);
 }
 
 /// The followers' control records that wait for the token, or for this replica's own feed.

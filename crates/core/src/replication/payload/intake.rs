@@ -29,10 +29,8 @@ const MAX_SHARED_MESSAGE_BYTES: usize = 64 << 10;
 const MAX_RELEASED_BYTES: usize = 256 << 10;
 /// How soon records that backpressure has held back are examined again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_PUSH_INTERVAL: Duration = Duration::from_millis(16);
-/// The interval between batches that is worth its delay, as a multiple of [`Context::read_delay`].
-const INTERVAL_PER_READ_DELAY: u32 = 16;
+/// The argument of [`Context::get_batch_interval`] for pushes. They have many links, and few messages wait for them.
+const PUSH_BATCH_COST: usize = 100;
 
 /// A batch that has no position yet.
 struct UnorderedBatch {
@@ -75,17 +73,10 @@ impl Intake {
         self.backups.update_replicas(context, sequencer, slot);
     }
 
-    /// Pushes may wait for their batch for half of the time that the log takes, because the items come later anyway.
+    /// Pushes may wait for their batch for most of the time that the log takes, because the items come later anyway.
     pub(super) fn get_push_interval(&self, context: &Context) -> Duration {
         let log_delay = self.ordering_delay.get_mean().saturating_sub(self.backups.ack_delay.get_mean());
-        (log_delay / 2).min(MAX_PUSH_INTERVAL).min(context.get_duration(Timeouts::MAX_BATCH_DELAY))
-    }
-
-    /// Two batches per round trip to the backups. A host that is short of CPU time gains more from larger batches.
-    fn get_batch_interval(&self, context: &Context) -> Duration {
-        let round_trip = self.backups.ack_delay.get_mean();
-        let interval = (INTERVAL_PER_READ_DELAY * context.read_delay).clamp(round_trip / 2, round_trip);
-        interval.min(MAX_BATCH_INTERVAL).min(context.get_duration(Timeouts::MAX_INTAKE_INTERVAL))
+        (log_delay * 2 / 3).min(context.get_batch_interval(PUSH_BATCH_COST))
     }
 
     pub(super) fn handle_backup_ack(&mut self, context: &Context, peer: SocketAddr, number: u64) {
@@ -204,7 +195,8 @@ impl Intake {
         self.batch_count += 1;
         self.unordered.push_back(UnorderedBatch { last_record, byte_count, taken_at: now });
         if batch.is_awaiting_backups() && byte_count < MAX_BATCH_BYTES / 2 {
-            self.next_batch_at = now + self.get_batch_interval(context);
+            // Each further copy takes a batch, a share of the pushes and an answer.
+            self.next_batch_at = now + context.get_batch_interval(3 * context.config.settings.commit_copies);
         }
         self.batches.push_back(batch);
     }

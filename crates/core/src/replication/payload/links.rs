@@ -25,8 +25,8 @@ use crate::transport::context::Context;
 
 /// A link with this much unconsumed data drops even the messages without a payload. Their senders have timeouts.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-/// A batch of pushes is sent early at this size.
-const FULL_BATCH_BYTES: u64 = 48 << 10;
+/// The buffer of a larger push is not kept for the next one.
+const MAX_BUFFER_BYTES: usize = 48 << 10;
 
 /// How long `byte_count` bytes take at 8 Mbit/s. An earlier repetition would only add to the queue of a slow link.
 pub(super) fn get_max_transfer_time(byte_count: usize) -> Duration {
@@ -67,7 +67,8 @@ pub(super) struct Link {
     pub answered_at: Time,
     /// Whether the unsent data includes a message that must not wait for the next batch.
     is_urgent: bool,
-    sent_at: Time,
+    /// When this end has last answered a datagram of the previous link.
+    announced_at: Time,
 }
 
 impl Link {
@@ -216,7 +217,7 @@ impl Links {
             is_peer_demoted: false,
             answered_at: Time(0),
             is_urgent: false,
-            sent_at: Time(0),
+            announced_at: Time(0),
         };
         let index = *self.indexes.entry(peer).or_insert(self.links.len());
         match self.links.get_mut(index) {
@@ -255,10 +256,11 @@ impl Links {
             return Ok(());
         }
         let index = self.open_link(source, number);
-        let Link { channel, sent_at, .. } = &mut self.links[index];
+        let Link { channel, announced_at, .. } = &mut self.links[index];
         // The peer repeats its requests on the previous link until a datagram of this one arrives.
-        if number < channel.number && context.now - *sent_at >= context.get_duration(Timeouts::MAX_PROBE_INTERVAL) {
-            *sent_at = context.now;
+        if number < channel.number && context.now - *announced_at >= context.get_duration(Timeouts::MAX_PROBE_INTERVAL)
+        {
+            *announced_at = context.now;
             channel.send_heartbeat(context);
         }
         // A daemon that does not know of its removal continues a link that this end has closed.
@@ -326,7 +328,7 @@ impl Links {
                 self.push_count += 1;
             }
         }
-        if frame.capacity() <= FULL_BATCH_BYTES as usize {
+        if frame.capacity() <= MAX_BUFFER_BYTES {
             self.buffer = frame;
         }
     }
@@ -334,22 +336,11 @@ impl Links {
     /// Sends each link's data if it is urgent, and otherwise at most once per `push_interval`.
     pub fn send_messages(&mut self, context: &mut Context, push_interval: Duration) {
         context.counters.payload_push_count += std::mem::take(&mut self.push_count);
-        for link in &mut self.links {
-            let channel = &mut link.channel;
-            channel.pacing_us = push_interval.as_micros() as u16;
-            let sendable_bytes = channel.sender.get_sendable_bytes();
-            if sendable_bytes > 0 {
-                let due_at = link.sent_at + push_interval;
-                if link.is_urgent || sendable_bytes >= FULL_BATCH_BYTES || context.now >= due_at {
-                    channel.send_data(context);
-                    link.sent_at = context.now;
-                    link.is_urgent = channel.sender.sent_offset < channel.sender.get_end_offset();
-                } else {
-                    // Batches that fall due at about the same time share a wake-up.
-                    context.wake_at(due_at + push_interval / 8);
-                }
-            }
-            channel.poll_timers(context);
+        // These leave first, because each batch delays the later ones in the kernel.
+        for Link { channel, is_urgent, .. } in self.links.iter_mut().filter(|link| link.is_urgent) {
+            channel.send_data(context);
+            *is_urgent = channel.sender.sent_offset < channel.sender.get_end_offset();
         }
+        self.links.iter_mut().for_each(|link| link.channel.poll_batches(context, push_interval));
     }
 }

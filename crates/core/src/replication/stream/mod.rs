@@ -18,7 +18,6 @@ use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item_index::Item;
 use crate::format::record::{MAX_RECORD_BYTES, RecordType, is_checksum_valid, split_origin_record};
 use crate::format::rollback::Watermark;
-use crate::format::timeouts::Timeouts;
 use crate::sequencer::{Daemon, JoinRun, Sequencer};
 use crate::transport::context::Context;
 use crate::transport::founder_load::compute_timer_factor;
@@ -34,15 +33,6 @@ pub(crate) use store::ItemStore;
 
 /// Batches sent in one poll, so that the token waits little.
 const MAX_BATCHES_PER_POLL: u32 = 6;
-const SPACING_LIFETIME: Duration = Duration::from_millis(2);
-/// The delay at both ends together, on hosts that have idle CPUs.
-const NORMAL_READ_DELAY: Duration = Duration::from_micros(180);
-/// A burst of entries takes about this long to apply.
-const NORMAL_APPLY_LAG: Duration = Duration::from_millis(1);
-/// At this spacing the batches of one member cost a few percent of a core.
-const MAX_ADAPTIVE_SPACING: Duration = Duration::from_micros(600);
-/// The interval between one leaf's batches, as a multiple of the delay beyond that.
-const INTERVAL_PER_READ_DELAY: u32 = 24;
 /// A batch of this size is sent without waiting, so that pacing cannot fill a channel's congestion window.
 const FULL_BATCH_BYTES: u64 = 256 << 10;
 /// New batches wait while all streams together have this in flight. Their congestion windows add up to far more than the
@@ -93,9 +83,6 @@ pub(crate) struct Streams {
     /// The streams that lost a quantum at a record of a dense group, each at most once. They get it before the round-robin
     /// continues, which could otherwise reach the same few streams first at every visit.
     deferred_indexes: VecDeque<usize>,
-    adaptive_spacing: Duration,
-    backlog_interval: Duration,
-    spacing_expires_at: Time,
 }
 
 impl Streams {
@@ -181,36 +168,17 @@ impl Streams {
         }
     }
 
-    /// The average time between two batches. It grows when datagrams wait to be read, at the leaves or at this member,
-    /// or entries wait to be applied, because CPU time is then scarce and larger batches cost less of it. See `journal/batching.md`.
-    fn get_batch_spacing(&mut self, context: &Context, apply_lag: Duration) -> Duration {
-        if context.now >= self.spacing_expires_at {
-            self.spacing_expires_at = context.now + SPACING_LIFETIME;
-            let stream_count = self.streams.len().max(1) as u32;
-            let total_leaf_delay_us: u32 =
-                self.streams.iter().map(|stream| u32::from(stream.channel.received_pacing_us)).sum();
-            let delay = Duration::from_micros((total_leaf_delay_us / stream_count).into()) + context.read_delay;
-            let max_interval = context.get_duration(Timeouts::MAX_BATCH_DELAY);
-            let interval = (delay.saturating_sub(NORMAL_READ_DELAY) * INTERVAL_PER_READ_DELAY).min(max_interval);
-            // A backlog comes in waves, so its effect decays slowly. It may cost more delay, because refusals would follow.
-            self.backlog_interval = (2 * apply_lag.saturating_sub(NORMAL_APPLY_LAG))
-                .max(self.backlog_interval * 31 / 32)
-                .min(max_interval * 3 / 2);
-            self.adaptive_spacing = (interval.max(self.backlog_interval) / stream_count).min(MAX_ADAPTIVE_SPACING);
-        }
-        (context.config.tuning.stream_batch_spacing * self.get_timer_factor()).max(self.adaptive_spacing)
-    }
-
-    /// Sends batches, round-robin and at most one per `stream_batch_spacing` on average. A lightly loaded member thus
-    /// sends at once, and a busy one sends larger batches, which bounds the wake-ups of its leaves.
+    /// Sends batches, round-robin and evenly spaced. All streams share one clock, because leaves that share a host would
+    /// otherwise wait for each other's wake-ups.
     pub fn send_batches(&mut self, context: &mut Context, apply_lag: Duration) {
         let (now, stream_count) = (context.now, self.streams.len());
-        let spacing = self.get_batch_spacing(context, apply_lag);
+        context.batch_pacer.update_interval(now, apply_lag);
+        let min_spacing = context.config.tuning.stream_batch_spacing * self.get_timer_factor();
+        let spacing = min_spacing.max(context.get_batch_interval(2 * stream_count) / stream_count.max(1) as u32);
         let burst = spacing * 2 * stream_count as u32;
         self.batch_clock = self.batch_clock.max(Time(now.0.saturating_sub(burst.as_nanos() as u64)));
         let is_paced = self.batch_clock + burst / 4 > now;
-        let batch_interval_us =
-            if is_paced { (spacing * stream_count as u32).as_micros().min(u16::MAX.into()) as u16 } else { 0 };
+        let batch_interval = if is_paced { spacing * stream_count as u32 } else { Duration::ZERO };
         let (mut batch_count, timer_factor) = (0, self.get_timer_factor());
         let mut budget_bytes = self.compute_link_budget(context);
         for index in (self.batch_cursor.min(stream_count)..stream_count).chain(0..self.batch_cursor.min(stream_count)) {
@@ -219,7 +187,7 @@ impl Streams {
                 stream.meter.observe_channel(context, &stream.channel);
                 continue;
             }
-            stream.channel.pacing_us = batch_interval_us;
+            stream.channel.set_pacing(batch_interval);
             let is_link_full = budget_bytes == 0 || stream.is_awaiting_first_answer();
             let sender = &mut stream.channel.sender;
             (sender.is_link_full, sender.timer_factor) = (is_link_full, timer_factor);

@@ -3,6 +3,8 @@
 //! The receiver requests missing ranges as soon as reordering cannot explain them. The sender's timer only covers the
 //! loss of a whole batch or of its acknowledgement. The congestion window bounds all datagrams that the peer has not answered.
 
+mod batch_clock;
+mod echo_timer;
 mod receiver;
 mod sender;
 mod slow_link;
@@ -21,6 +23,8 @@ use crate::format::datagram::{ChannelBody, ChannelHeader, DeliveryState, Kind, M
 use crate::format::rollback::Watermark;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
+use batch_clock::BatchClock;
+use echo_timer::EchoTimer;
 use receiver::Receiver;
 use sender::Sender;
 use slow_link::SlowLinkDetector;
@@ -29,6 +33,8 @@ use slow_link::SlowLinkDetector;
 const DOWN_WINDOW_BYTES: usize = 4 << 20;
 /// The unconsumed bytes at which a leaf stops appending records.
 const UP_WINDOW_BYTES: usize = 512 << 10;
+/// A batch of this size is sent without waiting, because one send with segmentation offload carries little more.
+const FULL_BATCH_BYTES: u64 = 48 << 10;
 /// How long an upstream waits for items to carry its acknowledgement. Every record causes one within about this time.
 const UPSTREAM_ACK_DELAY: Duration = Duration::from_millis(5);
 /// It acknowledges this much at once, which is less than the smallest congestion window.
@@ -49,7 +55,7 @@ pub(crate) struct Channel {
     /// The last `lease_round` that the leaf has echoed while it was current. A stale datagram cannot change it.
     pub echoed_round: Option<u16>,
     /// The values of [`ChannelHeader::pacing_us`] to send, and in the peer's last datagram.
-    pub pacing_us: u16,
+    pacing_us: u16,
     pub received_pacing_us: u16,
     /// See [`ChannelHeader::delivery_state`]. A leaf sends this value, and an upstream holds the last received one.
     pub delivery_state: DeliveryState,
@@ -63,6 +69,8 @@ pub(crate) struct Channel {
     kind: Kind,
     /// The last received [`ChannelHeader::mark`].
     peer_mark: u16,
+    batch_clock: BatchClock,
+    echo_timer: EchoTimer,
     slow_link: SlowLinkDetector,
     /// Until when the link from the peer counts as slow. Only a stream sets it.
     inbound_slow_until: Time,
@@ -95,6 +103,8 @@ impl Channel {
             receiver: Receiver::default(),
             kind,
             peer_mark: 0,
+            batch_clock: BatchClock::default(),
+            echo_timer: EchoTimer::default(),
             slow_link: SlowLinkDetector::default(),
             inbound_slow_until: Time(0),
             slow_link_report_at: Time(0),
@@ -148,6 +158,7 @@ impl Channel {
         self.sender.handle_ack(context, header.received_offset.get(), header.unconsumed_bytes.get().into())?;
         self.sender.record_answer(header.returned_mark.get(), now - self.heard_at.unwrap_or_default());
         self.peer_mark = header.mark.get();
+        self.echo_timer.handle_header(context, header);
         self.heard_at = Some(now);
         self.watermark.raise_consumed_position(header.watermark.consumed_position.get());
         if self.kind == Kind::StreamUp {
@@ -161,6 +172,7 @@ impl Channel {
         }
         if is_between_replicas(header.kind) {
             self.sender.peer_ack_delay = get_ack_delay(self.received_pacing_us);
+            self.sender.peer_batch_interval = Duration::from_micros(self.received_pacing_us.into());
         }
         if header.kind == Kind::StreamUp {
             self.delivery_state = header.delivery_state;
@@ -282,7 +294,31 @@ impl Channel {
         if let Some(range) = self.sender.take_unsent_range(context) {
             self.send_range(context, range);
             self.sender.mark_data();
+            self.batch_clock.record_batch(context.now);
         }
+    }
+
+    /// Sets [`ChannelHeader::pacing_us`].
+    #[inline]
+    pub fn set_pacing(&mut self, interval: Duration) {
+        self.pacing_us = interval.as_micros().min(u16::MAX.into()) as u16;
+    }
+
+    /// The earliest time at which new data can leave.
+    pub fn get_batch_time(&self) -> Time {
+        self.batch_clock.start_at
+    }
+
+    /// Sends a batch if one is due, and whatever the timers call for.
+    #[inline]
+    pub fn poll_batches(&mut self, context: &mut Context, interval: Duration) {
+        self.set_pacing(interval);
+        let (sendable_bytes, end_offset) = (self.sender.get_sendable_bytes(), self.sender.get_end_offset());
+        let is_due = sendable_bytes > 0 && self.batch_clock.is_batch_due(context, interval, end_offset);
+        if is_due || sendable_bytes >= FULL_BATCH_BYTES {
+            self.send_data(context);
+        }
+        self.poll_timers(context);
     }
 
     pub fn send_heartbeat(&mut self, context: &mut Context) {
@@ -344,7 +380,7 @@ impl Channel {
     /// Returns the number of datagrams sent.
     fn send_range(&mut self, context: &mut Context, range: Range<u64>) -> u64 {
         let segment_bytes = get_segment_bytes(context);
-        let mut header = self.build_header(ChannelBody::Data);
+        let mut header = self.build_header(context, ChannelBody::Data);
         self.begin_batch(context, (range.end - range.start) as usize);
         for offset in range.clone().step_by(segment_bytes) {
             let end_offset = range.end.min(offset + segment_bytes as u64);
@@ -357,7 +393,7 @@ impl Channel {
     }
 
     fn send_without_data(&mut self, context: &mut Context, body_kind: ChannelBody, body: &[u8]) {
-        let mut header = self.build_header(body_kind);
+        let mut header = self.build_header(context, body_kind);
         header.mark = self.count_datagram(context.now, body.len()).into();
         self.begin_batch(context, 0);
         context.output.push_datagram(header.as_bytes(), body);
@@ -365,7 +401,7 @@ impl Channel {
 
     /// Either the peer's request was delayed, or the peer is behind its own past and would repeat it forever.
     fn send_acked_offset(&mut self, context: &mut Context) {
-        let mut header = self.build_header(ChannelBody::Acknowledged);
+        let mut header = self.build_header(context, ChannelBody::Acknowledged);
         header.offset = self.sender.acked_offset.into();
         header.sent_bytes = ((self.sender.sent_offset - self.sender.acked_offset) as u32).into();
         header.mark = self.count_datagram(context.now, 0).into();
@@ -380,6 +416,7 @@ impl Channel {
     }
 
     fn begin_batch(&self, context: &mut Context, byte_count: usize) {
+        context.batch_pacer.record_batches(context.now, 1);
         match self.kind {
             Kind::StreamDown => context.output.begin_stream_batch(self.peer, byte_count),
             _ => context.output.begin_datagrams(&[self.peer]),
@@ -387,7 +424,8 @@ impl Channel {
     }
 
     /// Builds a header without data. Every header acknowledges, so this also cancels the acknowledgement timer.
-    fn build_header(&mut self, body: ChannelBody) -> ChannelHeader {
+    fn build_header(&mut self, context: &Context, body: ChannelBody) -> ChannelHeader {
+        let (timestamp, returned_timestamp) = self.echo_timer.build_timestamps(context);
         self.ack_at = Time::NEVER;
         self.advertised_offset = self.receiver.consumed_offset;
         self.acked_offset = self.receiver.received_offset;
@@ -403,6 +441,8 @@ impl Channel {
             lease_round: self.lease_round.into(),
             received_offset: self.receiver.received_offset.into(),
             unconsumed_bytes: (self.receiver.get_readable().len() as u32).into(),
+            timestamp: timestamp.into(),
+            returned_timestamp: returned_timestamp.into(),
             pacing_us: self.pacing_us.into(),
             delivery_state: self.delivery_state,
             is_quorum_lost: self.is_quorum_lost,

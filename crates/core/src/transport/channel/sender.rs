@@ -80,6 +80,8 @@ pub(crate) struct Sender {
     timed_batch: Option<(Range<u64>, Time)>,
     /// How much longer than the estimated round trip the peer may currently hold an acknowledgement.
     pub(super) peer_ack_delay: Duration,
+    /// The part of a round trip that can be a wait for the peer's next batch, and so shows no queue.
+    pub(super) peer_batch_interval: Duration,
     pub timeout_at: Time,
     timeout_count: u32,
     /// When the peer last requested missing ranges.
@@ -124,6 +126,7 @@ impl Sender {
             has_timed_ack: false,
             timed_batch: None,
             peer_ack_delay: Duration::ZERO,
+            peer_batch_interval: Duration::ZERO,
             timeout_at: Time::NEVER,
             timeout_count: 0,
             loss_reported_at: None,
@@ -323,8 +326,8 @@ impl Sender {
                     self.record_slow_link(context);
                 }
             }
-            self.is_queueing =
-                context.now - sent_at > self.round_trip.get_min() + context.get_duration(Timeouts::QUEUEING_DELAY);
+            let normal_delay = self.round_trip.get_min() + 2 * self.peer_batch_interval;
+            self.is_queueing = context.now - sent_at > normal_delay + context.get_duration(Timeouts::QUEUEING_DELAY);
         }
         self.consumed_offset = self.consumed_offset.max(consumed_offset);
         self.timeout_count = 0;

@@ -1,0 +1,76 @@
+//! The one controller for the intervals between a daemon's batches, on all of its channels. See `journal/link-clock.md`.
+//!
+//! A batch has a fixed cost in both daemons, both kernels and the network. Wherever that capacity is scarce, it shows as a
+//! queueing delay in the channels' round trips, and larger batches then save more time than they wait.
+//!
+//! Invariant: a daemon that stays within [`BUDGET_SPACING`] sends at once, whatever the cause of that delay.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::format::timeouts::Timeouts;
+use crate::transport::context::Context;
+
+/// The mean time between two batches of any kind, 3,000 per second, above which longer intervals save little.
+const BUDGET_SPACING: Duration = Duration::from_micros(333);
+/// The excess over the budget, divided by this, limits the base interval.
+const EXCESS_PER_INTERVAL: u32 = 16;
+const MAX_BASE_INTERVAL: Duration = Duration::from_millis(2);
+/// The queueing delay of a round trip between hosts that have idle CPUs.
+const NORMAL_QUEUEING_DELAY: Duration = Duration::from_micros(100);
+/// A burst of entries takes about this long to apply.
+const NORMAL_APPLY_LAG: Duration = Duration::from_millis(1);
+const UPDATE_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(crate) struct BatchPacer {
+    /// The smoothed queueing delay of all channels beyond the normal one. A multiple of it would sustain itself, because
+    /// it includes the time to process a batch.
+    path_interval: Duration,
+    /// The base interval for the backlog of unapplied entries, which no round trip shows.
+    backlog_interval: Duration,
+    /// The time up to which the batches sent so far have used the budget.
+    budget_clock: Time,
+    /// The interval of a step that costs one batch.
+    base_interval: Duration,
+    update_at: Time,
+}
+
+impl BatchPacer {
+    /// The effect of one sample is limited, so that one stalled peer lengthens the others' intervals little.
+    #[inline]
+    pub fn record_queueing_delay(&mut self, delay: Duration) {
+        let interval = delay.saturating_sub(NORMAL_QUEUEING_DELAY).min(2 * MAX_BASE_INTERVAL);
+        self.path_interval = (255 * self.path_interval + interval) / 256;
+    }
+
+    #[inline]
+    pub fn record_batches(&mut self, now: Time, batch_count: usize) {
+        let budget_clock = self.budget_clock.max(now) + BUDGET_SPACING * batch_count as u32;
+        self.budget_clock = budget_clock.min(now + EXCESS_PER_INTERVAL * MAX_BASE_INTERVAL);
+    }
+
+    /// `apply_lag` is how long the oldest unapplied entry has been deliverable.
+    #[inline]
+    pub fn update_interval(&mut self, now: Time, apply_lag: Duration) {
+        if now < self.update_at {
+            return;
+        }
+        self.update_at = now + UPDATE_INTERVAL;
+        // A backlog comes in waves, so its effect decays slowly.
+        let backlog_interval = (apply_lag.saturating_sub(NORMAL_APPLY_LAG) / 4).min(MAX_BASE_INTERVAL);
+        self.backlog_interval = backlog_interval.max(self.backlog_interval * 31 / 32);
+        let budget_interval = (self.budget_clock - now) / EXCESS_PER_INTERVAL;
+        self.base_interval = self.path_interval.max(self.backlog_interval).min(budget_interval);
+    }
+}
+
+impl Context<'_> {
+    /// The interval of a step that takes `batch_cost` batches to pass on all of its messages, with the answers.
+    /// The square root minimizes the sum of all steps' waits for a given total of batches.
+    #[inline]
+    pub fn get_batch_interval(&self, batch_cost: usize) -> Duration {
+        let interval_ns = self.batch_pacer.base_interval.as_nanos() as f32 * (batch_cost as f32).sqrt();
+        Duration::from_nanos(interval_ns as u64).min(self.get_duration(Timeouts::MAX_BATCH_DELAY))
+    }
+}

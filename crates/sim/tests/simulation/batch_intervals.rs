@@ -1,0 +1,45 @@
+//! The intervals between batches, on modeled hosts whose only cost is in the network. No read delay shows that.
+
+use std::path::Path;
+use std::time::Duration;
+
+use ordercast_sim::host_model::{HostProfile, LoadOptions, LoadReport, run_load};
+use ordercast_workload::overrides::Override;
+use ordercast_workload::workload::Workload;
+
+/// Runs 3 ring members, 12 followers and 15 leaves. `tunnel_packet_ns` is a host's serial cost of each batch.
+fn run_cluster(message_rate: u32, tunnel_packet_ns: u32) -> LoadReport {
+    let parse_overrides = |text: &str| Vec::from_iter(text.split(' ').map(|each| each.parse::<Override>().unwrap()));
+    let workload_overrides = parse_overrides(&format!(
+        "daemon_count=30 message_rate={message_rate} membership_change_rate=0 fault=[] slow_reader=[] warmup_s=0.3 \
+         duration_s=0.3"
+    ));
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/small.toml");
+    let profile_overrides = parse_overrides(&format!("tunnel.packet_ns={tunnel_packet_ns}"));
+    let options = LoadOptions {
+        workload: Workload::load(&path, &workload_overrides).unwrap(),
+        profile: HostProfile::load_preset("delay-only", &profile_overrides).unwrap(),
+        ring_size: Some(3),
+        replica_count: Some(15),
+        drain_timeout: Duration::from_secs(5),
+        is_checked: true,
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| run_load(&options, &|_, _| {})).unwrap()
+}
+
+#[test]
+fn queue_in_the_network_reduces_a_followers_batches_to_the_budget() {
+    let [free_rate, queued_rate] = [0, 120_000].map(|cost_ns| run_cluster(10_000, cost_ns).replica.batch_rate[0]);
+    assert!(free_rate > 6000.0, "without a queue, a follower sends only {free_rate} batches/s");
+    assert!(queued_rate < 4000.0, "with a queue, a follower sends {queued_rate} batches/s");
+}
+
+#[test]
+fn daemon_within_the_budget_sends_at_once_despite_a_queue() {
+    let report = run_cluster(100, 120_000);
+    for stage in ["intake", "stream_queue"] {
+        let mean_ms = report.path.stage_ms[stage].mean;
+        assert!(mean_ms < 0.01, "the stage {stage} takes {mean_ms} ms");
+    }
+}
