@@ -93,12 +93,16 @@ impl Timeouts {
 
 /// Backpressure and feeds.
 impl Timeouts {
-    /// Many daemons with more than this lag mean an overload.
+    /// The lag of a daemon that keeps up.
     pub const NORMAL_LAG: Timeout = Timeout::from_millis(50);
-    /// So does one with this much more, while it makes progress.
+    /// A daemon that is busy with its clients slows the senders by its lag beyond this.
     pub const MAX_BACKLOG_LAG: Timeout = Timeout::from_millis(100);
-    /// How long the cluster's load takes to show a change.
-    pub const LOAD_FEEDBACK_DELAY: Timeout = Timeout::from_millis(25);
+    /// The unit of a `QueueDelay`.
+    pub const QUEUE_DELAY_UNIT: Timeout = Timeout::from_millis(2);
+    /// The queueing delay that the intakes keep in an overload. It must stay far below the lags that cost a role.
+    pub const TARGET_QUEUE_DELAY: Timeout = Timeout::from_millis(100);
+    /// The time constant with which an intake's unused window returns to its base size.
+    pub const WINDOW_LIFETIME: Timeout = Timeout::from_millis(1000);
     /// The least lag at which a follower is demoted.
     pub const MAX_FOLLOWER_LAG: Timeout = Timeout::from_millis(500);
     /// Between a feeder's statuses, while the token moves and otherwise.
@@ -234,8 +238,6 @@ impl Timeouts {
     /// time that they are behind.
     pub const EXCLUSIVE_WINDOW_HOLD: Timeout = Timeout::from_millis(10);
     pub const COPY_BACKLOG_POLL_INTERVAL: Timeout = Timeout::from_micros(500);
-    /// A member that applies entries this much more than a rotation late causes backpressure.
-    pub const MAX_APPLY_LAG: Timeout = Timeout::from_millis(25);
     /// Between the checkpoints at which replicas compare their state.
     pub const DIGEST_INTERVAL: Timeout = Timeout::from_millis(50);
 }

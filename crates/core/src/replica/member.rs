@@ -10,12 +10,12 @@ use crate::controller::placement::{LeaderState, Planner, select_spare_host};
 use crate::controller::stop_coordinator::StopCoordinator;
 use crate::format::datagram::{Control, RingMessage};
 use crate::format::messages::item_recovery::ItemRequest;
+use crate::format::messages::load::Load;
 use crate::format::messages::log::AckFloor;
 use crate::format::messages::probes::LatenessReport;
 use crate::format::messages::token::Token;
 use crate::format::record::{ControlRecord, build_entry};
 use crate::format::ring_config::RingConfig;
-use crate::format::timeouts::Timeouts;
 use crate::ring::reformation::{Broadcast, MIN_FAULT_TOLERANT_COUNT, Reformation};
 use crate::ring::{Circulation, Forwarding, Ring, RingConditions, get_max_entry_bytes};
 use crate::sequencer::Change;
@@ -340,10 +340,12 @@ impl Member {
         self.upstream.replicated.has_corrupt_record |= self.forwarding.has_corrupt_record;
         self.upstream.take_records(context, budget_bytes, is_bulk_paused, add_record);
         let entries = entries.iter().map(|records| build_entry(records)).collect();
-        let mut load = self.upstream.measure_load(context, &conditions);
-        let max_apply_lag = context.get_duration(Timeouts::MAX_APPLY_LAG) + conditions.rotation_time;
-        let is_behind = self.upstream.get_apply_lag(context.now) > max_apply_lag || self.is_log_full();
-        load.is_backlog_full |= is_behind;
+        // No other replica can take a member's part in each rotation, so its lag counts twice.
+        let apply_lag = self.upstream.get_apply_lag(context.now).saturating_sub(conditions.rotation_time);
+        let critical_delay = context.measure_queue_delay(2 * apply_lag);
+        let log_load = Load { critical_delay, memory_percent: 100 * u8::from(self.is_log_full()), ..Load::default() };
+        let (load, is_behind) =
+            (self.upstream.measure_load(context, &conditions).merge(log_load), log_load.has_backlog());
         let is_busy = self.has_records() || !self.circulation.get_token_mut().change_requests.due.is_empty();
         // Entries that this token has just committed are no backlog. Counting them would blame this member for a commit
         // that another one has delayed.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::ReplicatedState;
-use crate::format::messages::token::Load;
+use crate::format::messages::load::Load;
 use crate::format::metrics::{BackpressureReason, Stage};
 use crate::transport::context::Context;
 use crate::transport::samplers::{BackpressureSampler, QueueSampler};
@@ -41,21 +41,21 @@ impl ReplicaMeter {
         }
     }
 
-    /// `measure_stream_load` returns this replica's own part of `cluster_load`.
+    /// `measure_own_load` returns this replica's own part of `cluster_load`.
     pub fn observe_load(
         &mut self,
         context: &mut Context,
         cluster_load: Load,
-        has_item_backlog: bool,
-        measure_stream_load: impl FnOnce(&Context) -> Load,
+        measure_own_load: impl FnOnce(&Context) -> Load,
     ) {
         self.backpressure.observe_conditions(context, |context| {
+            let own_load = measure_own_load(context);
             [
-                (BackpressureReason::ClusterBacklog, cluster_load.is_backlog_full),
+                (BackpressureReason::ClusterBacklog, cluster_load.has_backlog()),
                 (BackpressureReason::ClusterLag, cluster_load.are_many_lagging()),
                 (BackpressureReason::BulkDelivery, cluster_load.is_delivery_behind),
-                (BackpressureReason::StreamBacklog, measure_stream_load(context).is_backlog_full),
-                (BackpressureReason::RetainedItems, has_item_backlog),
+                (BackpressureReason::StreamBacklog, Load { memory_percent: 0, ..own_load }.has_backlog()),
+                (BackpressureReason::RetainedItems, own_load.memory_percent > 0),
             ]
         });
     }

@@ -15,8 +15,8 @@ use crate::controller::failure_detector::LeafFailureDetector;
 use crate::format::datagram::{ChannelHeader, Control, Malformed};
 use crate::format::dynamic_settings::TimeoutRaise;
 use crate::format::messages::change_requests::ChangeRequests;
+use crate::format::messages::load::Load;
 use crate::format::messages::probes::RoundQuery;
-use crate::format::messages::token::Load;
 use crate::format::record::{Attachment, ControlRecord, StopReport, is_record_corrupt};
 use crate::format::timeouts::Timeouts;
 use crate::replication::feed::{FeedStatus, Feeds};
@@ -30,8 +30,6 @@ use crate::transport::founder_load::is_loaded_founder;
 
 /// The records and items that one poll handles, so that the token waits little.
 const MAX_APPLIED_BYTES_PER_POLL: usize = 256 << 10;
-/// An upstream that retains more items for active daemons stops the admission of client records.
-const MAX_RECENT_ITEM_BYTES: usize = 96 << 20;
 
 pub(crate) struct Upstream {
     pub replicated: ReplicatedState,
@@ -279,9 +277,8 @@ impl Upstream {
             &mut self.exchange.store,
         );
         self.meter.observe_log(context, &self.replicated);
-        let has_item_backlog = self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
-        self.meter.observe_load(context, conditions.load.unwrap_or_default(), has_item_backlog, |context| {
-            self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams)
+        self.meter.observe_load(context, conditions.load.unwrap_or_default(), |context| {
+            self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams, &self.replicated.store)
         });
     }
 
@@ -418,8 +415,8 @@ impl Upstream {
     }
 
     pub(super) fn measure_load(&self, context: &Context, conditions: &RingConditions) -> Load {
-        let mut load = self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams);
-        load.is_backlog_full |= self.replicated.store.recent_bytes > MAX_RECENT_ITEM_BYTES;
+        let ReplicatedState { sequencer, store, .. } = &self.replicated;
+        let mut load = self.leaf_detector.measure_load(context, sequencer, &self.streams, store);
         load.dense_upstream_count = self.streams.dense_pacer.is_active(context).into();
         load.has_intake = !self.replicated.sequencer.replicas.followers.is_empty();
         load.merge(self.feeds.measure_load(context, conditions))

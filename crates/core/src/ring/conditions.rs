@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::format::messages::token::Load;
+use crate::format::messages::load::Load;
 use crate::format::timeouts::Timeouts;
 use crate::transport::channel::Channel;
 use crate::transport::context::Context;

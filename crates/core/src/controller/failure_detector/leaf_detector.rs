@@ -10,14 +10,14 @@ use super::leaf_verdict::{
 };
 use super::payload_wait::{assess_catch_up, assess_payload_wait, plan_move};
 use super::progress_tracker::ProgressTracker;
-use super::retention_limiter::RetentionLimiter;
+use super::retention_limiter::{RetentionLimiter, measure_memory_percent};
 use crate::Time;
 use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{Control, DeliveryState, Identity};
 use crate::format::dynamic_settings::TimeoutRaise;
 use crate::format::messages::change_requests::ChangeRequests;
+use crate::format::messages::load::Load;
 use crate::format::messages::probes::RoundQuery;
-use crate::format::messages::token::Load;
 use crate::format::record::{ControlRecord, StopReport};
 use crate::format::timeouts::Timeouts;
 use crate::replication::payload::PayloadStore;
@@ -400,32 +400,39 @@ impl LeafFailureDetector {
             && self.progress_tracker.get_stall_time(context, slot) < context.get_duration(Timeouts::MAX_SILENCE_LIMIT)
     }
 
-    pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams) -> Load {
+    pub fn measure_load(&self, context: &Context, sequencer: &Sequencer, streams: &Streams, store: &ItemStore) -> Load {
         let now = context.now;
-        let active =
-            streams.as_slice().iter().filter(|stream| !sequencer.suspended_daemons.contains(stream.attachment.slot));
-        let is_backlog_full = self.retention_limiter.is_near_limit()
-            && streams.as_slice().iter().any(|stream| self.is_busy_catching_up(context, sequencer, stream));
-        active.fold(Load { is_backlog_full, ..Load::default() }, |load, stream| {
-            let (lag, normal_lag) = (stream.get_lag(now), get_normal_lag(context, stream));
-            // A daemon that makes no progress is about to be suspended, and must not delay the others until then.
-            // Nor must a late one, because the others' requests would pile up and delay them after its suspension too.
-            let is_progressing = now - stream.progress_at < context.get_duration(Timeouts::NORMAL_LAG);
-            let is_backlog_full = is_progressing
-                && !stream.is_suspension_expected
-                && (lag > context.get_duration(Timeouts::MAX_BACKLOG_LAG) + normal_lag || stream.is_window_full());
-            let total_peak_delay_us =
-                stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY)).as_micros() as u32;
-            load.merge(Load {
-                is_delivery_behind: stream.channel.delivery_state == DeliveryState::BehindWithBulk
-                    && stream.get_silence(now) < context.get_duration(Timeouts::NORMAL_LAG),
-                daemon_count: 1,
-                lagging_count: (lag > normal_lag).into(),
-                total_peak_delay_us,
-                is_backlog_full,
-                ..Load::default()
-            })
-        })
+        let has_catch_up = streams.as_slice().iter().any(|stream| self.is_busy_catching_up(context, sequencer, stream));
+        let mut load = Load { memory_percent: measure_memory_percent(context, store, has_catch_up), ..Load::default() };
+        for stream in
+            streams.as_slice().iter().filter(|each| !sequencer.suspended_daemons.contains(each.attachment.slot))
+        {
+            let delay = stream.get_lag(now).saturating_sub(2 * stream.channel.sender.round_trip.get_min());
+            let peak_delay = stream.get_peak_delay(now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
+            load.daemon_count += 1;
+            load.delays.add_daemon(context.measure_queue_delay(delay));
+            load.critical_delay =
+                load.critical_delay.max(context.measure_queue_delay(get_flood_delay(context, stream, delay)));
+            load.total_peak_delay_us = load.total_peak_delay_us.saturating_add(peak_delay.as_micros() as u32);
+            load.is_delivery_behind |= stream.channel.delivery_state == DeliveryState::BehindWithBulk
+                && stream.get_silence(now) < context.get_duration(Timeouts::NORMAL_LAG);
+        }
+        load
+    }
+}
+
+/// Returns how far one daemon with a queueing `delay` slows the busiest senders. It does so only as the recipient of a flood,
+/// which has filled its stream's window or keeps it busy with its clients.
+fn get_flood_delay(context: &Context, stream: &DaemonStream, delay: Duration) -> Duration {
+    let normal_lag = context.get_duration(Timeouts::NORMAL_LAG);
+    match () {
+        // A daemon that is about to be suspended must not delay the others until then.
+        _ if context.now - stream.progress_at >= normal_lag || stream.is_suspension_expected => Duration::ZERO,
+        _ if stream.is_window_full() => delay + normal_lag,
+        _ if stream.channel.delivery_state.is_behind() => {
+            delay.saturating_sub(context.get_duration(Timeouts::MAX_BACKLOG_LAG))
+        }
+        _ => Duration::ZERO,
     }
 }
 

@@ -10,7 +10,7 @@ use crate::format::record::{ControlRecord, StateChange};
 use crate::format::status::RemovalReason;
 use crate::format::timeouts::Timeouts;
 use crate::replication::payload::PayloadStore;
-use crate::replication::stream::Archive;
+use crate::replication::stream::{Archive, ItemStore};
 use crate::ring::RingConditions;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -19,6 +19,8 @@ use crate::transport::context::Context;
 const MAX_DAEMONS_PER_RECORD: usize = 1000;
 /// What a replica retains beyond `retention_bytes` for a daemon that has just been suspended, or still acknowledges.
 const MAX_EXCESS_BYTES: usize = 8 << 20;
+/// The items for active daemons share `retention_bytes` with the archive, but may always have this much.
+const MIN_ACTIVE_LIMIT_BYTES: usize = 112 << 20;
 
 #[derive(Default)]
 pub(super) struct RetentionLimiter {
@@ -26,15 +28,21 @@ pub(super) struct RetentionLimiter {
     compaction_at: Time,
     /// Whether the archive was over the limit when the last compaction began.
     was_over_limit: bool,
-    /// Whether the archive has three quarters of the limit.
-    is_near_limit: bool,
+}
+
+/// Returns [`Load::memory_percent`](crate::format::messages::load::Load), which rises from three quarters of the limit to
+/// seven eighths. The archive can fill the limit only with `has_catch_up`, because a failed daemon must stop nobody.
+pub(super) fn measure_memory_percent(context: &Context, store: &ItemStore, has_catch_up: bool) -> u8 {
+    let (retention_bytes, archived_bytes) = (context.config.tuning.retention_bytes, store.archive.get_byte_count());
+    let compute_percent = |used_bytes: usize, limit_bytes: usize| {
+        (used_bytes.saturating_sub(limit_bytes / 4 * 3).saturating_mul(100) / (limit_bytes / 8).max(1)).min(100) as u8
+    };
+    let active_limit_bytes = retention_bytes.saturating_sub(archived_bytes).max(MIN_ACTIVE_LIMIT_BYTES);
+    let catch_up_percent = if has_catch_up { compute_percent(archived_bytes, retention_bytes) } else { 0 };
+    compute_percent(store.recent_bytes, active_limit_bytes).max(catch_up_percent)
 }
 
 impl RetentionLimiter {
-    pub fn is_near_limit(&self) -> bool {
-        self.is_near_limit
-    }
-
     /// Runs one step of the compaction in progress.
     pub fn poll_compaction(
         &self,
@@ -68,7 +76,7 @@ impl RetentionLimiter {
         progress_tracker: &ProgressTracker,
     ) -> Option<ControlRecord> {
         let (retention_bytes, token_timeout) = (context.config.tuning.retention_bytes, conditions.get_token_timeout());
-        self.is_near_limit = archive.get_byte_count() > retention_bytes / 4 * 3;
+        let is_near_limit = archive.get_byte_count() > retention_bytes / 4 * 3;
         if archive.is_compacting() {
             return None;
         }
@@ -88,7 +96,7 @@ impl RetentionLimiter {
                 attachments.collect(),
             ));
         }
-        let due_at = self.compaction_at + token_timeout * if self.is_near_limit { 0 } else { 4 };
+        let due_at = self.compaction_at + token_timeout * if is_near_limit { 0 } else { 4 };
         if archive.get_byte_count() > 0 && context.now >= due_at {
             self.compaction_at = context.now + token_timeout;
             self.was_over_limit = archive.get_byte_count() > retention_bytes;

@@ -4,6 +4,7 @@ pub(crate) mod admission;
 pub(crate) mod change_requests;
 pub(crate) mod host_sample;
 pub(crate) mod item_recovery;
+pub(crate) mod load;
 pub(crate) mod log;
 pub(crate) mod origin;
 pub(crate) mod probes;

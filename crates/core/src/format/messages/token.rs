@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::change_requests::ChangeRequests;
+use super::load::Load;
 use super::log::RecordPrefix;
 use crate::base::daemon_set::{DaemonSet, Slot};
 
@@ -65,52 +66,6 @@ pub(crate) struct LeaseState {
     pub position: u64,
     /// The longest time that a holder's clock may have omitted since its previous visit.
     pub omitted_time: Duration,
-}
-
-/// How well a member and its leaves keep up. It controls the admission of client records.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// Active daemons that the member serves, itself included.
-    pub daemon_count: u16,
-    /// Those whose oldest unacknowledged item is older than is normal.
-    pub lagging_count: u16,
-    /// The sum of the daemons' longest recent acknowledgement delays.
-    pub total_peak_delay_us: u32,
-    /// Whether a single backlog has reached its limit.
-    pub is_backlog_full: bool,
-    /// Whether a daemon is busy with deliveries to its clients. Only bulk records wait for it.
-    pub is_delivery_behind: bool,
-    /// The upstreams that have recently admitted records of dense groups.
-    pub dense_upstream_count: u16,
-    /// Whether the upstreams limit their records themselves, so that the ring need not.
-    pub has_intake: bool,
-}
-
-impl Load {
-    pub fn merge(self, other: Load) -> Load {
-        Load {
-            daemon_count: self.daemon_count.saturating_add(other.daemon_count),
-            lagging_count: self.lagging_count.saturating_add(other.lagging_count),
-            total_peak_delay_us: self.total_peak_delay_us.saturating_add(other.total_peak_delay_us),
-            is_backlog_full: self.is_backlog_full || other.is_backlog_full,
-            is_delivery_behind: self.is_delivery_behind || other.is_delivery_behind,
-            dense_upstream_count: self.dense_upstream_count.saturating_add(other.dense_upstream_count),
-            has_intake: self.has_intake || other.has_intake,
-        }
-    }
-
-    pub fn get_mean_peak_delay(self) -> Duration {
-        Duration::from_micros((self.total_peak_delay_us / u32::from(self.daemon_count.max(1))).into())
-    }
-
-    /// One lagging daemon has probably paused, and must not delay the others. Many mean overload.
-    pub fn is_overloaded(self) -> bool {
-        self.is_backlog_full || self.are_many_lagging()
-    }
-
-    pub fn are_many_lagging(self) -> bool {
-        self.lagging_count > (self.daemon_count / 8).max(1)
-    }
 }
 
 /// One member's report, or the combination of several.

@@ -80,15 +80,15 @@ pub enum BackpressureReason {
     IntakeWindow,
     /// A token visit has left records waiting.
     RingWindow,
-    /// Some replica has a full backlog, which stops all new records. The last three reasons are its causes.
+    /// The backlog of one replica slows the senders. The last three reasons are its causes.
     ClusterBacklog,
-    /// Many streams in the cluster lag, which shrinks every intake's window, or stops a ring without followers.
+    /// Many daemons lag, which slows the busy intakes, or stops a ring without followers.
     ClusterLag,
     /// Some daemon is behind with the copies to its clients, so bulk records wait.
     BulkDelivery,
-    /// One of this replica's streams has a full backlog.
+    /// One of this replica's daemons is behind with a flood.
     StreamBacklog,
-    /// This replica retains too many items for active daemons.
+    /// This replica's items are near their memory limit.
     RetainedItems,
     /// This ring member is behind in applying the log, or its log is full.
     LogBacklog,

@@ -503,7 +503,9 @@ impl Participant {
         self.submit_records(context, clients);
         let delay = clients.origin.measure_delay(context);
         clients.record_send_delay(context.now, delay);
-        clients.buffer_limit.is_congested = delay > context.get_duration(Timeouts::MAX_BACKLOG_AGE);
+        clients
+            .buffer_limit
+            .set_congestion(delay > context.get_duration(Timeouts::MAX_BACKLOG_AGE), clients.pending_bytes);
         if let Some(uplink) = self.uplink.as_mut().filter(|_| !self.is_uplink_local) {
             // Requests can share the acknowledgement of the next batch. Behind a backlog, they are not urgent either.
             let batch_interval = Duration::from_micros(uplink.received_pacing_us.into());

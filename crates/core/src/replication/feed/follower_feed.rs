@@ -13,7 +13,7 @@ use crate::base::peak_delay::PeakDelay;
 use crate::format::checked_frame::{decode_message, write_message};
 use crate::format::datagram::{Kind, Malformed};
 use crate::format::messages::change_requests::{ChangeKind, ChangeRequests};
-use crate::format::messages::token::Load;
+use crate::format::messages::load::Load;
 use crate::format::record::StateChange;
 use crate::format::status::{DemotionReason, SuspensionReason};
 use crate::format::timeouts::Timeouts;
@@ -46,8 +46,10 @@ pub(super) struct FollowerFeed {
     pub records: RecordQueue,
     pub report: FeedReport,
     reported_at: Option<Time>,
+    /// The age of the oldest entry that the follower had not applied, when that report arrived.
+    reported_lag: Duration,
     /// Entries that the follower has not reported as applied, each with the time at which this replica applied it. They
-    /// are a silence limit apart, and the follower's demotion bounds their number.
+    /// are a status interval apart, and the follower's demotion bounds their number.
     checkpoints: VecDeque<(u64, Time)>,
     /// An offset in the feed that the follower has not consumed, and since when it has been queued.
     offset_checkpoint: Option<(u64, Time)>,
@@ -75,6 +77,7 @@ impl FollowerFeed {
             records: RecordQueue::default(),
             report: FeedReport::default(),
             reported_at: None,
+            reported_lag: Duration::ZERO,
             checkpoints: VecDeque::new(),
             offset_checkpoint: None,
             timers_started_at: now,
@@ -90,7 +93,10 @@ impl FollowerFeed {
                 UpMessage::ControlRecords(records) => {
                     records.into_iter().for_each(|record| control_records.add_record(record))
                 }
-                UpMessage::Report(report) => (self.report, self.reported_at) = (report, Some(now)),
+                UpMessage::Report(report) => {
+                    self.checkpoints.drain(..self.checkpoints.partition_point(|&(seq, _)| seq <= report.applied_seq));
+                    (self.report, self.reported_at, self.reported_lag) = (report, Some(now), self.get_lag(now));
+                }
             }
             self.channel.consume(now, frame.len());
         }
@@ -112,8 +118,7 @@ impl FollowerFeed {
             write_message(output, &DownMessage::Entry(seq, entry));
             self.sent_seq = Some(seq);
         }
-        self.checkpoints.drain(..self.checkpoints.partition_point(|&(seq, _)| seq <= self.report.applied_seq));
-        let interval = context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
+        let interval = context.get_duration(Timeouts::STATUS_INTERVAL);
         if applied_seq > self.report.applied_seq
             && self.checkpoints.back().is_none_or(|&(seq, since)| seq < applied_seq && context.now - since >= interval)
         {
@@ -154,7 +159,7 @@ impl FollowerFeed {
     fn is_status_due(&self, context: &mut Context, status: &FeedStatus) -> bool {
         let Some((sent, taken_bytes, sent_at)) = self.sent_status else { return true };
         let get_backpressure =
-            |status: &FeedStatus| status.conditions.load.map(|load| (load.is_overloaded(), load.is_delivery_behind));
+            |status: &FeedStatus| status.conditions.load.map(|load| (load.is_memory_full(), load.is_delivery_behind));
         sent.lease_round != status.lease_round
             || get_backpressure(&sent) != get_backpressure(status)
             || self.records.get_taken_bytes() > taken_bytes + RECORD_WINDOW_BYTES / 8
@@ -174,8 +179,8 @@ impl FollowerFeed {
         context.now - time.unwrap_or_default().max(self.timers_started_at)
     }
 
-    fn get_lag(&self, context: &Context) -> Duration {
-        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| context.now - since.max(self.lag_started_at))
+    fn get_lag(&self, now: Time) -> Duration {
+        self.checkpoints.front().map_or(Duration::ZERO, |&(_, since)| now - since.max(self.lag_started_at))
     }
 
     /// How long the follower has left data unanswered. A status is always due soon.
@@ -211,9 +216,9 @@ impl FollowerFeed {
         let limit = limit.max(self.silence_history.get_min_limit(context));
         let max_lag = (LAG_LIMIT_COUNT * limit).max(context.get_duration(Timeouts::MAX_FOLLOWER_LAG));
         // The daemons behind this feed count as lagging too, and do not excuse it.
-        let are_many_lagging = conditions.load.is_some_and(|load| {
-            Load { lagging_count: load.lagging_count.saturating_sub(self.report.load.daemon_count), ..load }
-                .are_many_lagging()
+        let are_many_lagging = conditions.load.is_some_and(|mut load| {
+            load.delays.remove_daemons(&self.measure_load(context, conditions).delays);
+            load.are_many_lagging()
         });
         // A daemon that has lost its snapshot answers, but acknowledges nothing.
         let is_stateless = self.channel.heard_at.is_some() && self.channel.sender.acked_offset == 0;
@@ -231,7 +236,7 @@ impl FollowerFeed {
             }
             _ if self.is_entry_missing
                 || report_age > max_lag
-                || (self.get_lag(context) > max_lag && !are_many_lagging) =>
+                || (self.get_lag(context.now) > max_lag && !are_many_lagging) =>
             {
                 StateChange::Demote(DemotionReason::Lagging)
             }
@@ -251,14 +256,11 @@ impl FollowerFeed {
         let peak_delay = self.peak_delay.get_delay(context.now).min(context.get_duration(Timeouts::MAX_PEAK_DELAY));
         let feed_delay_us = (peak_delay.as_micros() as u32).saturating_mul(load.daemon_count.into());
         load.total_peak_delay_us = load.total_peak_delay_us.max(feed_delay_us);
-        match () {
-            _ if !self.is_report_current(context, conditions) => {
-                Load { daemon_count: load.daemon_count, ..Load::default() }
-            }
-            _ if conditions.is_stall(context, self.get_lag(context)) => {
-                Load { lagging_count: load.daemon_count, ..load }
-            }
-            _ => load,
+        let delay = self.reported_lag.saturating_sub(2 * self.channel.sender.round_trip.get_min());
+        load.delays.raise_delays(context.measure_queue_delay(delay));
+        match self.is_report_current(context, conditions) {
+            true => load,
+            false => Load { daemon_count: load.daemon_count, ..Load::default() },
         }
     }
 }

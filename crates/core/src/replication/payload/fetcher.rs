@@ -34,6 +34,8 @@ pub(super) enum Peer {
 struct Awaited {
     payload: PayloadRef,
     is_duty: bool,
+    /// The position of its item, while it waits for a push.
+    push_position: Option<u64>,
     search: Option<Search>,
     failed_search_count: u32,
     /// Whether the last search has shown that no daemon of the generation has a copy.
@@ -72,11 +74,12 @@ impl Fetcher {
     }
 
     /// Returns whether `payload` was not yet awaited.
-    fn insert_payload(&mut self, payload: &PayloadRef, is_duty: bool) -> bool {
+    fn insert_payload(&mut self, payload: &PayloadRef, is_duty: bool, push_position: Option<u64>) -> bool {
         let previous_count = self.awaited.len();
         let create_awaited = || Awaited {
             payload: payload.clone(),
             is_duty,
+            push_position,
             search: None,
             failed_search_count: 0,
             is_lost: false,
@@ -88,7 +91,7 @@ impl Fetcher {
 
     /// Returns whether `payload` was not yet awaited.
     pub fn request_payload(&mut self, payload: &PayloadRef, is_duty: bool) -> bool {
-        let is_new = self.insert_payload(payload, is_duty);
+        let is_new = self.insert_payload(payload, is_duty, None);
         if is_new {
             self.ready.push_back(payload.id);
         }
@@ -99,7 +102,7 @@ impl Fetcher {
     pub fn await_push(&mut self, context: &Context, sequencer: &Sequencer, payload: &PayloadRef) {
         if !payload.holders.slots.first().is_some_and(|&slot| sequencer.replicas.all.contains(slot)) {
             self.request_payload(payload, false);
-        } else if self.insert_payload(payload, false) {
+        } else if self.insert_payload(payload, false, Some(sequencer.position)) {
             self.delayed.push(Reverse((context.now + get_fetch_delay(context), payload.id)));
         }
     }
@@ -147,7 +150,14 @@ impl Fetcher {
                 break;
             }
             self.delayed.pop();
-            self.ready.push_back(id);
+            let Some(Awaited { payload, push_position, .. }) = self.awaited.get_mut(&id) else { continue };
+            let holders = payload.holders.slots.iter().filter_map(|&slot| sequencer.find_daemon(slot));
+            let mut holder_links = holders.filter_map(|holder| links.find_link(holder.identity.address));
+            push_position.take_if(|position| !holder_links.any(|link| link.has_queued_pushes(context, *position)));
+            match push_position {
+                Some(_) => self.delayed.push(Reverse((context.now + get_fetch_delay(context) / 2, id))),
+                None => self.ready.push_back(id),
+            }
         }
         self.requested.retain(|id| self.awaited.get(id).is_some_and(|awaited| awaited.request.is_some()));
         if !self.requested.is_empty() && context.check_interval(&mut self.check_at, get_fetch_delay(context) / 4) {

@@ -16,7 +16,7 @@ use super::window::IntakeWindow;
 use crate::Time;
 use crate::base::daemon_set::Slot;
 use crate::base::delay_estimator::DelayEstimator;
-use crate::format::messages::token::Load;
+use crate::format::messages::load::Load;
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::Streams;
 use crate::sequencer::Sequencer;
@@ -52,8 +52,6 @@ pub(crate) struct Intake {
     unordered: VecDeque<UnorderedBatch>,
     /// From taking a batch until this replica has applied it.
     ordering_delay: DelayEstimator,
-    /// When this replica has last applied a batch.
-    ordered_at: Time,
     window: IntakeWindow,
     meter: IntakeMeter,
 }
@@ -100,17 +98,16 @@ impl Intake {
         // Without followers, records go from the streams to the log once the intake has drained.
         let is_taking = !peers.sequencer.replicas.followers.is_empty() || !self.splitter.is_empty();
         if is_taking && streams.has_records() && context.check_deadline(self.next_batch_at) {
-            let is_ordering = context.now - self.ordered_at < context.get_duration(Timeouts::LOAD_FEEDBACK_DELAY);
-            self.window.update_size(context, load, is_ordering);
-            let budget_bytes = self.compute_batch_bytes();
-            if budget_bytes > 0 && !load.is_backlog_full {
+            let budget_bytes = self.compute_batch_bytes(context, &load);
+            if budget_bytes > 0 {
                 self.take_batch(context, peers, streams, budget_bytes, load.is_delivery_behind);
             }
             let has_records = streams.has_records();
             if has_records {
+                self.window.limited_at = context.now;
                 context.wake_at(self.next_batch_at.max(context.now + RETRY_INTERVAL));
             }
-            self.meter.is_window_limiting = has_records && !load.is_backlog_full;
+            self.meter.is_window_limiting = has_records;
         }
         for batch in &mut self.batches {
             batch.send_copies(context, peers, &mut self.backups);
@@ -128,25 +125,19 @@ impl Intake {
     }
 
     /// Returns the size of the next batch, which is zero while the window is full.
-    fn compute_batch_bytes(&mut self) -> usize {
-        let window_bytes = self.window.byte_count;
-        // One large message must not hold back the other origins until it has its position.
-        let unordered_bytes: usize = self.unordered.iter().map(|batch| batch.byte_count.min(window_bytes / 2)).sum();
+    fn compute_batch_bytes(&mut self, context: &Context, load: &Load) -> usize {
+        let unordered_bytes = self.unordered.iter().map(|batch| self.window.get_occupied_bytes(batch.byte_count)).sum();
         // Each byte that waits for its backups is on this host's link several times, so those get a part of the window.
         let awaiting = self.batches.iter().filter(|batch| batch.is_awaiting_backups());
         let batched_bytes: usize = awaiting.map(|batch| batch.byte_count).sum();
-        let free_bytes = window_bytes.saturating_sub(unordered_bytes.max(2 * batched_bytes));
-        self.window.is_limiting |= free_bytes < window_bytes / 8;
-        if self.released.get_size() >= MAX_RELEASED_BYTES {
-            0
-        } else {
-            free_bytes.min(window_bytes / 8).min(MAX_BATCH_BYTES)
-        }
+        let batch_bytes =
+            self.window.compute_batch_bytes(context, load, usize::max(unordered_bytes, 2 * batched_bytes));
+        if self.released.get_size() >= MAX_RELEASED_BYTES { 0 } else { batch_bytes.min(MAX_BATCH_BYTES) }
     }
 
     /// A batch also stops counting after a timeout, because the sequencer may have dropped it.
     fn remove_ordered_batches(&mut self, context: &Context, sequencer: &Sequencer) {
-        while let Some(&UnorderedBatch { last_record: (incarnation, origin_seq), taken_at, .. }) =
+        while let Some(&UnorderedBatch { last_record: (incarnation, origin_seq), taken_at, byte_count }) =
             self.unordered.front()
         {
             let origin = sequencer.find_slot(incarnation).map(|slot| sequencer.get_daemon(slot));
@@ -156,10 +147,10 @@ impl Intake {
                     self.ordering_delay = DelayEstimator::default();
                 }
                 self.ordering_delay.record_sample(context.now - taken_at);
-                self.ordered_at = context.now;
             } else if context.now - taken_at < context.get_duration(Timeouts::UNORDERED_BATCH_LIFETIME) {
                 break;
             }
+            self.window.record_batch(context, taken_at, byte_count);
             self.unordered.pop_front();
         }
     }

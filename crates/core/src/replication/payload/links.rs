@@ -65,6 +65,8 @@ pub(super) struct Link {
     pub is_peer_demoted: bool,
     /// When the peer has last answered a fetch.
     pub answered_at: Time,
+    /// When its last push has arrived, and the highest `position` of any.
+    pub last_push: (Time, u64),
     /// Whether the unsent data includes a message that must not wait for the next batch.
     is_urgent: bool,
     /// When this end has last answered a datagram of the previous link.
@@ -86,6 +88,12 @@ impl Link {
 
     fn get_min_round_trip(&self) -> Duration {
         self.channel.sender.round_trip.get_min()
+    }
+
+    /// Whether pushes keep arriving, and all were queued before `position`. Any other of that age is then still queued.
+    pub fn has_queued_pushes(&self, context: &Context, position: u64) -> bool {
+        let max_gap = context.get_duration(Timeouts::FETCH_DELAY) + 2 * self.channel.sender.round_trip.get_mean();
+        self.last_push.1 < position && context.now - self.last_push.0 < max_gap
     }
 
     /// How long the peer has sent nothing after `since`, beyond a round trip.
@@ -216,6 +224,7 @@ impl Links {
             has_refused_payload: false,
             is_peer_demoted: false,
             answered_at: Time(0),
+            last_push: (Time(0), 0),
             is_urgent: false,
             announced_at: Time(0),
         };

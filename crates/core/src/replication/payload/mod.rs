@@ -26,8 +26,8 @@ use crate::base::daemon_set::{DaemonSet, Slot};
 use crate::format::datagram::{ChannelHeader, Malformed};
 use crate::format::descriptor::{PayloadId, PayloadRef};
 use crate::format::item_index::{Item, ItemIndex};
+use crate::format::messages::load::Load;
 use crate::format::messages::origin::Chunk;
-use crate::format::messages::token::Load;
 use crate::format::record::HandoverReport;
 use crate::format::timeouts::Timeouts;
 use crate::replication::stream::{ItemStore, PayloadSource, Streams};
@@ -145,8 +145,9 @@ impl PayloadExchange {
                 if !recipients.is_empty() {
                     forwarded.push((id, position, recipients));
                 }
-                if position == 0 {
-                    link.answered_at = context.now;
+                match position {
+                    0 => link.answered_at = context.now,
+                    _ => link.last_push = (context.now, position.max(link.last_push.1)),
                 }
                 if let Some(is_duty) = fetcher.finish_fetch(id) {
                     store.insert_ordered(id, bytes, is_duty);

@@ -9,6 +9,7 @@ mod handover;
 mod holders;
 mod intake_window;
 mod origins;
+mod overload;
 mod payload_loss;
 mod pushes;
 mod resubmission;

@@ -1,0 +1,61 @@
+# Flow control that is local and continuous
+
+## Problem
+
+On 400 hosts the ordered rate swung between a third and all of the load from second to second. One stream with a lag of 150 ms set a flag that stopped every intake, and the backlogs then left together.
+A second flag, for an eighth of the daemons above 50 ms, shrank every window by a quarter each 25 ms, however small the excess. A window grew only when it was nearly full,
+although a batch had at most an eighth of it, so one origin got about 18,000 sends/s.
+
+## Design
+
+The daemons' lags are merged as a histogram of 16 buckets, so that a quantile can be read from it. A batch occupies its intake's window until its position, and then for that delay.
+The rate is thus the window divided by the whole queue, as in TCP, and falls without any decision. The window itself changes once per cycle, by half of the relative distance to a target delay, plus 16 KiB.
+
+| Option | Result |
+| --- | --- |
+| The median delay | Not built. Every intake sends to every follower, so holding the median lets the slower half fall behind without a bound |
+| The mean, or the root mean square, of the lags | Not built. In a cluster of 18 followers, one of them would hold all intakes at its own rate, at a lag too short for its demotion |
+| A window as a function of the delay, without state | Not built. A stable loop allows one factor of e per 100 ms, and the windows span 16 KiB to 8 MiB |
+| A budget in bytes, with no time at all | Not built. The bytes that 400 hosts need are 0.6 s on links of 160 Mbit/s. The timers that a queue trips scale with `suspicion_timeout`, so the target does too |
+| Release a batch at the log's acknowledgements | Not built. That includes the way back to the ring, whose length without queues no replica knows |
+| A quantile of the lags, added to the window's cycle | Chosen |
+
+These runs have the preset `measured`, 100 hosts with 24 replicas, and 200,000 sends/s offered. Each is one seed of 2 + 3 s. All but the first also lack the wait for pushes.
+
+| Rule | Ordered per second | In successive quarters of a second | Fetches/s |
+| --- | --- | --- | --- |
+| The two flags | 95,000 | 51,000 to 146,000 | 7,063 |
+| The lag of an eighth of the daemons | 107,000 | 94,000 to 120,000 | 10,792 |
+| A sixteenth (chosen) | 110,000 | 101,000 to 121,000 | 56 |
+| A 32nd | 109,000 | 90,000 to 120,000 | 2,461 |
+| An eighth, and half the target delay | 111,000 | 94,000 to 126,000 | 1,774 |
+| An eighth, and the intake's own queue counts a quarter instead of half | 100,000 | 79,000 to 118,000 | 12,613 |
+
+By itself, on 400 hosts with 150,000 offered for 1.5 + 1.5 s, the rule ordered 112,000 sends/s instead of 107,000. The quarters of a second had 103,000 to 125,000 instead of 64,000 to 143,000.
+**Wrong guess:** that the swings cost much of the rate. The slowest followers set it either way. Without the wait for pushes the same run orders 135,000, and twice the target delay adds nothing.
+
+A ring without followers still stops at a delay of 50 ms. Its signal returns within one rotation, and its window is shared, so no burst follows.
+
+## Fetches
+
+A replica fetched a payload 25 ms after its item, although the push was only queued behind others. Each push has the position at which its batch was taken, and a link is in order.
+So the fetch now waits while pushes keep arriving from a holder and all precede the item. That needs no further message.
+
+## The send buffer after an overload
+
+Once a request was 5 s old, the limit fell to 128 KiB. A daemon with a backlog of 3 MB then refused everything, its usual load too, until that backlog had left.
+The limit now starts at the backlog and falls by a 16th of the ordered bytes. Only a load above 94% of the daemon's rate is refused. The cost is a longer recovery, because the usual load competes with the backlog.
+
+## Distant ring members
+
+`workloads/shapes/regions.toml` ordered 6,300 sends/s in the simulator at a round trip of 26 ms. These runs have the preset `cloud`.
+
+| Further change | At 26 ms, of 60,000 | At 60 ms, of 30,000 |
+| --- | --- | --- |
+| The token's timeout can exceed 20 ms, so that it gives a round-trip sample. Visits grow with the hop | 33,000, with drops and reformations | 19,000 |
+| The same with the receive buffer of a default kernel, 2.8 MB | 21,000 | 10,000 |
+| That buffer bounds only each 20 ms of a rotation, and the pacer's bursts are rounded down | 33,000 | 23,000 |
+| The token may queue for two round trips instead of 20 ms before a visit shrinks | All, after 4 s | All, after 5 s |
+| The first sample needs no backoff, and the least visit scales too | All, after 2 s | All, after 2 s |
+
+**Wrong guess:** that the missing sample was the only cause. A large visit delays the successor's acknowledgement by its own transfer, which the limit took for a full link.
