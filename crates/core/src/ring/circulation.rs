@@ -66,6 +66,8 @@ pub(crate) struct Circulation {
     /// Consecutive tokens that were retransmitted. Their acknowledgements give no round-trip sample, so each lengthens
     /// the next token's timeout instead, as in Karn's algorithm.
     backoff_count: u32,
+    /// The shortest time from passing a token until its acknowledgement, with or without retransmissions.
+    min_ack_delay: Option<Duration>,
     /// When to ask the leader for the token, if it may be holding it.
     request_at: Option<Time>,
     is_requested: bool,
@@ -105,6 +107,7 @@ impl Circulation {
             is_link_late: false,
             ping_round_trip: Duration::ZERO,
             backoff_count: 0,
+            min_ack_delay: None,
             request_at: None,
             is_requested: false,
             summary: None,
@@ -219,19 +222,29 @@ impl Circulation {
         self.pacer.poll_output(context, ring, &self.others);
     }
 
+    /// A limit below the round trip would retransmit every token, and none would give a sample.
+    fn get_max_token_retry_interval(&self, context: &Context) -> Duration {
+        context.get_max_retry_interval().max(self.min_ack_delay.unwrap_or_default() * 3 / 2)
+    }
+
     /// Retransmits the token until some member is known to have received it.
     pub fn poll_retransmission(&mut self, context: &mut Context, ring: &mut Ring) {
         if let Some(sent) = self.sent.take_if(|sent| ring.known_hop >= sent.hop) {
+            let ack_delay = context.now - sent.sent_at;
             self.backoff_count = if sent.retry_count == 0 { 0 } else { self.backoff_count.saturating_add(1) };
+            let min_ack_delay =
+                *self.min_ack_delay.insert(self.min_ack_delay.map_or(ack_delay, |min| min.min(ack_delay)));
             if sent.retry_count == 0 {
-                ring.round_trip.record_sample(context.now - sent.sent_at);
+                ring.round_trip.record_sample(ack_delay);
+            } else if self.backoff_count > 1 && !ring.round_trip.has_sample() {
+                // On a long path, the backoff would take many rotations to reach the first sample.
+                ring.round_trip.record_sample(min_ack_delay);
             }
-            let delay = (context.now - sent.sent_at).saturating_sub(ring.round_trip.get_min());
-            self.visit_limit.record_token_delay(context, delay);
+            self.visit_limit.record_token_delay(context, ack_delay, ring.round_trip.get_min());
         }
+        let max_timeout = self.get_max_token_retry_interval(context);
         let Some(sent) = &mut self.sent else { return };
-        let timeout =
-            ring.round_trip.get_timeout(self.backoff_count.max(sent.retry_count + 1), context.get_max_retry_interval());
+        let timeout = ring.round_trip.get_timeout(self.backoff_count.max(sent.retry_count + 1), max_timeout);
         if context.check_interval(&mut sent.retry_at, timeout) {
             sent.retry_count += 1;
             context.counters.token_retransmission_count += 1;
@@ -423,7 +436,8 @@ impl Circulation {
         context.send_control(self.others[0], &message);
         context.output.flush_datagrams();
         ring.send_entries(context, &self.others[..pre_token], split_seq..entry_seqs.end);
-        let retry_at = now + ring.round_trip.get_timeout(self.backoff_count, context.get_max_retry_interval());
+        let retry_at =
+            now + ring.round_trip.get_timeout(self.backoff_count, self.get_max_token_retry_interval(context));
         context.wake_at(retry_at);
         self.sent = Some(SentToken { message, hop, sent_at: now, retry_at, retry_count: 0 });
         pre_token

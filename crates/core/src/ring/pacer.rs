@@ -11,9 +11,9 @@ use super::Ring;
 use crate::Time;
 use crate::transport::context::Context;
 
-/// The copies that are sent together amount to about this. Smaller bursts are still under way when the token returns,
+/// The copies that are sent together amount to at most this. Smaller bursts are still under way when the token returns,
 /// and delay it.
-const BURST_BYTES: usize = 1280 << 10;
+pub(super) const BURST_BYTES: usize = 1536 << 10;
 
 /// The entries of this member's last visit, and the members that have not been sent them.
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Pacer {
         destination_indexes: Range<usize>,
         duration: Duration,
     ) -> Self {
-        let burst_destination_count = BURST_BYTES.div_ceil(visit_bytes.max(1));
+        let burst_destination_count = (BURST_BYTES / visit_bytes.max(1)).max(1);
         let burst_count = destination_indexes.len().div_ceil(burst_destination_count).max(1);
         let interval = duration / burst_count as u32;
         Self { entry_seqs, destination_indexes, burst_destination_count, interval, send_at: Time(0) }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::pacer::BURST_BYTES;
 use crate::format::timeouts::Timeouts;
 use crate::transport::context::Context;
 
@@ -26,15 +27,20 @@ impl VisitLimit {
         self.visit_bytes = [self.visit_bytes[1], visit_bytes];
     }
 
-    /// The last visit's token has been acknowledged `delay` later than at best. It has followed the visit before.
-    pub fn record_token_delay(&mut self, context: &Context, delay: Duration) {
-        if self.visit_bytes[0] < self.max_bytes / 2 {
-            return;
-        }
-        if delay > context.get_duration(Timeouts::QUEUED_TOKEN) {
-            self.max_bytes = (self.max_bytes / 2).max(MIN_VISIT_BYTES);
-        } else if delay < context.get_duration(Timeouts::QUEUED_TOKEN) / 2 {
-            self.max_bytes = (self.max_bytes * 3 / 2).min(MAX_VISIT_BYTES);
-        }
+    /// The last visit's token has been acknowledged after `ack_delay`. It has followed the visit before.
+    pub fn record_token_delay(&mut self, context: &Context, ack_delay: Duration, min_round_trip: Duration) {
+        let queued_token = context.get_duration(Timeouts::QUEUED_TOKEN);
+        // The timeouts of a ring with long hops allow a longer queue, and its rotations carry more.
+        let (delay, max_delay) = (ack_delay.saturating_sub(min_round_trip), queued_token.max(2 * min_round_trip));
+        let scale_bytes = |byte_count: usize| {
+            ((byte_count as f64 * max_delay.div_duration_f64(queued_token)) as usize).min(BURST_BYTES)
+        };
+        let max_bytes = match () {
+            _ if self.visit_bytes[0] < self.max_bytes / 2 => self.max_bytes,
+            _ if delay > max_delay => self.max_bytes / 2,
+            _ if delay < max_delay / 2 => self.max_bytes * 3 / 2,
+            _ => self.max_bytes,
+        };
+        self.max_bytes = max_bytes.clamp(scale_bytes(MIN_VISIT_BYTES), scale_bytes(MAX_VISIT_BYTES));
     }
 }

@@ -39,7 +39,7 @@ impl Window {
         let window_bytes = compute_window_bytes(context, token, member_count, self.growth_bytes);
         self.adapt_growth(context, token, window_bytes);
         // All members of one rotation see the same summary, so backpressure affects them equally.
-        if token.summary.is_some_and(|summary| summary.load.is_overloaded() && !summary.load.has_intake) {
+        if token.summary.is_some_and(|summary| !summary.load.has_intake && summary.load.is_overloaded()) {
             context.counters.throttled_visit_count += 1;
             return 0;
         }
@@ -64,13 +64,16 @@ impl Window {
 }
 
 fn compute_window_bytes(context: &Context, token: &Token, member_count: usize, growth_bytes: usize) -> usize {
-    // A member reads its socket up to the token, so that socket holds at most one rotation.
     let own_buffer_bytes = context.config.tuning.receive_buffer_bytes;
     let buffer_bytes =
         token.summary.or(token.partial_summary).map_or(own_buffer_bytes, |summary| summary.min_receive_buffer_bytes);
-    let path_delay_us =
-        token.summary.map_or(0, |summary| summary.path_delay_us.saturating_sub(LOCAL_PATH_DELAY_US) as usize);
+    let path_delay_us = token.summary.map_or(0, |summary| summary.path_delay_us);
+    // A member leaves its socket unread for one rotation at most, or for that part of a long one.
+    let read_count =
+        (path_delay_us as usize / context.get_duration(Timeouts::MAX_INPUT_DEFERRAL).as_micros() as usize).max(1);
+    let path_bytes =
+        WINDOW_BYTES_PER_PATH_DELAY_US.saturating_mul(path_delay_us.saturating_sub(LOCAL_PATH_DELAY_US) as usize);
     (BASE_WINDOW_BYTES + growth_bytes + member_count * WINDOW_BYTES_PER_MEMBER)
-        .saturating_add(path_delay_us.saturating_mul(WINDOW_BYTES_PER_PATH_DELAY_US))
-        .min(buffer_bytes / 4 * 3)
+        .saturating_add(path_bytes)
+        .min((buffer_bytes / 4 * 3).saturating_mul(read_count))
 }

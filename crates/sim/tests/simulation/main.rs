@@ -28,6 +28,7 @@ mod large_group_tables;
 mod large_ring;
 mod late_leaves;
 mod leaf_contact;
+mod load_shapes;
 mod log_safety;
 mod mass_changes;
 mod member_blame;
