@@ -1,5 +1,6 @@
 //! Decides which daemons have failed, and which ones get a role.
 
+pub(crate) mod control_record_queue;
 pub(crate) mod failure_detector;
 pub(crate) mod placement;
 pub(crate) mod stop_coordinator;

@@ -217,11 +217,12 @@ impl Member {
         }
         self.upstream.exchange.send_messages(context);
         if self.ring.index == Some(0) && !self.reformation.is_in_progress() {
-            let Upstream { replicated, leaf_detector, .. } = &mut self.upstream;
+            let Upstream { replicated, leaf_detector, control_records, .. } = &mut self.upstream;
             let mut leader = LeaderState {
                 sequencer: &mut replicated.sequencer,
                 store: &replicated.store,
-                leaf_detector,
+                control_records,
+                progress_tracker: &mut leaf_detector.progress_tracker,
                 applied_seq: replicated.applied_seq,
                 entry_offset: replicated.entry_offset,
                 list_new_voter_times: &|context| replicated.new_voters.list_remaining_times(context),
@@ -253,7 +254,7 @@ impl Member {
         let sequencer = &self.upstream.replicated.sequencer;
         let record = self.stop_coordinator.poll_record(context, sequencer, self.planner.get_transfer_progress_time());
         if let Some(record) = record.filter(|_| self.ring.index == Some(0)) {
-            self.upstream.leaf_detector.queue_request(record);
+            self.upstream.control_records.queue_request(record);
             context.wake_now();
         }
     }

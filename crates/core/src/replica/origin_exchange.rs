@@ -44,6 +44,6 @@ pub(crate) fn remove_lagging_recipient(upstream: &mut Upstream, Backlog { recipi
     if sequencer.suspended_daemons.contains(recipient) && sequencer.acked_positions[usize::from(recipient)] < position {
         let (change, attachment) =
             (StateChange::Remove(RemovalReason::RetentionLimit), sequencer.get_attachment(recipient));
-        upstream.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+        upstream.control_records.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
     }
 }

@@ -20,14 +20,16 @@ impl Replica {
     /// Returns whether the incarnation is admitted, or is about to be.
     pub fn handle_join(&mut self, context: &Context, identity: Identity) -> bool {
         let Some((upstream, conditions)) = self.get_serving_upstream(context) else { return false };
-        let Upstream { replicated, leaf_detector, incarnation, .. } = upstream;
+        let Upstream { replicated, leaf_detector, control_records, incarnation, .. } = upstream;
         if replicated.sequencer.can_admit(&identity) {
-            leaf_detector.request_admission(identity);
+            control_records.request_admission(identity);
             return true;
         }
         let Some(slot) = replicated.sequencer.find_slot(identity.incarnation) else { return false };
         // The daemon has heard nothing from its upstream, and has exchanged datagrams with this replica.
-        leaf_detector.request_reattachment(context, &replicated.sequencer, &conditions, slot, *incarnation, false);
+        let record =
+            leaf_detector.plan_reattachment(context, &replicated.sequencer, &conditions, slot, *incarnation, false);
+        record.into_iter().for_each(|record| control_records.push_record(record));
         true
     }
 
@@ -49,14 +51,15 @@ impl Replica {
                 let other_slot = context.random.choice(&sequencer.replicas.holders.order).filter(|_| !is_preferred);
                 let next_upstream =
                     other_slot.map_or(upstream.incarnation, |&slot| sequencer.get_daemon(slot).identity.incarnation);
-                upstream.leaf_detector.request_reattachment(
+                let record = upstream.leaf_detector.plan_reattachment(
                     context,
                     sequencer,
                     &conditions,
                     slot,
                     next_upstream,
                     is_transferring,
-                )
+                );
+                record.into_iter().for_each(|record| upstream.control_records.push_record(record));
             }
             // A replica that is behind may not have applied the admission yet.
             None if (1..=sequencer.position).contains(&position) => {

@@ -11,6 +11,7 @@ use super::digest_check::DigestCheck;
 use super::meter::ReplicaMeter;
 use super::submitted_records::SubmittedRecords;
 use crate::Time;
+use crate::controller::control_record_queue::ControlRecordQueue;
 use crate::controller::failure_detector::LeafFailureDetector;
 use crate::format::datagram::{ChannelHeader, Control, Malformed};
 use crate::format::dynamic_settings::TimeoutRaise;
@@ -36,6 +37,7 @@ pub(crate) struct Upstream {
     pub incarnation: u64,
     pub streams: Streams,
     pub leaf_detector: LeafFailureDetector,
+    pub control_records: ControlRecordQueue,
     pub(super) digest_check: DigestCheck,
     pub feeds: Feeds,
     pub exchange: PayloadExchange,
@@ -79,6 +81,7 @@ impl Upstream {
             incarnation,
             streams: Streams::default(),
             leaf_detector: LeafFailureDetector::new(context.now, progress_tracker),
+            control_records: ControlRecordQueue::default(),
             has_ack_of_unsent_data: false,
             applied_abandonments: Vec::new(),
             deliverable_times: VecDeque::new(),
@@ -152,18 +155,18 @@ impl Upstream {
 
     pub fn handle_stop_report(&mut self, report: StopReport) {
         if self.replicated.sequencer.is_new_stop_report(report) {
-            self.leaf_detector.queue_stop_report(report);
+            self.control_records.queue_stop_report(report);
         }
     }
 
     pub fn handle_timeout_raise(&mut self, raise: TimeoutRaise) {
         if self.replicated.sequencer.find_raising_slot(raise).is_some() {
-            self.leaf_detector.queue_timeout_raise(raise);
+            self.control_records.queue_timeout_raise(raise);
         }
     }
 
     pub fn request_generation_end(&mut self) {
-        self.leaf_detector.queue_generation_end();
+        self.control_records.queue_generation_end();
     }
 
     pub fn handle_round_reply(&mut self, RoundQuery { incarnation, position }: RoundQuery) {
@@ -171,7 +174,7 @@ impl Upstream {
         if sequencer.confirmation_rounds.get_awaited_position() == Some(position)
             && let Some(slot) = sequencer.find_slot(incarnation)
         {
-            self.leaf_detector.queue_round_reply(position, slot);
+            self.control_records.queue_round_reply(position, slot);
         }
     }
 
@@ -200,7 +203,7 @@ impl Upstream {
         self.applied_abandonments.clear();
         changes.iter().for_each(|change| self.apply_change(context, change));
         if changes.iter().any(|change| matches!(change, Change::ReplicasChanged)) {
-            self.leaf_detector.repeat_acks(now, &self.replicated.sequencer, &mut self.streams);
+            self.control_records.repeat_acks(now, &self.replicated.sequencer, &mut self.streams);
         }
         let ReplicatedState { sequencer, store, .. } = &mut self.replicated;
         self.submitted.update_records(sequencer, self.incarnation, &self.streams.served);
@@ -209,12 +212,12 @@ impl Upstream {
             && sequencer.has_departures()
             && context.check_interval(&mut self.departure_step_at, DEPARTURE_STEP_INTERVAL)
         {
-            self.leaf_detector.queue_request(ControlRecord::ContinueDepartures);
+            self.control_records.queue_request(ControlRecord::ContinueDepartures);
         }
         if ring.index == Some(0) && sequencer.is_collecting_tail_votes() {
             let delay = context.get_duration(Timeouts::TAIL_VOTE_WAIT).min(context.get_absence_limit() / 4);
             if context.check_interval(self.tail_proposal_at.get_or_insert(now + delay), delay) {
-                self.leaf_detector.queue_request(ControlRecord::ProposeTail);
+                self.control_records.queue_request(ControlRecord::ProposeTail);
             }
         } else {
             self.tail_proposal_at = None;
@@ -222,7 +225,7 @@ impl Upstream {
         self.exchange.free_payloads(&mut store.archive.freed_payloads);
         self.streams.update_positions(context, sequencer, store, &mut self.exchange);
         if let Some(report) = self.exchange.poll_timers(context, sequencer, store) {
-            self.leaf_detector.queue_request(ControlRecord::ReportHandover(report));
+            self.control_records.queue_request(ControlRecord::ReportHandover(report));
         }
         changes
     }
@@ -268,7 +271,13 @@ impl Upstream {
         let status = FeedStatus { conditions: *conditions, visit_count, lease_round, is_lease_lapsed };
         self.feeds.send_messages(context, ring, self.replicated.applied_seq, &status);
         self.streams.send_batches(context, self.get_apply_lag(context.now));
-        self.leaf_detector.poll_timers(
+        self.control_records.poll_confirmation_round(
+            context,
+            &self.replicated.sequencer,
+            &self.streams,
+            conditions.has_learners,
+        );
+        let removal = self.leaf_detector.poll_timers(
             context,
             &self.replicated.sequencer,
             &mut self.replicated.store,
@@ -276,6 +285,7 @@ impl Upstream {
             conditions,
             &mut self.exchange.store,
         );
+        removal.into_iter().for_each(|record| self.control_records.push_record(record));
         self.meter.observe_log(context, &self.replicated);
         self.meter.observe_load(context, conditions.load.unwrap_or_default(), |context| {
             self.leaf_detector.measure_load(context, &self.replicated.sequencer, &self.streams, &self.replicated.store)
@@ -392,13 +402,13 @@ impl Upstream {
     /// Whether a control record cannot wait for the next periodic one.
     pub(super) fn has_control_records(&self) -> bool {
         let sequencer = &self.replicated.sequencer;
-        self.leaf_detector.has_records(sequencer, &self.streams)
-            || self.leaf_detector.has_urgent_acks(sequencer, &self.streams)
+        self.control_records.has_records(sequencer, &self.streams)
+            || self.control_records.has_urgent_acks(sequencer, &self.streams)
             || self.feeds.has_control_records(sequencer)
     }
 
     pub(super) fn take_control_records(&mut self, now: Time) -> Vec<ControlRecord> {
-        let mut records = self.leaf_detector.take_records(now, &self.replicated.sequencer, &mut self.streams);
+        let mut records = self.control_records.take_records(now, &self.replicated.sequencer, &mut self.streams);
         records.extend(self.feeds.take_control_records());
         records.extend(self.digest_check.take_records());
         records
@@ -407,8 +417,13 @@ impl Upstream {
     pub(super) fn assess_daemons(&mut self, context: &Context, conditions: &RingConditions) -> ChangeRequests {
         let min_limit = self.streams.get_timer_factor() * context.get_duration(Timeouts::MIN_SILENCE_LIMIT);
         let conditions = &RingConditions { silence_limit: conditions.silence_limit.max(min_limit), ..*conditions };
-        let mut requests =
-            self.leaf_detector.assess_daemons(context, &self.replicated.sequencer, &mut self.streams, conditions);
+        let mut requests = self.leaf_detector.assess_daemons(
+            context,
+            &self.replicated.sequencer,
+            &mut self.streams,
+            conditions,
+            &mut self.control_records,
+        );
         let is_link_busy = self.leaf_detector.is_link_busy(context);
         requests.merge(self.feeds.assess_followers(context, &self.replicated.sequencer, conditions, is_link_busy));
         requests

@@ -28,7 +28,13 @@ fn measure_resumption_ms(backlog_ms: Range<u64>, lacks_payload: bool) -> Option<
         let (now, stream) = (environment.now, &mut streams.as_mut_slice()[0]);
         stream.channel.heard_at = Some(now);
         stream.simulate_backlog(now, &store, backlog_ms.contains(elapsed_ms), lacks_payload);
-        let requests = detector.assess_daemons(&environment.create_context(), &sequencer, &mut streams, &conditions);
+        let requests = detector.assess_daemons(
+            &environment.create_context(),
+            &sequencer,
+            &mut streams,
+            &conditions,
+            &mut Default::default(),
+        );
         environment.now = now + Duration::from_millis(1);
         matches!(requests.due[..], [(StateChange::Resume, _)])
     })

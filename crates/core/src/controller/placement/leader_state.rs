@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::base::daemon_set::Slot;
-use crate::controller::failure_detector::LeafFailureDetector;
+use crate::controller::control_record_queue::ControlRecordQueue;
+use crate::controller::failure_detector::ProgressTracker;
 use crate::replication::stream::ItemStore;
 use crate::sequencer::Sequencer;
 use crate::transport::context::Context;
@@ -14,7 +15,8 @@ type NewVoterTimes = Vec<(Slot, Duration, bool)>;
 pub(crate) struct LeaderState<'a> {
     pub sequencer: &'a mut Sequencer,
     pub store: &'a ItemStore,
-    pub leaf_detector: &'a mut LeafFailureDetector,
+    pub control_records: &'a mut ControlRecordQueue,
+    pub progress_tracker: &'a mut ProgressTracker,
     pub applied_seq: u64,
     /// The applied bytes of the entry after `applied_seq`.
     pub entry_offset: usize,

@@ -160,7 +160,7 @@ impl Planner {
             self.sampled_positions = [self.sampled_positions[1], sequencer.position];
         }
         if self.demotions.check_decay(context.now, sequencer) {
-            leader.leaf_detector.queue_request(ControlRecord::DecayFailureCounts);
+            leader.control_records.queue_request(ControlRecord::DecayFailureCounts);
         }
         let retired = self.retirements.list_due_slots(context, sequencer);
         let retired_followers = retired.iter().copied().filter(|&slot| sequencer.replicas.followers.contains(slot));
@@ -169,7 +169,7 @@ impl Planner {
         if surplus.is_empty() && self.scores.update_scores(context, sequencer, &self.slow_replicas) {
             let slots = self.scores.select_weak_followers(context.now, sequencer);
             if !slots.iterate_slots().eq(sequencer.replicas.weak_followers.iterate_slots()) {
-                leader.leaf_detector.queue_request(ControlRecord::SetWeakFollowers(slots));
+                leader.control_records.queue_request(ControlRecord::SetWeakFollowers(slots));
             }
         }
         let has_surplus = !surplus.is_empty();
@@ -180,7 +180,7 @@ impl Planner {
             if !slots.is_empty() {
                 let attachments = slots.into_iter().map(|slot| sequencer.get_attachment(slot)).collect();
                 leader
-                    .leaf_detector
+                    .control_records
                     .queue_request(ControlRecord::ChangeState(StateChange::Demote(reason), attachments));
             }
         }
@@ -244,7 +244,7 @@ impl Planner {
             promoted.extend(learners.extract_if(.., |peer| is_follower(peer)));
             if members.len() == ring.get_member_count() && candidates.is_empty() && self.transfers.is_empty() {
                 if let Some(record) = self.find_settled_spread(context, sequencer, &members) {
-                    leader.leaf_detector.queue_request(record);
+                    leader.control_records.queue_request(record);
                 }
                 let slots = self.select_new_followers(context, sequencer, has_surplus);
                 learners.extend(slots.into_iter().map(|slot| get_peer(sequencer.get_daemon(slot))));
@@ -375,7 +375,7 @@ impl Planner {
             self.follower_demotion_at = context.now + circulation.get_token_timeout(context);
             let (change, attachment) =
                 (StateChange::Demote(DemotionReason::Slow), sequencer.get_attachment(follower.slot));
-            leader.leaf_detector.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
+            leader.control_records.queue_request(ControlRecord::ChangeState(change, vec![attachment]));
         }
         let slow_since = self.slow_since.take().unwrap_or(context.now);
         for member in members {
@@ -399,7 +399,7 @@ impl Planner {
         let slots = ready.iter().filter_map(|peer| sequencer.find_slot(peer.incarnation));
         let attachments = Vec::from_iter(slots.map(|slot| sequencer.get_attachment(slot)));
         if !attachments.is_empty() {
-            leader.leaf_detector.queue_request(ControlRecord::AddFollowers(attachments));
+            leader.control_records.queue_request(ControlRecord::AddFollowers(attachments));
         }
     }
 
